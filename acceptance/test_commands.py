@@ -199,8 +199,8 @@ def test_an_export_to_a_table_that_is_told_to_stop_leaves_nothing(tmp_path: Path
 
 def test_resolving_a_frame_can_take_its_column_id_for_an_attribute(tmp_path: Path) -> None:
     frame = pd.DataFrame({"ID": ["07", "07"], "name": "Ann Lee"})
-    batch._write_mentions(frame, "person", {"identifier": "id"}, tmp_path / "rows")
-    rows = [json.loads(line) for line in (tmp_path / "rows").read_text().splitlines()]
+    batch._write_mentions(frame, "person", {"identifier": "id"}, tmp_path)
+    rows = [json.loads(line) for line in (tmp_path / "0.ndjson").read_text().splitlines()]
     assert [(row["id"], row["attrs"]) for row in rows] == [(id, {"identifier": "07"}) for id in "01"]
 
 

@@ -148,7 +148,7 @@ try:
     coref.resolve(repeated, type="person")
     raise SystemExit("a row without a name was accepted")
 except ValueError as error:
-    assert str(error).startswith('row 2: "name" is empty'), error
+    assert str(error).startswith('row 2: "name" is missing'), error
 
 for codec in "snappy", "gzip", "lz4", "zstd":
     with coref.inputs.lines_of(f"{codec}.parquet", None) as lines:

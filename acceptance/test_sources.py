@@ -11,7 +11,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from coref import Client, Conflict, File, Mention, Refused, frames, jar
+from coref import Client, Conflict, File, Mention, Refused, batch, frames, inputs, jar
 from running import LAUNCHER, Service, coref
 
 # Sends a table as CSV, and returns its source.
@@ -134,3 +134,40 @@ def test_an_attribute_may_be_a_number_a_date_or_a_list(client: Client) -> None:
     attrs = {"year": 1971.0, "zip": np.int64(7), "born": date(1971, 4, 9), "phone": ["1", 2], "gone": float("nan")}
     client.ingest([Mention("typed", "person", "Anwen Thackray", attrs)], wait=True)
     assert client.mention("typed").mention.attrs == {"year": "1971", "zip": "7", "born": "1971-04-09", "phone": "1; 2"}
+
+
+def test_a_frame_for_resolve_makes_the_same_mentions_by_column_as_by_row(tmp_path: Path) -> None:
+    frame = pd.DataFrame(
+        {
+            "ID": [1.5, None, 1.5],
+            "First": [" Ann ", None, "Émile\u00a0"],
+            "Last Name": pd.Series(["Quill", "Lee ", None], dtype=object),
+            "Type": pd.Categorical(["Person", "person", "company"]),
+            "year": [1971.0, None, -0.0],
+            "short": pd.Series([0.1, 0.1, None], dtype="float32"),
+            "number": pd.array([2**60 + 1, None, -7], dtype="Int64"),
+            "active": [True, False, True],
+            "date": pd.to_datetime(["2020-01-02 00:00", None, "2021-03-04 05:06"]).tz_localize("Europe/Paris"),
+            "phones": [["1", "2"], [], None],
+            "mixed": [1, "one", 1.5],
+            "revision": [0, 2, None],
+            "#": ["a", "", None],
+        }
+    ).set_axis([9, 9, 2])
+
+    def mentions(write, file: str) -> list[dict]:
+        write(frame, None, {"name": ["First", "Last Name"]}, tmp_path)
+        with inputs.lines_of(tmp_path / file, None) as lines:
+            return [json.loads(line) for line in lines]
+
+    assert not any(batch._is_nested(column) for _, column in frame.items())
+    assert mentions(batch._write_columns, "0.parquet") == mentions(batch._write_mentions, "0.ndjson")
+    for given in frame, frame.assign(attrs=[{"city": "Leeds"}, None, {}]):
+        resolved = batch.resolve(given, columns={"name": ["First", "Last Name"]}, confidence_column="sure")
+        assert resolved["entity"].nunique() == 3 and resolved["sure"].isna().all()
+
+
+def test_a_bad_row_of_a_long_frame_is_named_by_its_position(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(batch, "_ROWS_A_FILE", 2)
+    with pytest.raises(ValueError, match=r'^row 3: "name" is missing'):
+        batch.resolve(pd.DataFrame({"name": ["Ann Quill", "Bo Lee", "Cy Hart", None, "Di Moss"]}), type="person")

@@ -4,12 +4,17 @@ import json
 import re
 import tempfile
 from collections.abc import Mapping, Sequence
+from functools import reduce
 from pathlib import Path
+from typing import Any
 
 import pandas as pd
 
-from . import frames, jar
+from . import cells, frames, jar
 from .records import Type
+
+# Each file is read by one thread, and is named by the position of its first row.
+_ROWS_A_FILE = 25_000
 
 
 def resolve(
@@ -37,36 +42,81 @@ def resolve(
         raise ValueError(f"The result has a column {confidence_column!r} already; pass another confidence_column")
     options = [*options, *(["--confidence"] if confidence_column else [])]
     options += [] if strictness is None else [f"--strictness={strictness}"]
-    cells = [] if frame.empty else _resolved(frame.drop(columns=list(ignore)), type, columns, options)
-    index = frame.index[: len(cells)]
-    result = frame.assign(**{entity_column: pd.Series([row[0] for row in cells], index, dtype=str)})
+    if frame.empty:
+        found = pd.DataFrame(columns=["entity", "confidence"])
+    else:
+        found = _resolved(frame.drop(columns=list(ignore)), type, columns, options)
+    index = frame.index[: len(found)]
+    result = frame.assign(**{entity_column: pd.Series(found["entity"].array, index, dtype=str)})
     if confidence_column:
-        result[confidence_column] = pd.Series([float(row[1] or "nan") for row in cells], index, dtype=float)
+        result[confidence_column] = pd.Series(found["confidence"].array, index, dtype=float)
     return result
 
 
 def _resolved(
     frame: pd.DataFrame, type: Type | None, columns: Mapping[str, str | Sequence[str]], options: Sequence[str]
-) -> list[list[str]]:
-    """For each row, the cells that follow its id in the result."""
+) -> pd.DataFrame:
+    """Each row's entity and confidence, in the frame's order."""
     with tempfile.TemporaryDirectory() as folder:
-        rows, out = Path(folder, "rows.ndjson"), Path(folder, "entities.tsv")
-        _write_mentions(frame, type, columns, rows)
-        _run(rows, ["--out", str(out), *options])
-        cells = {id: rest for id, *rest in (line.split("\t") for line in out.read_text().splitlines())}
-    return [cells[str(position)] for position in range(len(frame))]
+        write = _write_mentions if any(_is_nested(column) for _, column in frame.items()) else _write_columns
+        rows, out = Path(folder, "rows"), Path(folder, "entities.tsv")
+        rows.mkdir()
+        write(frame, type, columns, rows)
+        _run(rows, ["--out", str(out), "--shared-ids", *options])
+        return (
+            pd.read_csv(out, sep="\t", names=["id", "entity", "confidence"], dtype={"entity": str})
+            .set_index("id")
+            .reindex(range(len(frame)))
+        )
 
 
 def _write_mentions(
-    frame: pd.DataFrame, type: Type | None, columns: Mapping[str, str | Sequence[str]], path: Path
+    frame: pd.DataFrame, type: Type | None, columns: Mapping[str, str | Sequence[str]], folder: Path
 ) -> None:
     """Each row's position is its id, so that ids which are missing or repeated cannot lose a row."""
     ids = frames._sources([*map(str, frame.columns)], columns).get("id", [])
     frame = frame.astype({frame.columns[i]: str for i in ids if frame.dtypes.iloc[i].kind in "bfM"})
-    with path.open("w", encoding="utf-8") as file:
+    with (folder / "0.ndjson").open("w", encoding="utf-8") as file:
         mentions = frames.mentions(frame, type=type, columns=columns, id_prefix="", number_rows=not ids)
         for position, mention in enumerate(mentions):
             print(json.dumps(vars(mention) | {"id": str(position)}), file=file)
+
+
+def _write_columns(
+    frame: pd.DataFrame, type: Type | None, columns: Mapping[str, str | Sequence[str]], folder: Path
+) -> None:
+    """The same mentions as Parquet, for a frame whose columns each make one value. Text is not copied cell by cell."""
+    header = [*map(str, frame.columns)]
+    sources = frames._sources(header, columns)
+    sources.pop("id", None)
+    frames._require_fields(sources, ["id"] + ["type"] * (type is not None), header)
+    table = {"id": pd.Series(range(len(frame)))} | ({"type": pd.Series([type] * len(frame))} if type else {})
+    for key, places in sources.items():
+        table[key] = reduce(_joined, (_texts(frame.iloc[:, place].reset_index(drop=True)) for place in places))
+    whole = pd.DataFrame(table)
+    for first in range(0, len(frame), _ROWS_A_FILE):
+        part = whole.iloc[first : first + _ROWS_A_FILE]
+        part.to_parquet(folder / f"{first}.parquet", engine="pyarrow", compression=None, index=False)
+
+
+def _is_nested(column: "pd.Series[Any]") -> bool:
+    """Whether a cell may be a dict or a list of pairs, whose entries are attributes of their own."""
+    if column.dtype.kind in "biufM" or pd.api.types.infer_dtype(column) == "string":
+        return False
+    return any(isinstance(cell, Mapping) or (cells.is_pairs(cell) and len(cell) > 0) for cell in column)
+
+
+def _texts(column: "pd.Series[Any]") -> "pd.Series[Any]":
+    if pd.api.types.infer_dtype(column) == "string" or column.dtype.kind in "iu":
+        return column.astype("string").fillna("")
+    if column.dtype.kind in "bfM":  # Each distinct value is written once. A missing one has the code -1.
+        codes, values = pd.factorize(column.to_numpy() if column.dtype == "float32" else column)
+        return pd.Series([*map(cells.text, values), ""], dtype="string").take(codes).reset_index(drop=True)
+    return pd.Series([*map(cells.text, column)], dtype="string")
+
+
+def _joined(first: "pd.Series[Any]", second: "pd.Series[Any]") -> "pd.Series[Any]":
+    return (first.str.strip(frames._SPACES) + " " + second.str.strip(frames._SPACES)).str.strip(frames._SPACES)
 
 
 def _run(rows: Path, options: list[str]) -> None:
@@ -74,5 +124,6 @@ def _run(rows: Path, options: list[str]) -> None:
         jar.run("ResolveCommand", [str(rows), *options])
     except ValueError as refusal:
         reason = str(refusal).rpartition("\n")[2]  # The profile of the rows comes before it.
-        line = re.escape(str(rows)) + r":(\d+)"
-        raise ValueError(re.sub(line, lambda match: f"row {int(match[1]) - 1}", reason)) from None
+        reason = reason.removesuffix(" (--skip-bad-rows leaves such rows out)")
+        line = re.escape(str(rows)) + r".(\d+)\.\w+:(\d+)"
+        raise ValueError(re.sub(line, lambda match: f"row {int(match[1]) + int(match[2]) - 1}", reason)) from None

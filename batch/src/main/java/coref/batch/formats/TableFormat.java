@@ -21,6 +21,10 @@ public enum TableFormat {
   XLSX,
   /** Objects, one after another or in an array. Plain NDJSON of mentions is no table. */
   JSON,
+  /** FollowTheMoney's entities. */
+  FTM,
+  /** Senzing's records. */
+  SENZING,
   /** An archive that holds one table. */
   ZIP;
 

@@ -30,6 +30,8 @@ public record TableSyntax(TableFormat format, Charset encoding, CsvQuotes quotes
       case PARQUET -> new ParquetTable(file);
       case XLSX -> new WorkbookTable(file, sheet, isHeader);
       case JSON -> new JsonTable(file, encoding);
+      case FTM -> new PartyTable(new JsonObjects(file, encoding), FollowTheMoney::read);
+      case SENZING -> new PartyTable(new JsonObjects(file, encoding), SenzingRecords::read);
       case ZIP -> {
         ZipMember member = ZipMember.of(file, sheet);
         String inner = member.shortName().equals(sheet) ? null : sheet;

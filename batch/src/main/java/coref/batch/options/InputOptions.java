@@ -118,8 +118,9 @@ public final class InputOptions implements Serializable {
 
   @Option(
       names = "--format",
-      paramLabel = "csv|parquet|xlsx|json|zip",
-      description = "For a table that comes through a pipe.")
+      paramLabel = "csv|parquet|xlsx|json|zip|ftm|senzing",
+      description =
+          "For a table that comes through a pipe, and for the JSON of FollowTheMoney and Senzing.")
   TableFormat format;
 
   // What check has found out about the files, by their paths.
@@ -143,7 +144,13 @@ public final class InputOptions implements Serializable {
       throw new BadInputException(
           "--quotes is for CSV, and %s is not read as that.".formatted(files.get(0)));
     }
-    if (!encodings.isEmpty() && !hasAny(TableFormat.CSV, TableFormat.JSON, TableFormat.ZIP)) {
+    if (!encodings.isEmpty()
+        && !hasAny(
+            TableFormat.CSV,
+            TableFormat.JSON,
+            TableFormat.ZIP,
+            TableFormat.FTM,
+            TableFormat.SENZING)) {
       throw new BadInputException(
           "--encoding is for CSV and JSON, and %s is neither.".formatted(files.get(0)));
     }

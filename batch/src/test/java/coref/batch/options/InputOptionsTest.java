@@ -241,6 +241,53 @@ final class InputOptionsTest {
         .contains("not used: n (outside attrs)");
   }
 
+  @Test
+  void followTheMoneyGivesItsPeopleAndCompanies() throws IOException {
+    add(
+        "entities.ftm.json",
+        utf8(
+            """
+        {"id":"p1","schema":"Person","caption":"José Lee","datasets":["a"],"properties":{"name":["Pepe Lee","José Lee"],"birthDate":["1971"],"passportNumber":["X1","X2"],"sourceUrl":["u"]}}
+        {"id":"o1","schema":"Ownership","properties":{"owner":["p1"],"asset":["c1"]}}
+        {"id":"p2","schema":"Person","properties":{"firstName":["Ann"],"lastName":["Quill"]}}
+        {"id":"c1","schema":"PublicBody","properties":{"name":["Port of Hull"],"addressEntity":[{"id":"a"}],"jurisdiction":["gb"]}}
+        """));
+
+    assertThat(read("--format", "FTM"))
+        .containsExactly(
+            new Mention(
+                "p1",
+                null,
+                PERSON,
+                "José Lee",
+                Map.of("alias", "Pepe Lee", "birth_date", "1971", "passport", "X1; X2"),
+                null),
+            new Mention("p2", null, PERSON, "Ann Quill", Map.of(), null),
+            new Mention(
+                "c1", null, Mention.Type.COMPANY, "Port of Hull", Map.of("country", "gb"), null));
+    assertThatThrownBy(() -> read("--format", "SENZING")).hasMessageContaining("RECORD_ID");
+  }
+
+  @Test
+  void eachLayoutOfSenzingGivesTheSameMention() throws IOException {
+    add(
+        "records.jsonl",
+        utf8(
+            """
+        {"DATA_SOURCE":"CRM","RECORD_ID":7,"AKA_NAME_FULL":"Pepe Lee","PRIMARY_NAME_LAST":"Lee","PRIMARY_NAME_FIRST":"José","HOME_ADDR_LINE1":"1 Elm Rd","HOME_ADDR_POSTAL_CODE":"01234","PHONE_NUMBER_CELL":"555","AMOUNT":3}
+        {"DATA_SOURCE":"CRM","RECORD_ID":"7","RECORD_TYPE":"PERSON","NAMES":[{"NAME_TYPE":"AKA","NAME_FULL":"Pepe Lee"},{"NAME_TYPE":"PRIMARY","NAME_FIRST":"José","NAME_MIDDLE":null,"NAME_LAST":"Lee"}],"ADDRESSES":[{"ADDR_LINE1":"1 Elm Rd","ADDR_POSTAL_CODE":"01234"}],"PHONE_NUMBER":555}
+        {"DATA_SOURCE":"CRM","RECORD_ID":"8","RECORD_TYPE":"VESSEL","NAME_ORG":"Sea Hare"}
+        {"data_source":"CRM","record_id":"7","features":[{"record_type":"Person"},{"name_full":"José Lee"},{"name_full":"Pepe Lee"},{"addr_full":"1 Elm Rd","addr_postal_code":"01234"},{"phone_number":"555"}]}
+        """));
+    Map<String, String> attrs =
+        Map.of("alias", "Pepe Lee", "address", "1 Elm Rd", "postcode", "01234", "phone", "555");
+
+    assertThat(read("--format", "SENZING"))
+        .hasSize(3)
+        .containsOnly(new Mention("CRM:7", null, PERSON, "José Lee", attrs, null));
+    assertThatThrownBy(() -> read("--format", "FTM")).hasMessageContaining("schema");
+  }
+
   private void add(String name, byte[] content) throws IOException {
     files.add(LocalFile.of(Files.write(folder.resolve(name), content)));
   }

@@ -1,0 +1,128 @@
+package coref.batch.formats;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.batch.formats.PartyTable.Party;
+import coref.model.mentions.BadInputException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Reads a record in Senzing's JSON. Its attributes come in groups, such as the parts of one name. A
+ * group is an object in a list, or the attributes that have the same label before or after them.
+ */
+final class SenzingRecords {
+  private static final Map<String, String> COLUMNS =
+      PartyTable.columnsByName(
+          """
+          birth_date DATE_OF_BIRTH
+          birth_place PLACE_OF_BIRTH
+          gender GENDER
+          nationality NATIONALITY CITIZENSHIP
+          city ADDR_CITY
+          region ADDR_STATE
+          postcode ADDR_POSTAL_CODE
+          country ADDR_COUNTRY REGISTRATION_COUNTRY
+          phone PHONE_NUMBER
+          email EMAIL_ADDRESS
+          website WEBSITE_ADDRESS
+          org EMPLOYER EMPLOYER_NAME GROUP_ASSOCIATION_ORG_NAME
+          incorporation_date REGISTRATION_DATE
+          passport PASSPORT_NUMBER
+          national_id NATIONAL_ID_NUMBER
+          ssn SSN_NUMBER
+          driving_licence DRIVERS_LICENSE_NUMBER
+          tax_id TAX_ID_NUMBER
+          lei LEI_NUMBER
+          duns DUNS_NUMBER
+          npi NPI_NUMBER
+          other_id OTHER_ID_NUMBER TRUSTED_ID_NUMBER ACCOUNT_NUMBER
+          """);
+
+  private static final Pattern LABELLED =
+      Pattern.compile(
+          "(?:([^_]+)_)??(RECORD_TYPE|NAME_(?:TYPE|FULL|ORG|FIRST|MIDDLE|LAST|SUFFIX)|ADDR_(?:FULL|LINE[1-6])|"
+              + String.join("|", COLUMNS.keySet())
+              + ")(?:_([^_]+))?");
+
+  private static final List<String> NAME_PARTS =
+      List.of("NAME_FIRST", "NAME_MIDDLE", "NAME_LAST", "NAME_SUFFIX");
+  private static final List<String> ADDRESS_LINES =
+      IntStream.rangeClosed(1, 6).mapToObj(line -> "ADDR_LINE" + line).toList();
+
+  private final List<Map<String, String>> groups = new ArrayList<>();
+
+  private SenzingRecords() {}
+
+  static Optional<Party> read(JsonNode record) {
+    String id = field(record, "RECORD_ID");
+    if (id.isBlank()) {
+      throw new BadInputException("this has no RECORD_ID; give each record one, or check --format");
+    }
+    String source = field(record, "DATA_SOURCE");
+    SenzingRecords attributes = new SenzingRecords();
+    attributes.addGroups(record);
+    return attributes.toParty(source.isEmpty() ? id : source + ":" + id);
+  }
+
+  private static String field(JsonNode record, String name) {
+    return record.properties().stream()
+        .filter(field -> field.getKey().equalsIgnoreCase(name))
+        .map(field -> field.getValue().asText(""))
+        .findFirst()
+        .orElse("");
+  }
+
+  private void addGroups(JsonNode node) {
+    Map<String, Map<String, String>> byLabel = new LinkedHashMap<>();
+    for (Map.Entry<String, JsonNode> field : node.properties()) {
+      Matcher key = LABELLED.matcher(field.getKey().toUpperCase(Locale.ROOT));
+      String text = field.getValue().asText("");
+      if (!text.isBlank() && key.matches()) {
+        String label = Objects.toString(key.group(1), Objects.toString(key.group(3), ""));
+        byLabel
+            .computeIfAbsent(label, it -> new HashMap<>(Map.of("NAME_TYPE", it)))
+            .put(key.group(2), text);
+      }
+    }
+    groups.addAll(byLabel.values());
+    node.valueStream().filter(JsonNode::isContainerNode).forEach(this::addGroups);
+  }
+
+  private Optional<Party> toParty(String id) {
+    boolean namesCompany = first("NAME_ORG").isPresent() && first("NAME_LAST").isEmpty();
+    String type = first("RECORD_TYPE").orElse(namesCompany ? "company" : "person");
+    if (type.equalsIgnoreCase("VESSEL") || type.equalsIgnoreCase("AIRCRAFT")) {
+      return Optional.empty();
+    }
+    Party party = new Party().add("id", id).add("type", type);
+    groups.sort(Comparator.comparing(group -> !group.get("NAME_TYPE").equalsIgnoreCase("PRIMARY")));
+    for (Map<String, String> group : groups) {
+      party.add(
+          type.equalsIgnoreCase("person") ? "org" : "name", group.getOrDefault("NAME_ORG", ""));
+      party.add("name", whole(group, "NAME_FULL", NAME_PARTS));
+      party.add("address", whole(group, "ADDR_FULL", ADDRESS_LINES));
+      COLUMNS.forEach((name, column) -> party.add(column, group.getOrDefault(name, "")));
+    }
+    return Optional.of(party);
+  }
+
+  private Optional<String> first(String attribute) {
+    return groups.stream().map(group -> group.get(attribute)).filter(Objects::nonNull).findFirst();
+  }
+
+  private static String whole(Map<String, String> group, String full, List<String> parts) {
+    return group.containsKey(full)
+        ? group.get(full)
+        : PartyTable.joined(parts.stream().map(part -> group.getOrDefault(part, "")));
+  }
+}
