@@ -28,6 +28,31 @@ A tenth of them come in each epoch, and all go to the one shard that has the nam
 At a real node's share of other mentions we calculate 320 to 400 MB, against a limit of 377 to 396. Past that limit, the epoch is thrown away near its end and done in halves.
 Most of the charge was 40 bytes for each empty row of the index of terms. Rows that come in order are now written out with no copy and charged 24, which by calculation takes 75 MB off.
 
+## Fewer unlikely pairs
+
+On 64 real nodes, a mention had 6 pairs and 1.3 scored ones in the first epoch, and 19 and 3.3 in the fifth. They grow with the blocks, also when no name is spread. A scored pair sends 240 bytes.
+We logged a sixteenth of the scored pairs in the second and third of ten epochs of 30 million mentions.
+
+| pairs that share one key | share of all scored pairs | of their bytes | of the edges |
+| --- | --- | --- | --- |
+| all | 84% | 79% | 14% |
+| whose signatures differ in the year, the month or the identifier | 19% | 26% | 0.15% |
+| that each have an initial of their own, and no date or identifier in common | 17% | 18% | 0.46% |
+| with under a quarter of a vote, of the rest | 16% | 11% | 0.87% |
+
+So the signature tells far more than the votes do. A base now counts two mismatches for the second row and one for the third. A key of more than eight holders pairs no entities that surely differ.
+
+| ten sorted epochs, inference alone | pairs a mention | scored | their bytes | B-cubed recall | F1 |
+| --- | --- | --- | --- | --- | --- |
+| 1.9 million cut from 500 million by `bench/vast/Cut.java`, before | 8.4 | 1.51 | 420 | .9493 | .9608 |
+| **now** | 4.4 | 1.11 | 287 | .9491 | .9607 |
+| two mismatches for the initials too, and four holders | 3.5 | 1.01 | 259 | .9486 | .9605 |
+| also no doubtful pair from a larger block, and no weak one for three mentions or more | 3.1 | 0.86 | 208 | .9479 | .9603 |
+| 600,000 `ordinary`: before, now | 9.6, 5.2 | 1.31, 1.05 | 354, 274 | .9624, .9620 | .9670, .9668 |
+| 500,000 `mixed`: before, now | 8.6, 4.9 | 1.30, 1.08 | 468, 387 | .9410, .9405 | .9546, .9543 |
+
+Selecting and scoring take a quarter less CPU on the cut, which is 5% of inference. Real nodes also pay for the bytes, and for reading each old candidate from the disk. Days pair as before; we did not try them with this.
+
 ## Smaller changes
 
 | change | gain |
@@ -40,7 +65,7 @@ Most of the charge was 40 bytes for each empty row of the index of terms. Rows t
 
 ## Tried, and not kept
 
-Both were patches of a few lines, run outside the repository. The dense cut is `bench/vast/Cut.java FOLDER 300000000 250 0`, loaded in ten sorted epochs.
+Both were patches of a few lines, run outside the repository. Their dense cut is `bench/vast/Cut.java FOLDER 300000000 250 0`, loaded in ten sorted epochs.
 
 | | on 2 million, `serve` | on the dense cut, inference alone | why not |
 | --- | --- | --- | --- |

@@ -40,6 +40,18 @@ class EntitySignatureTest {
     assertThat(mismatches(born("1961-03-14"), born(date))).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1961-03-02, 0", "1961, 0", "1961-08-14, 2", "1967-03-14, 2"})
+  void aStrictCountAlsoHasWhatATypoMayHaveCaused(String date, int expected) {
+    assertThat(
+            EntitySignature.strictMismatches(signature(born("1961-03-14")), signature(born(date))))
+        .isEqualTo(expected);
+  }
+
+  private static int signature(Mention mention) {
+    return MODEL.summarize(mention).signature();
+  }
+
   @Test
   void anEntityWithRivalDatesMatchesAnyDate() {
     assertThat(mismatches(born("1990-11-02"), born("1961-03-14"), born("1934-08-27"))).isZero();

@@ -86,8 +86,10 @@ public record BlockingKeyUpdates(
       return (flags & PROBE_LARGER_ONLY) == 0;
     }
 
-    public int mismatches(KeyUpdate other) {
-      return EntitySignature.mismatches(signature, other.signature);
+    public int mismatches(KeyUpdate other, boolean strict) {
+      return strict
+          ? EntitySignature.strictMismatches(signature, other.signature)
+          : EntitySignature.mismatches(signature, other.signature);
     }
 
     public int rank() {

@@ -75,10 +75,31 @@ public final class EntitySignature {
     int wanted =
         Math.min(2, Math.min(Integer.bitCount(one & INITIALS), Integer.bitCount(other & INITIALS)));
     int mismatches = Math.max(0, wanted - Integer.bitCount(one & other & INITIALS));
-    int month = one >> MONTH & FIELD;
-    boolean sameMonth = month != 0 && month == (other >> MONTH & FIELD);
-    mismatches += differ(one, other, YEAR) && !sameMonth ? 1 : 0;
+    mismatches += differ(one, other, YEAR) && !agree(one, other, MONTH) ? 1 : 0;
     return mismatches + (differ(one, other, IDENTIFIER) ? 1 : 0);
+  }
+
+  /**
+   * The same, but it also counts differences that a typo may have caused, unless the identifiers
+   * agree: two for any in the birth date or the identifier, and one if each has an initial that the
+   * other lacks and no birth date joins them.
+   */
+  public static int strictMismatches(int one, int other) {
+    int sure = mismatches(one, other);
+    if (agree(one, other, IDENTIFIER)) {
+      return sure;
+    }
+    if (differ(one, other, YEAR) || differ(one, other, MONTH) || differ(one, other, IDENTIFIER)) {
+      return Math.max(sure, 2);
+    }
+    boolean ownInitials = (one & ~other & INITIALS) != 0 && (other & ~one & INITIALS) != 0;
+    boolean bornAlike = agree(one, other, YEAR) && agree(one, other, MONTH);
+    return ownInitials && !bornAlike ? Math.max(sure, 1) : sure;
+  }
+
+  private static boolean agree(int one, int other, int shift) {
+    int ours = one >> shift & FIELD;
+    return ours != 0 && ours == (other >> shift & FIELD);
   }
 
   private static boolean differ(int one, int other, int shift) {
