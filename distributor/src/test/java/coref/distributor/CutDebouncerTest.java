@@ -76,6 +76,26 @@ class CutDebouncerTest {
   }
 
   @Test
+  void aLargeClusterWaitsForADaysFirstAndLastFewClients() throws Exception {
+    long[] arrivals = {3_000, 9_000, 60_000_000, 39_000_000, 6_000, 3_000, 3_000, 3_000, 3_000, 0};
+    CutDebouncer debouncer = over(LongStream.of(arrivals));
+
+    Cut cut = debouncer.awaitCut(Cut.EMPTY, 3_000_000_000L, cutAt(0), 4000, true);
+
+    assertThat(cut).isEqualTo(cutAt(LongStream.of(arrivals).sum()));
+  }
+
+  @Test
+  void aLargeClusterDoesNotTakeItsFeedForTheEndOfADay() throws Exception {
+    CutDebouncer debouncer = over(LongStream.iterate(99_000_000, day -> 3_000));
+    debouncer.published(WINDOW.multipliedBy(20));
+
+    Cut cut = debouncer.awaitCut(Cut.EMPTY, 3_000_000_000L, cutAt(2_000_000), 4000, true);
+
+    assertThat(cut).isEqualTo(cutAt(101_003_000));
+  }
+
+  @Test
   void whereEpochsAreCheapOnlyADayThatFindsTheServiceIdleWaits() throws Exception {
     CutDebouncer debouncer =
         new CutDebouncer(

@@ -73,8 +73,8 @@ public final class Compactor {
   /** A day's epoch lets a tier grow to so many times its usual number of layers. */
   private static final int DAY_RATIO_FACTOR = 2;
 
-  /** It also tolerates so much more garbage, so that none of its merges frees under a fifth. */
-  private static final double DAY_GARBAGE = 0.3;
+  /** Its limit to garbage on nearly full disks, so that none of its merges frees under a fifth. */
+  private static final double DAY_GARBAGE = 0.45;
 
   /** The share of epochs that train a new dictionary for their text, to follow its changes. */
   private static final double NEW_DICTIONARY = 1.0 / 16;
@@ -127,11 +127,12 @@ public final class Compactor {
 
     /**
      * For a day's epoch, which leaves its merges to those {@linkplain #betweenDays between the
-     * days}. It merges only where those have long failed to come.
+     * days}. It merges only a very deep stack, or much garbage on nearly full disks.
      */
     public CompactionLimits forDay() {
+      double garbage = minBudget > 0 ? DAY_GARBAGE : Double.POSITIVE_INFINITY;
       return new CompactionLimits(
-          youngBytes, fileBytes, DAY_RATIO_FACTOR * ratio, maxGarbage + DAY_GARBAGE, freeBytes, 0);
+          youngBytes, fileBytes, DAY_RATIO_FACTOR * ratio, garbage, freeBytes, 0);
     }
 
     /** For an epoch that is only there to merge. It is short, since a day may have to wait. */
@@ -183,7 +184,7 @@ public final class Compactor {
     this.ratio = limits.ratio * (family == TableFamily.RECORD ? RECORD_RATIO_FACTOR : 1);
     // Each of the record's files spans all slices, so a full merge holds it twice until it ends.
     this.maxGarbage =
-        family == TableFamily.RECORD ? CompactionLimits.DEFAULT.maxGarbage : limits.maxGarbage;
+        family == TableFamily.RECORD ? Math.max(CompactionLimits.DEFAULT.maxGarbage, limits.maxGarbage) : limits.maxGarbage;
     this.sharding = sharding;
     this.shard = shard;
     this.whole = KeySlice.of(sharding, shard);
@@ -347,7 +348,7 @@ public final class Compactor {
   private List<MergePlan> plan(
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget) {
     List<KeySlice> slices = whole.splitAlong(segments, SLICES);
-    List<MergePlan> full = MergePlan.due(layers, joining, slices, true, ratio, limits.fileBytes);
+    List<MergePlan> full = Double.isInfinite(maxGarbage) ? List.of() : MergePlan.due(layers, joining, slices, true, ratio, limits.fileBytes);
     List<MergePlan> merges =
         new ArrayList<>(
             withinBudget(

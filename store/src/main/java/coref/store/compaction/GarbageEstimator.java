@@ -15,6 +15,9 @@ final class GarbageEstimator {
   private static final long SAMPLE_BYTES = 4 << 10;
   private static final int ROW_OVERHEAD = 8;
 
+  /** A table with a smaller part of a slice counts as live, since its sample costs as much as any. */
+  private static final int SMALL_TABLE_DIVISOR = 32;
+
   private GarbageEstimator() {}
 
   /** About how many bytes a full merge of these slices would write. */
@@ -22,8 +25,9 @@ final class GarbageEstimator {
     LayerStack stack = new LayerStack(layers);
     long live = 0;
     for (KeySlice slice : joinAlike(layers, slices)) {
+      long minSampled = slice.bytesOf(layers.stream().filter(slice::isCoveredBy).toList()) / SMALL_TABLE_DIVISOR;
       for (Table table : stack.tables()) {
-        live += liveBytes(stack, table, slice);
+        live += liveBytes(stack, table, slice, minSampled);
       }
     }
     return live;
@@ -45,7 +49,7 @@ final class GarbageEstimator {
     return joined;
   }
 
-  private static long liveBytes(LayerStack stack, Table table, KeySlice slice) {
+  private static long liveBytes(LayerStack stack, Table table, KeySlice slice, long minSampled) {
     List<Layer> column = stack.column(table, slice.first());
     long stored = 0;
     long oldest = 0;
@@ -53,7 +57,7 @@ final class GarbageEstimator {
       oldest = layer.bytes(table.id(), slice.first(), slice.last());
       stored += oldest;
     }
-    if (column.size() < 2 || stored == 0) {
+    if (column.size() < 2 || stored <= minSampled) {
       return stored;
     }
     double share = Math.min(1, (double) SAMPLE_BYTES * column.size() / stored);
