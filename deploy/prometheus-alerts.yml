@@ -90,10 +90,10 @@ groups:
         annotations: {summary: "An epoch has been under way for half an hour."}
 
       - alert: CorefDiskFilling
-        # Ingest stops while a rebuild still fits. The capacity counts 10 KiB for each mention.
+        # Ingest stops while a rebuild still fits. The capacity counts 8 KiB for each mention.
         expr: >-
           coref_disk_free_bytes / coref_disk_size_bytes < 0.2
-          or (coref_disk_capacity_mentions > 0) * 10240 / coref_disk_size_bytes < 0.08
+          or (coref_disk_capacity_mentions > 0) * 8192 / coref_disk_size_bytes < 0.08
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is running out of disk for new mentions."}

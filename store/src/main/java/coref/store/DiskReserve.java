@@ -27,7 +27,10 @@ public final class DiskReserve {
   private static final long COMPACTION_BYTES = 128 << 20;
 
   /** What a mention takes until its epoch is old, with its share of the compaction. */
-  private static final long BYTES_PER_MENTION = 10 << 10;
+  private static final long BYTES_PER_MENTION = 8 << 10;
+
+  /** The least that is counted for a mention of a base. */
+  private static final long MIN_BYTES_OF_BASE = 5 << 10;
 
   /**
    * A base's mention takes at most this many times what it leaves in the segments, since little is
@@ -69,7 +72,7 @@ public final class DiskReserve {
    */
   public static long mentionsOfBaseThatFit(long room, long storedBytesPerMention) {
     long usual = mentionsThatFit(room);
-    long bytes = Math.max(BYTES_PER_MENTION / 2, BASE_EXPANSION * storedBytesPerMention);
+    long bytes = Math.max(MIN_BYTES_OF_BASE, BASE_EXPANSION * storedBytesPerMention);
     return Math.max(usual, usual * BYTES_PER_MENTION / bytes);
   }
 

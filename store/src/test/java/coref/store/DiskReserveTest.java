@@ -15,7 +15,7 @@ class DiskReserveTest {
     long room = 4L << 30;
     long usual = DiskReserve.mentionsThatFit(room);
 
-    assertThat(DiskReserve.mentionsOfBaseThatFit(room, 100)).isEqualTo(2 * usual);
+    assertThat(DiskReserve.mentionsOfBaseThatFit(room, 100)).isEqualTo(usual * 8 / 5);
     assertThat(DiskReserve.mentionsOfBaseThatFit(room, 2500)).isStrictlyBetween(usual, 2 * usual);
     assertThat(DiskReserve.mentionsOfBaseThatFit(room, 50_000)).isEqualTo(usual);
   }
