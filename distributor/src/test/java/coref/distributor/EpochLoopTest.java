@@ -163,7 +163,7 @@ final class EpochLoopTest {
                   if (method.getName().equals("at") && arguments[0].equals(unreadableEpoch)) {
                     throw new IOException("no copy of its manifest can be read");
                   }
-                  idleTurns.addAndGet(method.getName().equals("requests") ? 1 : 0);
+                  idleTurns.addAndGet(method.getName().equals("latest") && beginsATurn() ? 1 : 0);
                   return method.invoke(pointer(), arguments);
                 });
     record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer) implements Storage {
@@ -233,6 +233,11 @@ final class EpochLoopTest {
     while (!condition.call()) {
       Thread.sleep(2);
     }
+  }
+
+  private static boolean beginsATurn() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("beginTurn")));
   }
 
   /** Waits until the loop has twice found nothing to do. */

@@ -184,7 +184,9 @@ public final class Compactor {
     this.ratio = limits.ratio * (family == TableFamily.RECORD ? RECORD_RATIO_FACTOR : 1);
     // Each of the record's files spans all slices, so a full merge holds it twice until it ends.
     this.maxGarbage =
-        family == TableFamily.RECORD ? Math.max(CompactionLimits.DEFAULT.maxGarbage, limits.maxGarbage) : limits.maxGarbage;
+        family == TableFamily.RECORD
+            ? Math.max(CompactionLimits.DEFAULT.maxGarbage, limits.maxGarbage)
+            : limits.maxGarbage;
     this.sharding = sharding;
     this.shard = shard;
     this.whole = KeySlice.of(sharding, shard);
@@ -348,7 +350,10 @@ public final class Compactor {
   private List<MergePlan> plan(
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget) {
     List<KeySlice> slices = whole.splitAlong(segments, SLICES);
-    List<MergePlan> full = Double.isInfinite(maxGarbage) ? List.of() : MergePlan.due(layers, joining, slices, true, ratio, limits.fileBytes);
+    List<MergePlan> full =
+        Double.isInfinite(maxGarbage)
+            ? List.of()
+            : MergePlan.due(layers, joining, slices, true, ratio, limits.fileBytes);
     List<MergePlan> merges =
         new ArrayList<>(
             withinBudget(

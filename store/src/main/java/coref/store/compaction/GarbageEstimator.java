@@ -15,7 +15,9 @@ final class GarbageEstimator {
   private static final long SAMPLE_BYTES = 4 << 10;
   private static final int ROW_OVERHEAD = 8;
 
-  /** A table with a smaller part of a slice counts as live, since its sample costs as much as any. */
+  /**
+   * A table with a smaller part of a slice counts as live, since its sample costs as much as any.
+   */
   private static final int SMALL_TABLE_DIVISOR = 32;
 
   private GarbageEstimator() {}
@@ -25,7 +27,8 @@ final class GarbageEstimator {
     LayerStack stack = new LayerStack(layers);
     long live = 0;
     for (KeySlice slice : joinAlike(layers, slices)) {
-      long minSampled = slice.bytesOf(layers.stream().filter(slice::isCoveredBy).toList()) / SMALL_TABLE_DIVISOR;
+      long minSampled =
+          slice.bytesOf(layers.stream().filter(slice::isCoveredBy).toList()) / SMALL_TABLE_DIVISOR;
       for (Table table : stack.tables()) {
         live += liveBytes(stack, table, slice, minSampled);
       }
