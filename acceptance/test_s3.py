@@ -133,3 +133,15 @@ def test_a_large_result_is_uploaded_in_parts(store, tmp_path: Path):
     expected = (tmp_path / "base.ndjson").read_bytes()
     assert len(expected) > 16 << 20
     assert store.open_input_stream("filings/large-result/base.ndjson").read() == expected
+
+
+def test_the_bundled_spark_reads_and_writes_s3(store, tmp_path: Path):
+    coref("generate", "--mentions", 300, "--out", tmp_path)
+    put(store, "spark/in/base.ndjson", (tmp_path / "base.ndjson").read_bytes())
+    coref("resolve", tmp_path / "base.ndjson", "--shards", 2, "--out", tmp_path / "out.tsv")
+
+    job = ("resolve", "s3a://filings/spark/in/", "--shards", 2, "--spark", "local[2]")
+    coref(*job, "--out", "s3://filings/spark/out.tsv", SPARK_HOME="", JAVA_TOOL_OPTIONS="-XX:TieredStopAtLevel=1")
+
+    written = store.open_input_stream("filings/spark/out.tsv").read()
+    assert sorted(written.splitlines()) == sorted((tmp_path / "out.tsv").read_bytes().splitlines())

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import duckdb
 import pytest
-from running import ROOT, coref, eventually
+from running import ROOT, coref, eventually, unreachable_url
 
 # The other tests run the Spark 4 that coref comes with. COREF_PYSPARK="3.5.10 4.3.0" tries more.
 VERSIONS = os.environ.get("COREF_PYSPARK", "3.5.10").split()
@@ -163,6 +163,14 @@ def test_executors_that_never_come_are_explained(spark: Spark, inputs: Path, tmp
     said = spark.resolve(inputs / "in", "--out", tmp_path / "out.tsv", *settings, expect=1)
     assert "gave no executor within 2 s. Check that a worker has free cores and 64g of memory" in said
     assert os.listdir(tmp_path) == []
+
+
+def test_a_spark_without_a_connector_for_s3_says_what_to_add(spark: Spark, tmp_path: Path) -> None:
+    with unreachable_url() as url:  # A Spark that has the connector would otherwise ask Amazon.
+        settings = {"endpoint": url, "endpoint.region": "us-east-1", "access.key": "none", "secret.key": "none"}
+        options = [f"--conf=spark.hadoop.fs.s3a.{key}={value}" for key, value in settings.items()]
+        said = spark.resolve("s3a://filings/in", "--out", tmp_path / "out.tsv", *options, expect=2)
+    assert "--conf spark.jars.packages=org.apache.hadoop:hadoop-aws:3." in said
 
 
 def test_an_unreachable_master_is_explained(inputs: Path, tmp_path: Path) -> None:

@@ -9,10 +9,6 @@
   <artifactId>coref-feeds</artifactId>
   <description>Reads Kafka, and reads and writes S3.</description>
 
-  <properties>
-    <aws.version>2.61.10</aws.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>coref</groupId>

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +73,21 @@ public final class SparkSubmit {
     return command;
   }
 
+  /** Makes s3:// mean to the bundled Spark what it means to the other commands. */
+  private static Map<String, String> s3Defaults() {
+    Map<String, String> settings = new TreeMap<>();
+    settings.put("fs.s3.impl", "org.apache.hadoop.fs.s3a.S3AFileSystem");
+    // The other kinds of stream need libraries that are not shipped.
+    settings.put("fs.s3a.input.stream.type", "classic");
+    String otherStore =
+        System.getenv().getOrDefault("AWS_ENDPOINT_URL_S3", System.getenv("AWS_ENDPOINT_URL"));
+    if (otherStore != null) {
+      settings.put("fs.s3a.endpoint", otherStore);
+      settings.put("fs.s3a.path.style.access", "true");
+    }
+    return settings;
+  }
+
   /** The jar comes first, so that the driver has the same classes as the executors. */
   private static List<String> viaBundled(Map<String, String> settings, Path jar) {
     List<String> command = new ArrayList<>();
@@ -81,6 +97,7 @@ public final class SparkSubmit {
     if (settings.containsKey("spark.driver.memory")) {
       command.add("-Xmx" + settings.get("spark.driver.memory"));
     }
+    s3Defaults().forEach((key, value) -> command.add("-Dspark.hadoop." + key + "=" + value));
     command.add("-Dspark.jars=" + jar.toUri());
     command.addAll(
         List.of("-cp", jar + File.pathSeparator + System.getProperty("java.class.path")));
