@@ -2,18 +2,22 @@
 
 import json
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
 
+import duckdb
 import pytest
 from broker import Broker
 from confluent_kafka import Producer, TopicPartition
 from coref import Client
 from feeding import entries, ids_of, person
-from running import ENVIRONMENT, LAUNCHER, Service, coref, eventually, free_port, is_listening
+from object_store import object_store
+from running import ENVIRONMENT, LAUNCHER, Service, coref, eventually, free_port, is_listening, started
+from test_warehouse import MERGE, post
 
 STREAM_MENTIONS = int(os.environ.get("COREF_STREAM_MENTIONS", 8000))
 
@@ -119,3 +123,90 @@ def test_nothing_is_lost_or_doubled_when_the_service_the_consumer_and_the_broker
         expected = sorted(json.loads(record)["id"] for record in records if record.startswith("{"))
         client.ingest([json.loads(records[1])], wait=True)
         assert ids_of(client, "") == expected
+
+
+@pytest.mark.skipif("not config.getoption('--nodes')", reason="it takes minutes; pass --nodes 4")
+def test_a_warehouse_follows_a_cluster_that_is_fed_from_s3_and_kafka_while_all_are_killed(
+    request: pytest.FixtureRequest, broker: Broker, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+):
+    monkeypatch.chdir(tmp_path)
+    stored = STREAM_MENTIONS // 10
+    coref("generate", "--mentions", STREAM_MENTIONS + stored, "--days", 1, "--out", "corpus")
+    lines = Path("corpus/base.ndjson").read_text().splitlines()
+    base, records = lines[:stored], lines[stored:]
+    records[::100] = bad = [f"bad {i}" for i in range(0, len(records), 100)]
+    old = [json.loads(line) for line in base[:60]]
+    records += [json.dumps(mention | {"revision": 1, "attrs": {}}) for mention in old[10:]]
+    quarters = [records[len(records) * i // 4 : len(records) * (i + 1) // 4] for i in range(4)]
+    port = ("--port", os.environ["PORT"]) if "PORT" in os.environ else ()
+
+    with ExitStack() as running:
+        token = running.enter_context(started(tmp_path / "data", request.config.getoption("--nodes"), 30, port)).token
+        nodes = json.loads(Path("data/cluster.json").read_text())["nodes"]
+        service = Service(",".join(node["url"] for node in nodes), token)
+        client = Client(service.url, token, retry_for=300)
+        warehouse = duckdb.connect()
+
+        def consume() -> subprocess.Popen:
+            command = [LAUNCHER, "ingest", topic, "--group", "cluster", "--rejects", "bad"]
+            process = subprocess.Popen(command, env=ENVIRONMENT | {"COREF_URL": service.url, "COREF_TOKEN": token})
+            running.enter_context(process)
+            running.callback(process.kill)
+            return process
+
+        def send(quarter: int) -> None:
+            """Returns once the consumer has begun on it."""
+            broker.produce("cluster", quarters[quarter])
+            eventually(lambda: broker.committed("cluster") > sum(map(len, quarters[:quarter])))
+
+        def restart(node: dict) -> None:
+            subprocess.run(["setsid", "--fork", *node["command"]], env=ENVIRONMENT, check=True)
+
+        def follow(options: list[str]) -> list[str]:
+            said = service.run("export", *options, "--out", "changes").stderr
+            print(options, warehouse.sql("SELECT kind, count(*) FROM 'changes/*.parquet' GROUP BY ALL").fetchall())
+            warehouse.sql(MERGE)
+            next(Path("changes").iterdir()).unlink()
+            return said.split(": ")[-1].split()
+
+        Path("s3").mkdir()
+        with object_store(tmp_path / "s3") as store:
+            with store.open_output_stream("filings/base/all.ndjson") as out:
+                out.write("\n".join(base).encode())
+            service.run("ingest", "s3://filings/base/", "--base", "--wait")
+        options = service.run("export", "--out", "first.parquet").stderr.split(": ")[-1].split()
+        warehouse.sql("CREATE TABLE mentions AS FROM 'first.parquet'")
+
+        topic = broker.create("cluster", 3)
+        consumer = consume()
+        send(0)
+        os.killpg(nodes[0]["pid"], signal.SIGKILL)
+        consumer.kill()
+        consumer = consume()
+        options = follow(options)
+        restart(nodes[0])
+        send(1)
+        broker.kill()
+        broker.start()
+        for mention in old[:10]:
+            client.erase(mention["id"])
+        client.decide("same", *[mention["id"] for mention in old[10:] if mention["type"] == "person"][:2])
+        service.run("cluster", "split")
+        send(2)
+        os.killpg(nodes[1]["pid"], signal.SIGKILL)
+        restart(nodes[1])
+        options = follow(options)
+        send(3)
+        post(Service(nodes[2]["url"], token), "/v1/refit")
+        eventually(lambda: broker.committed("cluster") == len(records))
+        consumer.kill()
+        client.ingest([json.loads(base[-1])], wait=True)
+        options = follow(options)
+
+        assert sorted(entry["text"] for entry in entries(Path("bad"))) == sorted(bad)
+        expected = {json.loads(line)["id"] for line in base + records if line.startswith("{")}
+        assignment = sorted(client.assignments(int(options[1])))
+        assert [id for id, _ in assignment] == sorted(expected - {mention["id"] for mention in old[:10]})
+        service.run("export", "--epoch", options[1], "--out", "last.parquet")
+        assert sorted(warehouse.sql("SELECT id, entity FROM mentions").fetchall()) == assignment
+        assert warehouse.sql("FROM mentions EXCEPT FROM 'last.parquet'").fetchall() == []

@@ -11,7 +11,7 @@ import coref.query.index.EntityChange;
 import coref.query.index.EntityChange.Kind;
 import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
-import coref.query.shard.ChangeHistoryQuery;
+import coref.query.shard.ChangeLogQueries.FeedRow;
 import coref.query.shard.ShardClient;
 import coref.store.snapshot.Manifest;
 import java.util.ArrayList;
@@ -161,13 +161,13 @@ public final class ChangeFeed {
       }
       long end = endOf(hasDirectories ? directoryEpoch : to);
       int most = directory.isPresent() ? Math.min(lists, limit - found.size()) : lists;
-      List<ChangeHistoryQuery> rows = new ArrayList<>();
+      List<FeedRow> rows = new ArrayList<>();
       for (long list = position.list;
           list < end && rows.size() < most;
           list = skipEmpty(list + 1)) {
         int row = list == position.list ? position.row : 0;
         rows.add(
-            new ChangeHistoryQuery(
+            new FeedRow(
                 ChangeHistory.keyOf(sharding, shardOf(list), epochOf(list), kindOf(list), row)));
       }
       return client.queryAll(rows).thenCompose(answers -> take(position, answers));
@@ -176,7 +176,7 @@ public final class ChangeFeed {
     private CompletableFuture<Void> readDirectory(long epoch) {
       Sharding then = snapshot.shardingOf(epoch);
       return client
-          .query(new ChangeHistoryQuery(ChangeDirectory.keyOf(then, epoch)))
+          .query(new FeedRow(ChangeDirectory.keyOf(then, epoch)))
           .thenAccept(
               answer -> {
                 directory = ChangeDirectory.fromRow(then, answer.row());
@@ -202,8 +202,8 @@ public final class ChangeFeed {
     }
 
     private CompletableFuture<ResultPage<EntityChange>> take(
-        FeedPosition position, List<ChangeHistoryQuery.Answer> answers) {
-      for (ChangeHistoryQuery.Answer answer : answers) {
+        FeedPosition position, List<FeedRow.Answer> answers) {
+      for (FeedRow.Answer answer : answers) {
         ByteReader in = new ByteReader(answer.row());
         for (int index = 0; in.hasMore(); index++) {
           if (isFull()) {

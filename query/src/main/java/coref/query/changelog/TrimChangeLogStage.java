@@ -7,12 +7,13 @@ import coref.inference.dataflow.Stage;
 import coref.inference.schema.IndexTables;
 import coref.store.changelog.ChangeLogState;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
 import java.util.List;
 
 /**
  * Stores the summary of the epoch before, and deletes some of the log's expired rows.
  *
- * @param previous null if no such epoch was published, as before a restore
+ * @param previous null if no such epoch was published, as before the restore of an export
  * @param expired the first epoch whose rows stay, or 0 if there are none to delete
  */
 public record TrimChangeLogStage(EpochSummary previous, long expired) implements Stage {
@@ -24,7 +25,10 @@ public record TrimChangeLogStage(EpochSummary previous, long expired) implements
 
   /** For a pass of the epoch that is built on this snapshot. It needs no exchange of its own. */
   public static TrimChangeLogStage after(Manifest base) {
-    boolean published = base.provenance().epochBefore(base.epoch() + 1) == base.epoch();
+    Provenance provenance = base.provenance();
+    boolean published =
+        provenance.epochBefore(base.epoch() + 1) == base.epoch()
+            || !provenance.inheritedEpochs().isEmpty();
     return new TrimChangeLogStage(
         published ? EpochSummary.of(base) : null, base.changeLog().firstEpochToKeep());
   }

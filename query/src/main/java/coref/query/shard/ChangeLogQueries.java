@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
@@ -32,7 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** What a shard can say from the log of changed mentions. */
+/** What a shard can say of the changes to mentions and entities. */
 public final class ChangeLogQueries {
   /**
    * It writes a mention with the bytes that an export has, so that it is short enough to be read.
@@ -286,6 +287,40 @@ public final class ChangeLogQueries {
         began = in.varint();
       }
       return stays;
+    }
+  }
+
+  /**
+   * One row of the {@link coref.query.index.ChangeHistory}, which is empty if there is none, and
+   * whether another follows.
+   */
+  public record FeedRow(long key) implements ShardQuery<FeedRow.Answer> {
+    public record Answer(byte[] row, boolean more) {}
+
+    @Override
+    public Kind kind() {
+      return Kind.CHANGE_HISTORY;
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+      out.fixed64(key);
+    }
+
+    static FeedRow readFrom(ByteReader in) {
+      return new FeedRow(in.fixed64());
+    }
+
+    @Override
+    public void answer(ShardLookup shard, ByteWriter out) {
+      byte[] row = shard.rows().get(IndexTables.HISTORY, key);
+      boolean more = row != null && shard.rows().get(IndexTables.HISTORY, key + 1) != null;
+      out.bytes(row == null ? new byte[0] : row).varint(more ? 1 : 0);
+    }
+
+    @Override
+    public Answer readAnswer(ByteReader in) {
+      return new Answer(in.bytes(), in.varint() == 1);
     }
   }
 

@@ -3,7 +3,7 @@ package coref.server.local;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.distributor.EpochLoop;
-import coref.query.shard.ShardTransport;
+import coref.query.transport.ShardTransport;
 import coref.server.gateway.backend.Deployment;
 import coref.server.shards.ShardReadRequest;
 import coref.server.shards.ShardServer;

@@ -90,6 +90,14 @@ class BackupRestoreTest {
         .isEqualTo(trail);
     assertThat(fresh.clientWith(token).get("/v1/search?name=Person").path("entities")).isNotEmpty();
 
+    String sinceBackup = "/v1/changes?from=" + snapshot.path("published_at").asText();
+    assertThat(fresh.client.get(sinceBackup).path("from")).isEqualTo(snapshot.path("epoch"));
+    assertThatThrownBy(
+            () -> fresh.client.get(sinceBackup + "&history=" + snapshot.path("history").asText()))
+        .hasMessageContaining("forked");
+    assertThat(fresh.client.sizeOf("/v1/changes/mentions?from=" + snapshot.path("epoch"))).isZero();
+    assertThat(fresh.client.sizeOf("/v1/changes/mentions?from=1")).isPositive();
+
     // Later changes outrank the restored ones.
     fresh.setRights("ana", "read", "erase");
     fresh.client.delete("/v1/decisions/" + standing);

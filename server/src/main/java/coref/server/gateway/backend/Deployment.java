@@ -1,6 +1,6 @@
 package coref.server.gateway.backend;
 
-import coref.query.shard.ShardTransport;
+import coref.query.transport.ShardTransport;
 import coref.store.AccessStore;
 import coref.store.Storage;
 import coref.store.log.IngestLog;

@@ -21,7 +21,8 @@ record EpochRange(long from, long to) {
    */
   static CompletableFuture<EpochRange> of(
       EpochOrTime from, EpochOrTime to, String history, ChangeLogReader log) {
-    requireHistory(log.snapshot(), history, from.epoch());
+    // A time does not say how far a follower of an earlier history has read.
+    requireHistory(log.snapshot(), history, from.time() == null ? from.epoch() : Long.MAX_VALUE);
     return from.epochIn(log)
         .thenCombine(to.epochIn(log), EpochRange::new)
         .thenApply(range -> range.checked(log.snapshot()));

@@ -10,7 +10,7 @@ import coref.query.changes.ChangeLogReader;
 import coref.query.results.HandleRange;
 import coref.query.shard.ChangeLogQueries.Stay;
 import coref.query.shard.ShardClient;
-import coref.query.shard.ShardTransport;
+import coref.query.transport.ShardTransport;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.endpoints.QueryEndpoints;

@@ -1,10 +1,10 @@
-package coref.query.shard;
+package coref.query.transport;
 
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Carries a request to {@link ShardQueryHandler#answer} on some copy of a shard, and the reply
- * back.
+ * Carries a request to {@link coref.query.shard.ShardQueryHandler#answer} on some copy of a shard,
+ * and the reply back.
  */
 public interface ShardTransport {
   /** A request changes nothing and has one reply in an epoch, so it may be sent more than once. */
