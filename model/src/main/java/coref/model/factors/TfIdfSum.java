@@ -20,7 +20,7 @@ import java.util.Arrays;
  */
 final class TfIdfSum {
   /** In nats: what two texts earn for each square nat of their dot product. */
-  private static final double WEIGHT = 1.0 / 16;
+  private static final double WEIGHT = 1.0 / Double.parseDouble(System.getProperty("w", "16"));
 
   /** In nats: the exponent reaches 1, and grows no further, with e to this power of namesakes. */
   private static final double MAX_LOG_NAME_ENTITIES = 10;
@@ -31,6 +31,7 @@ final class TfIdfSum {
   /** The roots of the chance levels have this many steps for each unit of a word's weight. */
   private static final int STEPS = 16;
 
+static final double DIV = Double.parseDouble(System.getProperty("d", "10")), CAP = Double.parseDouble(System.getProperty("c", "1")), KP = Double.parseDouble(System.getProperty("kp", "1"));
   private final TokenBag words;
   private long texts;
 
@@ -91,7 +92,7 @@ final class TfIdfSum {
             * pairs
             / (2 * WeightedValue.PER_NAT * WeightedValue.PER_NAT)
             * Math.min(1, MAX_PAIRED / texts);
-    double exponent = bearers / (MAX_LOG_NAME_ENTITIES * WeightedValue.PER_NAT * texts);
+    double exponent = Math.min(CAP, bearers / (DIV * WeightedValue.PER_NAT * texts));
     return Math.round(FixedPoint.NAT * nats / StrictMath.pow(texts / 2.0, exponent));
   }
 
@@ -134,7 +135,7 @@ final class TfIdfSum {
   long[] keys(long name, int most) {
     long[] ranked = new long[words.compact().size()];
     Arrays.setAll(
-        ranked, i -> (words.tokenAt(i) / TokenBag.sum(words.statsAt(i))) << 32 | words.tokenAt(i));
+        ranked, i -> (long) (words.tokenAt(i) / Math.pow(TokenBag.sum(words.statsAt(i)), KP)) << 32 | words.tokenAt(i));
     Arrays.sort(ranked);
     return Arrays.stream(ranked)
         .limit(most)
