@@ -117,6 +117,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Values, filings and pages on one kind of list](values-filings-and-pages.md)
 - [Screening: finding aliases without a new table](screening-aliases.md)
 - [Confidence, the review queue, strictness and learning from answers](confidence.md)
+- [Text: more keys, many namesakes, and inflected names](namesakes-and-endings.md)
 
 **The promises**
 

@@ -14,16 +14,16 @@ import java.util.Arrays;
  *
  * <p>The total is divided by n^g, for n texts. Two equal groups then gain by a merge only if the
  * texts of one resemble those of the other 2^g - 1 times as much as they resemble each other. The
- * exponent grows with the number of entities that have the name: it is 0.07 for two and 0.23 for
- * ten. So a frequently named person may have many subjects, while a hundred namesakes in one trade
- * stay apart.
+ * exponent grows with the number of entities that have the name: it is 0.07 for two, 0.23 for ten,
+ * and at most 0.3. So a frequently named person may have many subjects, while a hundred namesakes
+ * in one trade stay apart.
  */
 final class TfIdfSum {
   /** In nats: what two texts earn for each square nat of their dot product. */
-  private static final double WEIGHT = 1.0 / Double.parseDouble(System.getProperty("w", "16"));
+  private static final double WEIGHT = 1.0 / 16;
 
-  /** In nats: the exponent reaches 1, and grows no further, with e to this power of namesakes. */
-  private static final double MAX_LOG_NAME_ENTITIES = 10;
+  /** In nats: the exponent would reach 1 with e to this power of namesakes. */
+  static final double MAX_LOG_NAME_ENTITIES = 10;
 
   /** Beyond this many texts, each earns no more, or one could outweigh an analyst's decision. */
   private static final double MAX_PAIRED = 1 << 15;
@@ -31,7 +31,6 @@ final class TfIdfSum {
   /** The roots of the chance levels have this many steps for each unit of a word's weight. */
   private static final int STEPS = 16;
 
-static final double DIV = Double.parseDouble(System.getProperty("d", "10")), CAP = Double.parseDouble(System.getProperty("c", "1")), KP = Double.parseDouble(System.getProperty("kp", "1"));
   private final TokenBag words;
   private long texts;
 
@@ -66,8 +65,8 @@ static final double DIV = Double.parseDouble(System.getProperty("d", "10")), CAP
   }
 
   /** Of one text, which has this dot product with a random one. */
-  static TfIdfSum of(TokenBag words, double chance, double namesakes) {
-    int bearers = WeightedValue.units(Math.min(MAX_LOG_NAME_ENTITIES, StrictMath.log1p(namesakes)));
+  static TfIdfSum of(TokenBag words, double chance, double logNamesakes) {
+    int bearers = WeightedValue.units(logNamesakes);
     return new TfIdfSum(words, 1, Math.round(STEPS * Math.sqrt(chance)), bearers);
   }
 
@@ -92,7 +91,7 @@ static final double DIV = Double.parseDouble(System.getProperty("d", "10")), CAP
             * pairs
             / (2 * WeightedValue.PER_NAT * WeightedValue.PER_NAT)
             * Math.min(1, MAX_PAIRED / texts);
-    double exponent = Math.min(CAP, bearers / (DIV * WeightedValue.PER_NAT * texts));
+    double exponent = bearers / (MAX_LOG_NAME_ENTITIES * WeightedValue.PER_NAT * texts);
     return Math.round(FixedPoint.NAT * nats / StrictMath.pow(texts / 2.0, exponent));
   }
 
@@ -135,7 +134,7 @@ static final double DIV = Double.parseDouble(System.getProperty("d", "10")), CAP
   long[] keys(long name, int most) {
     long[] ranked = new long[words.compact().size()];
     Arrays.setAll(
-        ranked, i -> (long) (words.tokenAt(i) / Math.pow(TokenBag.sum(words.statsAt(i)), KP)) << 32 | words.tokenAt(i));
+        ranked, i -> (words.tokenAt(i) / TokenBag.sum(words.statsAt(i))) << 32 | words.tokenAt(i));
     Arrays.sort(ranked);
     return Arrays.stream(ranked)
         .limit(most)

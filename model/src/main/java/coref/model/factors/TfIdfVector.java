@@ -16,8 +16,12 @@ public final class TfIdfVector {
   /** More words add little but bytes. */
   private static final int MAX_WORDS = 64;
 
-static final double REF = Double.parseDouble(System.getProperty("r", "35")), NP = Double.parseDouble(System.getProperty("n", "0"));
-static final double A = Double.parseDouble(System.getProperty("a", "0"));
+  /**
+   * Of hundreds of namesakes, several are in one trade, and their texts are more alike than random
+   * ones. Each further nat of namesakes adds this share to the chance level.
+   */
+  private static final double CHANCE_PER_NAT = 0.6;
+
   private TfIdfVector() {}
 
   /**
@@ -57,20 +61,19 @@ static final double A = Double.parseDouble(System.getProperty("a", "0"));
     }
     rarestFirst.sort(null);
     long[] entries = new long[Math.min(rarestFirst.size(), MAX_WORDS)];
+    TopicSettings settings = TopicSettings.of(weights);
     double chance = 0;
-    double sq = 0;
-    for (int i = 0; i < entries.length; i++) { sq += Math.pow((rarestFirst.getLong(i) >> 32) / 8.0, 2); }
-    double scale = Math.min(2, Math.pow(REF / Math.sqrt(sq), NP));
     for (int i = 0; i < entries.length; i++) {
       long weight = -(rarestFirst.getLong(i) >> 32);
-      entries[i] = rarestFirst.getLong(i) << 32 | Math.max(1, Math.round(weight * scale));
-      chance += scale * scale * weight * weight * StrictMath.exp((double) -weight / WeightedValue.PER_NAT);
+      entries[i] = rarestFirst.getLong(i) << 32 | weight;
+      chance += weight * weight * StrictMath.exp((double) -weight / WeightedValue.PER_NAT);
     }
     double namesakes = StrictMath.exp(weights.uniqueIdf() - name.nats());
-    chance *= 1 + A * Math.max(0, Math.log1p(namesakes) - 10 * TfIdfSum.CAP);
- if (Boolean.getBoolean("dbg") && Math.random() < .0005) System.out.println(namesakes + " " + chance / 64 + " " + Math.sqrt(sq));
+    double logNamesakes = Math.min(TfIdfSum.MAX_LOG_NAME_ENTITIES, StrictMath.log1p(namesakes));
+    double counted = Math.min(logNamesakes, settings.maxLogNamesakes());
+    chance *= 1 + CHANCE_PER_NAT * (logNamesakes - counted);
     return new TopicFactor(
         Hashes.of(name.words().joined()),
-        TfIdfSum.of(TokenBag.of(entries, entries.length), chance, namesakes));
+        TfIdfSum.of(TokenBag.of(entries, entries.length), chance, counted));
   }
 }

@@ -10,8 +10,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * How one source writes the dates and identifiers of one type of mention. The fit infers these
- * rules first, so that no estimate rests on a misread value.
+ * How one source writes the names, dates and identifiers of one type of mention. The fit infers
+ * these rules first, so that no estimate rests on a misread value.
  *
  * @param placeholderDates those that stand for "unknown", as {@link DateLayout#paddedDigits}
  * @param identifierKinds by {@linkplain AttributeKeys#identity key}: the {@linkplain
@@ -22,13 +22,18 @@ public record ReadingRules(
     DateLayout dates,
     Set<String> placeholderDates,
     Map<String, Integer> identifierKinds,
-    boolean codesNeedNoDigit) {
+    boolean codesNeedNoDigit,
+    NameEndings nameEndings) {
   /** The key that always holds identifiers, of the main kind. */
   public static final String IDENTIFIER = "identifier";
 
   /** For a mention of which nothing is known. */
   public static final ReadingRules USUAL =
-      new ReadingRules(DateLayout.USUAL, Set.of(), Map.of(IDENTIFIER, 0), false);
+      new ReadingRules(DateLayout.USUAL, Set.of(), Map.of(IDENTIFIER, 0), false, NameEndings.NONE);
+
+  // The flags in its bytes.
+  private static final int CODES_NEED_NO_DIGIT = 1;
+  private static final int HAS_ENDINGS = 2;
 
   /** What registers enter when a date is not known, and the day 0 of Excel and of SQL Server. */
   private static final Set<String> USUAL_PLACEHOLDERS =
@@ -64,7 +69,13 @@ public record ReadingRules(
     new TreeSet<>(placeholderDates).forEach(out::string);
     out.varint(identifierKinds.size());
     new TreeMap<>(identifierKinds).forEach((key, kind) -> out.string(key).varint(kind));
-    out.varint(codesNeedNoDigit ? 1 : 0);
+    Set<String> endings = new TreeSet<>(nameEndings.endings());
+    out.varint(
+        (codesNeedNoDigit ? CODES_NEED_NO_DIGIT : 0) | (endings.isEmpty() ? 0 : HAS_ENDINGS));
+    if (!endings.isEmpty()) {
+      out.varint(endings.size());
+      endings.forEach(out::string);
+    }
   }
 
   public static ReadingRules read(ByteReader in) {
@@ -77,6 +88,12 @@ public record ReadingRules(
     for (int left = in.items(); left > 0; left--) {
       kinds.put(in.string(), in.count());
     }
-    return new ReadingRules(dates, placeholders, kinds, in.count() == 1);
+    int flags = in.count();
+    Set<String> endings = new HashSet<>();
+    for (int left = (flags & HAS_ENDINGS) == 0 ? 0 : in.items(); left > 0; left--) {
+      endings.add(in.string());
+    }
+    return new ReadingRules(
+        dates, placeholders, kinds, (flags & CODES_NEED_NO_DIGIT) != 0, new NameEndings(endings));
   }
 }

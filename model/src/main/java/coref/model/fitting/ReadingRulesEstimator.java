@@ -3,6 +3,8 @@ package coref.model.fitting;
 import coref.model.features.AttributeKeys;
 import coref.model.features.DateLayout;
 import coref.model.features.IdentifierParser;
+import coref.model.features.NameEndingEstimator;
+import coref.model.features.NameEndings;
 import coref.model.features.ParsedName;
 import coref.model.features.ReadingRules;
 import coref.model.fitting.DateFrequencyEstimator.WrittenDates;
@@ -22,6 +24,12 @@ public final class ReadingRulesEstimator {
 
   /** A source has few ways to say that it lacks a number, so more words than this are codes. */
   private static final int MAX_FILLER_WORDS = 20;
+
+  /** In a register, stems would only make relatives' names more alike. */
+  private static final double MIN_SHARE_OF_PROSE = 0.8;
+
+  /** So many of a sample show whether its source is prose. */
+  private static final int JUDGED_MENTIONS = 500;
 
   /** Each family counts once for a date, however many mentions it has. */
   private final Set<WrittenDates> birthDates = new LinkedHashSet<>();
@@ -47,11 +55,32 @@ public final class ReadingRulesEstimator {
                 own.survey(mention, person);
               });
     }
+    NameEndings endings = nameEndings(sources);
     List<ReadingRules> rules = new ArrayList<>();
     for (Map<String, Integer> kinds : keys.kindsBySource()) {
-      rules.add(estimators.get(rules.size()).rules(kinds));
+      rules.add(estimators.get(rules.size()).rules(kinds, endings));
     }
     return rules;
+  }
+
+  /**
+   * Those of a source of prose that has most of the mentions. All sources get them, or a stem would
+   * not match another source's whole word.
+   */
+  private static NameEndings nameEndings(List<WrittenSample> sources) {
+    long all = sources.stream().mapToLong(WrittenSample::corpusSize).sum();
+    return sources.stream()
+        .filter(source -> source.corpusSize() > MIN_SHARE_OF_PROSE * all && isProse(source))
+        .map(prose -> NameEndingEstimator.estimate(prose.uniform().get(), prose.corpusSize()))
+        .findAny()
+        .orElse(NameEndings.NONE);
+  }
+
+  private static boolean isProse(WrittenSample source) {
+    List<Mention> some = source.uniform().get().limit(JUDGED_MENTIONS).toList();
+    long prose =
+        some.stream().filter(one -> one.context() != null && one.attrs().isEmpty()).count();
+    return prose > MIN_SHARE_OF_PROSE * some.size();
   }
 
   private void survey(Mention mention, boolean person) {
@@ -70,7 +99,7 @@ public final class ReadingRulesEstimator {
             });
   }
 
-  private ReadingRules rules(Map<String, Integer> identifierKinds) {
+  private ReadingRules rules(Map<String, Integer> identifierKinds, NameEndings endings) {
     DateLayout layout =
         DateLayout.infer(birthDates.stream().flatMap(it -> it.dates().stream()).toList());
     long words = codes.stream().filter(code -> code.chars().noneMatch(Character::isDigit)).count();
@@ -78,6 +107,7 @@ public final class ReadingRulesEstimator {
         layout,
         DateFrequencyEstimator.placeholders(birthDates, layout),
         identifierKinds,
-        words > MAX_FILLER_WORDS && 4 * words > codes.size());
+        words > MAX_FILLER_WORDS && 4 * words > codes.size(),
+        endings);
   }
 }

@@ -3,6 +3,7 @@ package coref.model.fitting;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.IdfTable;
 import coref.model.factors.TfIdfVector;
+import coref.model.factors.TopicSettings;
 import coref.model.features.Features;
 import coref.model.features.TokenizedField;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
@@ -67,6 +68,6 @@ final class TextIdfEstimator {
 
   void list(IdfTable table) {
     idfTable.forEach(table::put);
-    table.put(IdfKeys.LONG_TEXTS, idfTable.isEmpty() ? 0 : 1);
+    table.put(IdfKeys.LONG_TEXTS, idfTable.isEmpty() ? 0 : TopicSettings.NEWEST_EDITION);
   }
 }

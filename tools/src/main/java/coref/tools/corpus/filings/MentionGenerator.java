@@ -21,6 +21,7 @@ public final class MentionGenerator {
   private final boolean textOnly;
 
   private final boolean severalIdentifiers;
+  private final boolean inflectedNames;
 
   /** What the land registry writes for an identifier that it lacks; null if it writes nothing. */
   private final String placeholder;
@@ -34,6 +35,7 @@ public final class MentionGenerator {
     dailyPlaceholderShare = spec.placeholderShare();
     random = new SeededRandom(spec.seed()).split("clerk");
     textOnly = profile == CorpusProfile.TEXT;
+    inflectedNames = profile == CorpusProfile.NEWS;
     severalIdentifiers = profile == CorpusProfile.IDENTIFIERS;
     placeholder = profile.isVaried() ? random.split("placeholder").fillPattern("AA99999") : null;
   }
@@ -42,7 +44,7 @@ public final class MentionGenerator {
   public List<Mention> write(Filing filing) {
     SeededRandom pen = random.split(filing.first());
     return switch (filing.source()) {
-      case NEWS, PATENT, COMMITTEE -> NonRegisterSources.write(filing, pen);
+      case NEWS, PATENT, COMMITTEE -> NonRegisterSources.write(filing, inflectedNames, pen);
       case HOUSEHOLD -> List.of(HouseholdList.write(filing, pen));
       case SERIES ->
           List.of(

@@ -27,6 +27,9 @@ final class NonRegisterSources {
   /** Of the mixed profile's filings, for each of the three. */
   private static final double SHARE = 0.02;
 
+  /** Of the news profile's articles: those in a language that inflects names. */
+  private static final double INFLECTING_SHARE = 0.5;
+
   private static final int PUBLIC_FIGURES = 500;
 
   /** No register names this company of a circle. */
@@ -98,12 +101,19 @@ final class NonRegisterSources {
   }
 
   /** One mention for each party, in their order. */
-  static List<Mention> write(Filing filing, SeededRandom pen) {
+  static List<Mention> write(Filing filing, boolean mayInflect, SeededRandom pen) {
+    SeededRandom grammar = pen.split("grammar");
+    boolean inflects = mayInflect && grammar.chance(INFLECTING_SHARE);
     List<Mention> mentions = new ArrayList<>();
     for (int party = 0; party < filing.parties().size(); party++) {
       mentions.add(
           switch (filing.source()) {
-            case NEWS -> inNews(filing, party, pen);
+            case NEWS ->
+                inNews(
+                    filing,
+                    party,
+                    inflects ? GrammaticalCase.draw(grammar) : GrammaticalCase.NOMINATIVE,
+                    pen);
             case PATENT -> inventor(filing, party, pen);
             default -> committee(filing, pen);
           });
@@ -111,15 +121,15 @@ final class NonRegisterSources {
     return mentions;
   }
 
-  private static Mention inNews(Filing filing, int party, SeededRandom pen) {
+  private static Mention inNews(Filing filing, int party, GrammaticalCase form, SeededRandom pen) {
     Person person = (Person) filing.parties().get(party);
     boolean again = filing.parties().stream().limit(party).anyMatch(p -> p.id() == person.id());
     PersonName name = person.name(filing.date());
-    String family = name.family().usual();
+    String family = form.inflect(name.family().usual());
     String written =
         again && pen.chance(0.8)
             ? (pen.chance(0.75) ? "" : person.isWoman() ? "Ms " : "Mr ") + family
-            : name.given().spell(pen, 0.2) + " " + family;
+            : form.inflect(name.given().spell(pen, 0.2)) + " " + family;
     // What follows the first mention tells less of who it is.
     String text =
         text("news", person.community(), pen.nextBetween(25, 60), again ? 0.03 : 0.2, pen);
