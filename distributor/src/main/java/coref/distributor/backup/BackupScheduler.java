@@ -246,11 +246,7 @@ public final class BackupScheduler implements AutoCloseable {
   }
 
   private String ownerOf(BackupState state) throws IOException {
-    return (Long.toHexString(state.service())
-            + " "
-            + storage.pointer().latest().provenance().historyId()
-            + " "
-            + source.location())
+    return (state.ownerPrefix(storage.pointer().latest().provenance()) + " " + source.location())
         .strip();
   }
 

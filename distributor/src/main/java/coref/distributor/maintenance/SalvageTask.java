@@ -7,14 +7,18 @@ import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Goes on without files that have lost every replica. Derived tables are rebuilt unasked. If a part
- * of the record or of the log is lost, epochs stop until an operator agrees to give it up.
+ * Goes on without files that have lost every replica. What a backup has is taken from there, and
+ * derived tables are rebuilt, both unasked. If another part of the record or of the log is lost,
+ * epochs stop until an operator agrees to give it up.
  */
 final class SalvageTask implements MaintenanceTask {
+  private static final Duration BACKUP_CHECK_INTERVAL = Duration.ofSeconds(30);
+
   private final Storage storage;
   private final DataLossMonitor monitor;
   private final Supplier<Salvager> salvager;
@@ -22,6 +26,12 @@ final class SalvageTask implements MaintenanceTask {
 
   /** What this turn has to deal with. */
   private DataLoss loss = DataLoss.NONE;
+
+  /** Whether backups have all of it that cannot be made again. */
+  private boolean backedUp;
+
+  private DataLoss lookedFor = DataLoss.NONE;
+  private long lookedAt;
 
   SalvageTask(Storage storage, DataLossMonitor monitor, Supplier<Salvager> salvager) {
     this.storage = storage;
@@ -32,9 +42,23 @@ final class SalvageTask implements MaintenanceTask {
   @Override
   public Optional<Problem> status(Manifest published) throws IOException {
     loss = monitor.onPublished(published);
-    return loss.irreplaceable().isEmpty() || storage.pointer().requests().consent().covers(loss)
+    backedUp = !loss.irreplaceable().isEmpty() && isBackedUp(published);
+    return loss.irreplaceable().isEmpty()
+            || backedUp
+            || storage.pointer().requests().consent().covers(loss)
         ? Optional.empty()
         : Optional.of(new Problem("LostLedgers", loss.advice(), /* stopsEpochs= */ true));
+  }
+
+  /** This reads the copies, so it is repeated for the same loss only now and then. */
+  private boolean isBackedUp(Manifest published) throws IOException {
+    if (loss.equals(lookedFor) && System.nanoTime() - lookedAt < BACKUP_CHECK_INTERVAL.toNanos()) {
+      return backedUp;
+    }
+    DataLoss remainder = salvager.get().withoutBackedUp(published, loss);
+    lookedFor = loss;
+    lookedAt = System.nanoTime();
+    return remainder.irreplaceable().isEmpty();
   }
 
   @Override
@@ -46,6 +70,10 @@ final class SalvageTask implements MaintenanceTask {
   @Override
   public Manifest step(Turn turn, NextEpoch epoch)
       throws IOException, InterruptedException, DeposedException {
+    if (backedUp) {
+      return PurgeTask.restartedAfterRebuild(
+          epoch.buildOn(salvager.get().repair(turn.published(), loss)));
+    }
     monitor.confirmForSalvage(loss);
     ReadableParts readable = new ReadableParts(storage, loss, turn.published().cut(), turn.cut());
     Manifest next = epoch.buildOn(salvager.get().salvage(turn.published(), loss));

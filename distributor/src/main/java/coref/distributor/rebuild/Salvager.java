@@ -3,6 +3,7 @@ package coref.distributor.rebuild;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import coref.distributor.backup.BackupRepair;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Sharding;
@@ -79,15 +80,39 @@ public final class Salvager {
     this.rebuilder = rebuilder;
   }
 
+  /** The part of the loss that no backup of this service makes good. */
+  public DataLoss withoutBackedUp(Manifest published, DataLoss dataLoss) throws IOException {
+    return new BackupRepair(environment.storage(), workers, published).remainderOf(dataLoss);
+  }
+
+  /**
+   * As {@link #salvage}, for a loss to which nobody has agreed. It fails rather than give anything
+   * up.
+   */
+  public Manifest repair(Manifest published, DataLoss dataLoss) throws IOException {
+    BackupRepair backups = new BackupRepair(environment.storage(), workers, published);
+    DataLoss remainder = backups.remainderOf(dataLoss);
+    if (!remainder.irreplaceable().isEmpty()) {
+      throw new IOException("The backups no longer give all of the lost segments");
+    }
+    return withoutLosses(backups.repair(dataLoss), remainder, backups);
+  }
+
   /** The log has to be cut again afterwards, since what survives of it has been appended anew. */
   public Manifest salvage(Manifest published, DataLoss dataLoss) throws IOException {
     // An upload that waits would be dropped once the log's survivors are published.
     Optional<SnapshotRebuilder.RebuildJob> restore =
         published.isEmpty() ? rebuilder.jobFor(published, true) : Optional.empty();
-    return withoutLosses(restore.isEmpty() ? published : restore.get().run(), dataLoss);
+    Manifest base = restore.isEmpty() ? published : restore.get().run();
+    BackupRepair backups = new BackupRepair(environment.storage(), workers, base);
+    return withoutLosses(backups.repair(dataLoss), backups.remainderOf(dataLoss), backups);
   }
 
-  private Manifest withoutLosses(Manifest published, DataLoss dataLoss) throws IOException {
+  private Manifest withoutLosses(Manifest published, DataLoss dataLoss, BackupRepair backups)
+      throws IOException {
+    if (dataLoss.ledgers().isEmpty() && !published.needsUpgrade()) {
+      return published;
+    }
     LOG.warn("epoch {}: going on without {}", published.epoch() + 1, dataLoss.ledgers());
     Set<Long> lostBlobs =
         dataLoss.ledgers().stream()
@@ -101,6 +126,9 @@ public final class Salvager {
     long salt = new SecureRandom().nextLong();
     environment.storage().access().appendAudit(Orders.startOfSalvage(salt));
     Orders orders = Orders.read(environment.storage().access(), published.provenance());
+    if (!orders.gaps().isEmpty()) {
+      backups.addOrdersTo(orders);
+    }
     // After the orders, each of which is therefore in this cut or in the snapshot.
     Cut cut = environment.storage().log().cut(published.cut());
     dropWaiting(orders, published.cut(), cut, dataLoss);
@@ -112,7 +140,7 @@ public final class Salvager {
               TableFamily.DIRECTORY::equals,
               () ->
                   rebuilder.rebuild(
-                      repairRecord(published, dataLoss, lostBlobs, orders, parts),
+                      repairRecord(published, dataLoss, lostBlobs, orders, backups, parts),
                       lostBlobs::contains));
     } else if (!lostBlobs.isEmpty() || base.needsUpgrade()) {
       base = rebuilder.rebuildMakingRoom(base, lostBlobs::contains);
@@ -229,7 +257,12 @@ public final class Salvager {
   }
 
   private Manifest repairRecord(
-      Manifest published, DataLoss dataLoss, Set<Long> lost, Orders orders, Counters listParts)
+      Manifest published,
+      DataLoss dataLoss,
+      Set<Long> lost,
+      Orders orders,
+      BackupRepair backups,
+      Counters listParts)
       throws IOException {
     boolean allEntitiesSurvive = true;
     Map<Integer, List<Segment>> damaged = new TreeMap<>();
@@ -262,7 +295,9 @@ public final class Salvager {
               new RewriteRecordStage(
                   published.epoch() + 1,
                   damaged,
-                  lostSegments(environment.storage().pointer(), published, dataLoss),
+                  backups.withOlderRecords(
+                      lostSegments(environment.storage().pointer(), published, dataLoss),
+                      earliestUsable(published)),
                   Set.of()));
       rewritten = WriteSegmentsStage.rewrittenStacks(notes);
       notes.payloads().forEach(note -> listParts.addPayload(RewriteRecordStage.listIn(note)));
@@ -305,9 +340,7 @@ public final class Salvager {
    */
   static Map<Long, LostSegment> lostSegments(
       EpochPointer pointer, Manifest published, DataLoss dataLoss) throws IOException {
-    Provenance.SalvageInfo last = published.provenance().salvage();
-    long earliest =
-        Math.max(published.erasures().rewrittenEpoch(), last == null ? 0 : last.epoch());
+    long earliest = earliestUsable(published);
     List<DataLoss.LostLedger> sought =
         new ArrayList<>(dataLoss.only(Kind.RECORD::equals).ledgers());
     Map<Long, LostSegment> lost = new TreeMap<>();
@@ -342,6 +375,11 @@ public final class Salvager {
       }
     }
     return lost;
+  }
+
+  private static long earliestUsable(Manifest published) {
+    Provenance.SalvageInfo last = published.provenance().salvage();
+    return Math.max(published.erasures().rewrittenEpoch(), last == null ? 0 : last.epoch());
   }
 
   /** Empty unless that epoch is retained, and in this format. */

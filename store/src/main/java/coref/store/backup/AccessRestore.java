@@ -68,11 +68,15 @@ public final class AccessRestore {
    * Every erasure and revocation that the service had acknowledged, given where its data came from.
    */
   public List<LogEntry> erasuresAndRevocations(Provenance provenance) throws IOException {
-    Orders orders = Orders.read(this::recordsFrom, provenance);
+    Orders orders = orders(provenance);
     return Stream.concat(
             LogEntry.of(orders.erasures().stream().map(Mention::tombstone).toList()).stream(),
             orders.decisions().stream().filter(DecisionEvent::revokes).distinct().map(LogEntry::of))
         .toList();
+  }
+
+  public Orders orders(Provenance provenance) throws IOException {
+    return Orders.read(this::recordsFrom, provenance);
   }
 
   private List<AuditRecord> recordsFrom(long from) throws IOException {

@@ -214,6 +214,16 @@ public record Backup(String address, String owner, BackupTarget target) {
     }
   }
 
+  /** It reads the whole file. */
+  public boolean hasIntact(Segment segment) throws IOException {
+    try {
+      copy(segment, OutputStream.nullOutputStream());
+      return true;
+    } catch (BackupRefusedException damaged) {
+      return false;
+    }
+  }
+
   /** Writes out a segment's bytes, and then fails unless they were the right ones. */
   void copy(Segment segment, OutputStream out) throws IOException {
     try (CheckedInputStream in = new CheckedInputStream(get(segmentFile(segment)), new CRC32C())) {

@@ -23,7 +23,7 @@ public record BackupRetention(List<PointName> points, List<PointName> whole) {
    */
   public static BackupRetention of(List<PointName> all, Duration period) {
     PointName newest = all.get(all.size() - 1);
-    long since = newest.takenAt() - period.toMillis();
+    long lastTooOld = lastBefore(period, all);
     List<PointName> points = new ArrayList<>();
     List<PointName> whole = new ArrayList<>();
     for (PointName point : all) {
@@ -31,7 +31,7 @@ public record BackupRetention(List<PointName> points, List<PointName> whole) {
         continue;
       }
       if (whole.isEmpty() || staysWhole(point, whole.get(whole.size() - 1), newest)) {
-        if (point.takenAt() <= since) {
+        if (point.number() <= lastTooOld) {
           points.clear();
           whole.clear();
         }
@@ -49,6 +49,19 @@ public record BackupRetention(List<PointName> points, List<PointName> whole) {
   private static boolean staysWhole(PointName point, PointName previous, PointName newest) {
     return stepsBetween(point, newest, HOUR) <= 1
         || stepsBetween(previous, point, stepsBetween(point, newest, DAY) <= 1 ? HOUR : DAY) != 0;
+  }
+
+  /**
+   * The number of the last point that is as old as the period, or -1. The time between two points
+   * counts as half of the period at most, so one jump of a clock cannot expire all older ones.
+   */
+  private static long lastBefore(Duration period, List<PointName> all) {
+    int at = all.size() - 1;
+    for (long age = 0; age < period.toMillis() && at >= 0; at--) {
+      long gap = at == 0 ? 0 : all.get(at).takenAt() - all.get(at - 1).takenAt();
+      age += Math.max(0, Math.min(gap, period.toMillis() / 2));
+    }
+    return at < 0 ? -1 : all.get(at).number();
   }
 
   private static long stepsBetween(PointName earlier, PointName later, long millis) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.store.snapshot.OperatorRequests;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -45,6 +46,11 @@ public record BackupState(long service, long counter, List<TargetState> targets)
         return next;
       }
     }
+  }
+
+  /** How the owner of each of this service's backups begins. */
+  public String ownerPrefix(Provenance provenance) {
+    return Long.toHexString(service) + " " + provenance.historyId();
   }
 
   public Optional<TargetState> target(String address) {

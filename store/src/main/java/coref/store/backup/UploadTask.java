@@ -6,7 +6,6 @@ import coref.store.log.IngestLog;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,7 +23,7 @@ public record UploadTask(
     Backup backup = Backup.openOwn(address, owner);
     long bytes = 0;
     for (Segment segment : segments) {
-      if (!checksFirst || !isIntact(segment, backup)) {
+      if (!checksFirst || !backup.hasIntact(segment)) {
         cache.withIntactFile(
             segment, file -> backup.target().put(Backup.segmentFile(segment), file));
         bytes += segment.bytes();
@@ -40,15 +39,6 @@ public record UploadTask(
       }
     }
     return bytes;
-  }
-
-  private static boolean isIntact(Segment segment, Backup backup) throws IOException {
-    try {
-      backup.copy(segment, OutputStream.nullOutputStream());
-      return true;
-    } catch (BackupRefusedException damaged) {
-      return false;
-    }
   }
 
   public byte[] toBytes() {
