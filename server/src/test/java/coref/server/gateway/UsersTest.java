@@ -75,7 +75,10 @@ class UsersTest {
       for (Route route : fixture.gateway.routes()) {
         TestResponse answer =
             send(token, route.method(), route.path().replaceAll("\\{.*}", "0"), "");
-        if (right == Right.ADMIN && route.path().endsWith("/superseded")) {
+        boolean copiesMentions =
+            route.path().endsWith("/superseded")
+                || (route.method() + route.path()).equals("POST/v1/backups");
+        if (right == Right.ADMIN && copiesMentions) {
           assertThat(detail(answer, 403)).contains("needs the right \"read", "has only: admin");
         } else if (route.right() == null || route.right().isMetBy(Set.of(right))) {
           assertThat(answer.status()).as(route.path()).isNotIn(401, 403).isLessThan(500);
