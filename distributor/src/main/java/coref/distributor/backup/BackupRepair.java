@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes from the service's own backups what a salvage would otherwise give up or rebuild. A backup
- * that cannot be read is passed over, so that it never keeps a salvage from going on.
+ * Takes from the service's own backups what a salvage would otherwise give up or rebuild. Nothing
+ * of the record is given up while a backup cannot be read.
  */
 public final class BackupRepair {
   private static final Logger LOG = LoggerFactory.getLogger(BackupRepair.class);
@@ -47,6 +47,9 @@ public final class BackupRepair {
   private final DownloadStage.Downloads copied =
       new DownloadStage.Downloads(new HashMap<>(), new TreeMap<>());
 
+  /** The last failure to read a backup, or null. */
+  private IOException unreadable;
+
   /** For one attempt at the epoch after this snapshot. */
   public BackupRepair(Storage storage, EpochWorkers.Factory workers, Manifest published)
       throws IOException {
@@ -54,8 +57,7 @@ public final class BackupRepair {
     this.workers = workers;
     this.published = published;
     BackupState state = BackupState.read(storage.pointer().requests());
-    for (TargetState target :
-        state.targets().stream().filter(it -> it.contents() != null).toList()) {
+    for (TargetState target : state.targets().stream().filter(TargetState::hasBackup).toList()) {
       try {
         Backup backup = Backup.open(target.address());
         if (backup.owner().startsWith(state.ownerPrefix(published.provenance()))) {
@@ -67,7 +69,11 @@ public final class BackupRepair {
     }
   }
 
-  private static void passOver(String address, IOException failure) {
+  private void passOver(String address, IOException failure) {
+    // Any user can read this in the status, so it does not name the target.
+    unreadable =
+        new IOException(
+            "A backup may have what is lost, and cannot be read. Mend its target, or give it up with `coref backup --forget`");
     LOG.warn("The salvage cannot read the backup in {}: {}", address, failure.toString());
   }
 
@@ -117,9 +123,15 @@ public final class BackupRepair {
                 it ->
                     it.epoch() >= earliest
                         && it.provenance().format().equals(published.provenance().format()));
-    if (saved.isEmpty()) {
-      return lost;
+    Map<Long, LostSegment> better = saved.isEmpty() ? lost : withRecordsOf(saved.get(), lost);
+    if (unreadable != null) {
+      throw unreadable;
     }
+    return better;
+  }
+
+  private Map<Long, LostSegment> withRecordsOf(Manifest saved, Map<Long, LostSegment> lost)
+      throws IOException {
     List<Segment> current = published.segments().stream().flatMap(List::stream).toList();
     Set<Long> sound =
         current.stream().map(Segment::blob).filter(it -> !lost.containsKey(it)).collect(toSet());
@@ -128,8 +140,7 @@ public final class BackupRepair {
       LostSegment known = lost.get(segment.blob());
       if (known != null && !better.containsKey(segment.blob())) {
         List<Segment> then =
-            Segment.recordOf(
-                saved.get().segments().get(saved.get().sharding().shardOf(segment.firstKey())));
+            Segment.recordOf(saved.segments().get(saved.sharding().shardOf(segment.firstKey())));
         List<Segment> before =
             readableBytes(then, sound) > readableBytes(known.before(), sound)
                 ? then

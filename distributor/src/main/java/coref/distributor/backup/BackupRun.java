@@ -6,6 +6,7 @@ import coref.inference.schema.ResolutionState;
 import coref.store.Storage;
 import coref.store.backup.AccessArchive;
 import coref.store.backup.Backup;
+import coref.store.backup.BackupGarbage;
 import coref.store.backup.BackupInventory;
 import coref.store.backup.BackupPoint;
 import coref.store.backup.BackupPoint.PublishedCut;
@@ -32,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,17 +47,25 @@ final class BackupRun {
   private static final Logger LOG = LoggerFactory.getLogger(BackupRun.class);
   private static final int PROGRESS_SECONDS = 2;
 
+  /**
+   * @param isClosed whether another scheduler may have taken over in this process
+   */
+  record Supervisor(Runnable onProgress, BooleanSupplier isClosed) {}
+
   private final Storage storage;
   private final BackupSource source;
   private final HeldHistory held;
   private final Backup backup;
   private final AccessArchive access;
   private final TargetState target;
-  private final Runnable onProgress;
+  private final Supervisor supervisor;
   private final UploadDispatcher uploads;
 
   /** What this process has stored itself. */
   private long ownBytes;
+
+  /** A time after its snapshot was read, and before the log was cut. */
+  private long takenAt;
 
   BackupRun(
       Storage storage,
@@ -64,35 +74,46 @@ final class BackupRun {
       Backup backup,
       AccessArchive access,
       TargetState target,
-      Runnable onProgress) {
+      Supervisor supervisor) {
     this.storage = storage;
     this.source = source;
     this.held = held;
     this.backup = backup;
     this.access = access;
     this.target = target;
-    this.onProgress = onProgress;
+    this.supervisor = supervisor;
     this.uploads = new UploadDispatcher(source.uploaders(), backup);
   }
 
   /** Returns false if a purge has taken away what it was copying, so that it has to begin again. */
   boolean run() throws IOException, InterruptedException, DeposedException {
 
-    BackupInventory stored = new BackupInventory(backup);
     List<PointName> points = new ArrayList<>(backup.points());
     Optional<PointName> previous = points.stream().reduce((earlier, later) -> later);
     requireNotBehind(previous);
     long found = previous.map(PointName::number).orElse(0L);
     change(it -> it.contents() == null ? it.with(BackupContents.NONE.withLastPoint(found)) : it);
+    if (points.isEmpty() && target.hasBackup()) {
+      // The target was emptied, so the status must no longer tell of a backup there.
+      change(it -> it.with(BackupContents.NONE.withLastPoint(it.contents().lastPoint())));
+    }
     long number =
         BackupState.update(storage.pointer().requests(), BackupState::withNextNumber).counter();
     HeldHistory.Pinned pinned = held.pinNewest(backup.address());
     Manifest snapshot = pinned.snapshot();
+    takenAt = System.currentTimeMillis();
+    boolean followsFailure = target.outcome().error() != null || target.progress() != null;
+    boolean listsTarget =
+        followsFailure || previous.isEmpty() || isListingDue(previous.get(), snapshot);
     try {
-      if (target.outcome().error() != null || target.progress() != null) {
+      if (followsFailure) {
         // What the last attempt has left may be what fills the target.
-        deleteLeftovers(stored, points, snapshot);
+        deleteLeftovers(points, snapshot);
       }
+      BackupInventory stored =
+          listsTarget
+              ? BackupInventory.listed(backup)
+              : BackupInventory.of(backup.manifest(previous.get().epoch()));
       points.add(copy(number, pinned, previous, stored));
     } catch (IOException | UncheckedIOException e) {
       if (hasLost(snapshot)) {
@@ -102,10 +123,43 @@ final class BackupRun {
     } finally {
       held.release(snapshot);
     }
-    stored.deleteAllBut(
-        BackupRetention.of(points, Duration.ofSeconds(target.request().keepSeconds())), snapshot);
-    change(it -> it.with(it.contents().withPurged(snapshot.erasures().rewritten())));
+    if (listsTarget) {
+      deleteAllBut(
+          BackupRetention.of(points, Duration.ofSeconds(target.request().keepSeconds())), snapshot);
+      change(it -> it.with(it.contents().withPurged(snapshot.erasures().rewritten())));
+    }
     return true;
+  }
+
+  /**
+   * Listing a large target and reading its manifests can cost more than the copying. So a schedule
+   * looks for missing and expired files only once an hour, and after a purge.
+   */
+  private boolean isListingDue(PointName previous, Manifest snapshot) {
+    long step =
+        Math.max(
+            1,
+            Math.min(
+                Duration.ofHours(1).toMillis(), SECONDS.toMillis(target.request().keepSeconds())));
+    return target.isRequested()
+        || !target.hasBackup()
+        || target.contents().purged() < snapshot.erasures().rewritten()
+        || previous.takenAt() / step != takenAt / step;
+  }
+
+  private void deleteAllBut(BackupRetention kept, Manifest snapshot)
+      throws IOException, DeposedException {
+    BackupGarbage garbage = BackupGarbage.list(backup, kept, snapshot);
+    requireLead();
+    garbage.delete();
+  }
+
+  private void requireLead() throws IOException, DeposedException {
+    if (supervisor.isClosed.getAsBoolean()) {
+      throw new DeposedException("this scheduler of backups is closed");
+    }
+    storage.pointer().retireBefore(0);
+    supervisor.onProgress.run();
   }
 
   /** A service that runs on an old copy of its disks has the same owner as the backup. */
@@ -121,9 +175,9 @@ final class BackupRun {
     }
   }
 
-  private void deleteLeftovers(BackupInventory stored, List<PointName> points, Manifest snapshot) {
+  private void deleteLeftovers(List<PointName> points, Manifest snapshot) throws DeposedException {
     try {
-      stored.deleteAllBut(new BackupRetention(points, points), snapshot);
+      deleteAllBut(new BackupRetention(points, points), snapshot);
     } catch (IOException e) {
       LOG.warn(
           "What a failed backup has left in {} stays for now: {}", backup.address(), e.toString());
@@ -143,8 +197,7 @@ final class BackupRun {
       throws IOException, InterruptedException, DeposedException {
     Manifest snapshot = pinned.snapshot();
     PointName name =
-        new PointName(
-            number, System.currentTimeMillis(), snapshot.epoch(), snapshot.erasures().rewritten());
+        new PointName(number, takenAt, snapshot.epoch(), snapshot.erasures().rewritten());
     List<LogPiece> waiting =
         LogPiece.between(number, snapshot.cut(), storage.log().cut(snapshot.cut()));
     await(uploads.uploadLog(waiting), 0);
@@ -153,7 +206,7 @@ final class BackupRun {
         previous.filter(it -> it.epoch() >= pinned.logSince() && it.purged() == name.purged());
     List<LogPiece> logSince =
         continued.isPresent() ? copyLogSince(continued.get(), number, snapshot) : null;
-    List<PublishedCut> epochs = held.cutsBetween(continued.orElse(name).epoch(), snapshot);
+    List<PublishedCut> epochs = held.cutsBetween(previous.orElse(name).epoch(), snapshot);
 
     Set<Long> blobs = new HashSet<>();
     List<Segment> files =
@@ -172,7 +225,7 @@ final class BackupRun {
     ownBytes += access.update(storage, source.issuer(), checks);
 
     change(it -> it.with(it.contents().withLastPoint(number)));
-    storage.pointer().retireBefore(0); // It fails unless this distributor still leads.
+    requireLead();
     SnapshotClaim claim =
         new SnapshotClaim(
             snapshot.epoch(),
@@ -233,7 +286,7 @@ final class BackupRun {
         long done = uploads.storedBytes() + uploads.finishedSegmentBytes();
         if (done > seen) {
           seen = done;
-          onProgress.run();
+          supervisor.onProgress.run();
         }
         try {
           tasks.get(PROGRESS_SECONDS, SECONDS);

@@ -206,7 +206,13 @@ public final class BackupScheduler implements AutoCloseable {
               ? Backup.claim(target.address(), ownerOf(state))
               : Backup.openOwn(target.address(), ownerOf(state));
       return new BackupRun(
-                  storage, source, held, backup, archiveOf(backup), target, job::noteProgress)
+                  storage,
+                  source,
+                  held,
+                  backup,
+                  archiveOf(backup),
+                  target,
+                  new BackupRun.Supervisor(job::noteProgress, () -> closed))
               .run()
           ? Optional.of(new BackupOutcome(request, began, null, false))
           : Optional.empty();

@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,8 @@ import coref.store.backup.Backup;
 import coref.store.export.ExportFile;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoredAccess;
+import coref.store.snapshot.FormatVersions;
+import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -217,6 +220,42 @@ class BackupRestoreTest {
     old.backUp(Map.of("to", target.toString(), "check", true));
 
     assertThat(fresh.restore(target, null).path("mentions").asLong()).isEqualTo(100);
+  }
+
+  private static void loadRow(BackupFixture service, String name) throws Exception {
+    long load = service.client.post("/v1/loads", "").path("load").asLong();
+    service.client.ingest(GatewayFixture.mention("row", name).getBytes(UTF_8), load);
+    service.settle();
+  }
+
+  @Test
+  void aTableThatIsLoadedAfterwardsReplacesTheRestoredRows() throws Exception {
+    loadRow(old, "First Spelling");
+    loadRow(old, "Second Spelling");
+    old.backUp(target);
+    fresh.restore(target, null);
+
+    loadRow(fresh, "Third Spelling");
+
+    assertThat(fresh.client.get("/v1/mentions/row").at("/mention/name").asText())
+        .isEqualTo("Third Spelling");
+  }
+
+  @Test
+  void aBackupOfAnOlderFormatIsUpgradedOnTheWay() throws Exception {
+    Path file = target.resolve("manifests/" + old.backUp(target).path("epoch"));
+    Manifest saved = Manifest.fromBytes(Files.readAllBytes(file));
+    FormatVersions now = FormatVersions.CURRENT;
+    FormatVersions older =
+        new FormatVersions(now.record(), now.tables() - 2, now.model(), now.words());
+    Files.write(file, saved.with(new Provenance(older, null)).toBytes());
+
+    assertThat(fresh.restore(target, null).path("score"))
+        .isEqualTo(old.client.latest().path("score"));
+
+    assertThat(fresh.client.get("/v1/status").path("format").asText()).isEqualTo(now.label());
+    assertThat(fresh.export().lines(ExportFile.ASSIGNMENTS))
+        .isEqualTo(old.export().lines(ExportFile.ASSIGNMENTS));
   }
 
   @Test

@@ -88,7 +88,13 @@ class BackupSalvageTest {
     GatewayFixture.await(
         () -> service.client.get("/v1/status").at("/epochs/cause").asText().equals("LostLedgers"));
 
+    Files.move(folder.resolve("backup"), folder.resolve("unmounted"));
     service.client.request("/v1/salvage");
+    GatewayFixture.await(
+        () ->
+            service.client.get("/v1/status").at("/epochs/error").asText().contains("coref backup")
+                || service.client.get("/v1/salvage").at("/lost/last_salvage").isObject());
+    Files.move(folder.resolve("unmounted"), folder.resolve("backup"));
 
     GatewayFixture.await(
         () -> service.client.get("/v1/salvage").at("/lost/last_salvage").isObject());

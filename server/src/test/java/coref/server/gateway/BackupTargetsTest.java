@@ -130,6 +130,33 @@ class BackupTargetsTest {
   }
 
   @Test
+  void aTargetThatHasVanishedIsReportedAndOnlyARequestBeginsItAnew() throws Exception {
+    service.backUp(target);
+    Files.move(target, folder.resolve("unmounted"));
+
+    service.client.erase("m1");
+
+    GatewayFixture.await(() -> service.health().path("failing").asLong() == 1);
+    assertThat(target).doesNotExist();
+    service.backUp(target);
+    assertThat(restoredMentions(null)).isEqualTo(99);
+  }
+
+  @Test
+  void whatAFailedBackupHasLeftGoesAndSoDoesAnExpiredOne() throws Exception {
+    service.backUp(target);
+    Path leftover =
+        Files.writeString(filesOf("segments").get(0).resolveSibling(".half.tmp"), "half");
+    service.resolve(100, 10);
+
+    service.backUp(Map.of("to", target.toString(), "keep_seconds", 0));
+
+    assertThat(leftover).doesNotExist();
+    assertThat(filesOf("points")).hasSameSizeAs(filesOf("manifests")).hasSize(1);
+    assertThat(restoredMentions(null)).isEqualTo(110);
+  }
+
+  @Test
   void aFolderWithOtherFilesIsLeftAloneAndIsNoTargetAfterwards() throws Exception {
     Path own =
         Files.writeString(Files.createDirectories(target.resolve("log")).resolve("notes"), "mine");

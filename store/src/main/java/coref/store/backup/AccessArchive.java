@@ -43,7 +43,7 @@ public final class AccessArchive {
    * What each file says of the service as a whole.
    *
    * @param issuer the fingerprint of its secret
-   * @param lastTicket no decision until then has a higher one
+   * @param lastTicket no decision or load until then has a higher one
    */
   public record AccessHead(String issuer, long lastTicket, byte[] users) {}
 

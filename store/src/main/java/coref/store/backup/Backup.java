@@ -45,7 +45,7 @@ public record Backup(String address, String owner, BackupTarget target) {
   private static final int FORMAT = 1;
   private static final String MANIFESTS = "manifests/";
   private static final String MODELS = "models/";
-  private static final String SEGMENTS = "segments/";
+  static final String SEGMENTS = "segments/";
 
   /** Each names files of later ones only, so that is the order in which to delete. */
   static final List<String> EXPIRING_FOLDERS =

@@ -31,6 +31,7 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
   private static final int REFUSAL = 0;
   private static final int SEGMENT = 1;
   private static final int PIECE = 2;
+  private static final int MAX_TRIES = 4;
 
   /** A stage is sent to every worker, so it names no more files than this. */
   private static final int MAX_FILES = 20_000;
@@ -75,6 +76,23 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
     return done;
   }
 
+  private interface Download<T> {
+    T run() throws IOException;
+  }
+
+  /** Some of a million downloads break off, and a failed attempt would begin all of them again. */
+  private static <T> T withRetries(Download<T> download) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return download.run();
+      } catch (IOException e) {
+        if (tries == MAX_TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
   private static <T> List<T> shareOf(List<T> all, int part, int parts) {
     return IntStream.iterate(part, at -> at < all.size(), at -> at + parts)
         .mapToObj(all::get)
@@ -94,7 +112,10 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
       for (Segment segment : segments) {
         if (shard.sharding().shardOf(segment.firstKey()) == shard.index()) {
           Segment copy =
-              cache.storeCopy(segment, epoch, shard.index(), out -> backup.copy(segment, out));
+              withRetries(
+                  () ->
+                      cache.storeCopy(
+                          segment, epoch, shard.index(), out -> backup.copy(segment, out)));
           ByteWriter note = new ByteWriter().varint(SEGMENT).fixed64(segment.blob());
           Segment.write(List.of(copy), note);
           counters.addPayload(note.toBytes());
@@ -102,7 +123,9 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
       }
       for (LogPiece piece : shareOf(log, shard.index(), shard.sharding().shards())) {
         ByteWriter note =
-            new ByteWriter().varint(PIECE).fixed64(ReplayedLog.store(piece, backup, epoch));
+            new ByteWriter()
+                .varint(PIECE)
+                .fixed64(withRetries(() -> ReplayedLog.store(piece, backup, epoch)));
         counters.addPayload(
             note.varint(piece.end() - piece.first()).varint(piece.mentions()).toBytes());
       }

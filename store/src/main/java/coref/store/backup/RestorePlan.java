@@ -1,5 +1,6 @@
 package coref.store.backup;
 
+import coref.store.log.Cut;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -53,12 +54,15 @@ public record RestorePlan(
       }
       log.addAll(pieces);
     }
-    if (count < all.size()) {
+    if (count < all.size() && time > last.takenAt()) {
       log.addAll(logUntil(time, backup.point(last).ownEpoch(), backup.point(all.get(count))));
     }
     Optional<PointName> taken = lastOf(all.subList(0, count), point -> point.takenAt() <= time);
     if (taken.isPresent()) {
-      log.addAll(backup.point(taken.get()).waiting());
+      Cut held = backup.point(base).ownEpoch().cut();
+      backup.point(taken.get()).waiting().stream()
+          .filter(it -> it.end() > held.of(it.stream()).entries())
+          .forEach(log::add);
     }
     return new RestorePlan(backup.address(), base, log, newest, time);
   }
@@ -84,7 +88,8 @@ public record RestorePlan(
     int count = (int) next.epochs().stream().takeWhile(it -> it.publishedAt() <= time).count();
     BackupPoint.PublishedCut reached = count == 0 ? from : next.epochs().get(count - 1);
     BackupPoint.PublishedCut following = next.epochs().get(count);
-    boolean isLastByThen = following.epoch() == reached.epoch() + 1;
+    boolean isLastByThen =
+        following.epoch() == reached.epoch() + 1 || time == reached.publishedAt();
     if (count == 0 && isLastByThen) {
       return List.of();
     }

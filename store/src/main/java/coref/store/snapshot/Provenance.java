@@ -38,7 +38,8 @@ public record Provenance(
    * @param export names the export, the same for all of its slices
    * @param emptyEpoch the last epoch of the service while it was empty
    * @param epoch the first that holds the export. No epoch between the two was published here
-   * @param lastTicket the highest that a restored decision has. New tickets are counted from it
+   * @param lastTicket the highest that a restored decision or load has. New tickets are counted
+   *     from it
    * @param highestRevision of the restored mentions, or 0. It has to stay open to correction
    * @param salt random, since the service that was exported may have gone on with the same seeds
    * @param earlier what this attempt has taken over. A manifest of an older version has none

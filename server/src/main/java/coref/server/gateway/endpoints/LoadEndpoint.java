@@ -16,6 +16,7 @@ import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
+import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -127,7 +128,11 @@ final class LoadEndpoint implements AutoCloseable {
     return tickets
         .call(
             () -> {
-              long ticket = deployment.storage().pointer().tickets().nextConfirmedTicket();
+              EpochPointer pointer = deployment.storage().pointer();
+              // Rows that a backup has brought keep the numbers of the old service's loads.
+              long ticket =
+                  pointer.tickets().nextConfirmedTicket()
+                      + pointer.latest().provenance().ticketOffset();
               drawn.accumulateAndGet(ticket, Math::max);
               return ticket;
             })

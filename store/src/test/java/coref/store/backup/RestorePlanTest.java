@@ -1,0 +1,103 @@
+package coref.store.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.inference.schema.ResolutionState;
+import coref.store.backup.BackupPoint.PublishedCut;
+import coref.store.export.SnapshotClaim;
+import coref.store.log.Cut;
+import coref.store.snapshot.EpochReport;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Epoch E is published at the time 100 E, and has E entries of one stream. */
+class RestorePlanTest {
+  @TempDir Path folder;
+  private Backup backup;
+  private long previous;
+
+  @BeforeEach
+  void claim() throws IOException {
+    backup = Backup.claim(folder.toString(), "owner");
+  }
+
+  private static Cut cut(long entries) {
+    return new Cut(new TreeMap<>(Map.of(7L, new Cut.StreamPosition(entries, entries))));
+  }
+
+  /** It is taken just after the last of these epochs, when one more entry waits. */
+  private void addPoint(boolean withLog, long... epochs) throws IOException {
+    long epoch = epochs[epochs.length - 1];
+    BackupPoint point =
+        new BackupPoint(
+            new PointName(epoch, 100 * epoch + 10, epoch, 0),
+            new SnapshotClaim(epoch, 0, 0, 0, null),
+            Arrays.stream(epochs).mapToObj(it -> new PublishedCut(it, 100 * it, cut(it))).toList(),
+            withLog ? LogPiece.between(epoch, cut(previous), cut(epoch)) : null,
+            LogPiece.between(epoch, cut(epoch), cut(epoch + 1)),
+            0);
+    var unused =
+        backup.commit(
+            point,
+            new Manifest(
+                epoch, 0, cut(epoch), ResolutionState.EMPTY, List.of(List.of()), EpochReport.NONE));
+    previous = epoch;
+  }
+
+  /** The epoch to start from, and the entries to replay. */
+  private String plan(long time) throws IOException {
+    RestorePlan plan = RestorePlan.of(backup, time);
+    return plan.base().epoch()
+        + " "
+        + plan.log().stream()
+            .flatMap(it -> LongStream.range(it.first(), it.end()).boxed())
+            .distinct()
+            .sorted()
+            .toList();
+  }
+
+  @Test
+  void eachTimeGetsTheLastSnapshotByThenAndWhatABackupByThenHeld() throws IOException {
+    addPoint(false, 1);
+    addPoint(true, 2, 3, 4);
+
+    assertThatThrownBy(() -> plan(99)).hasMessageContaining("goes back only to");
+    assertThat(plan(100)).isEqualTo("1 []");
+    assertThat(plan(110)).isEqualTo("1 [1]");
+    assertThat(plan(399)).isEqualTo("1 [1, 2]");
+    assertThat(plan(400)).isEqualTo("4 []");
+    assertThat(plan(RestorePlan.NEWEST)).isEqualTo("4 [4]");
+  }
+
+  @Test
+  void aPointThatIsNoLongerWholeIsReachedThroughTheLog() throws IOException {
+    addPoint(false, 1);
+    addPoint(true, 2, 3);
+    addPoint(true, 4, 5, 6);
+    backup.target().delete(List.of(Backup.manifestFile(3)));
+
+    assertThat(plan(550)).isEqualTo("1 [1, 2, 3, 4]");
+  }
+
+  @Test
+  void aTimeWithoutItsLogOrItsEpochIsRefusedAndTheTimesThatAreNamedWork() throws IOException {
+    addPoint(false, 1);
+    addPoint(false, 4);
+    addPoint(true, 5, 8, 9);
+
+    assertThatThrownBy(() -> plan(250)).hasMessageMatching(".*00.100Z and .*00.400Z.*");
+    assertThatThrownBy(() -> plan(650)).hasMessageMatching(".*00.500Z and .*00.800Z.*");
+    assertThat(List.of(plan(100), plan(110), plan(400), plan(500), plan(800)))
+        .containsExactly("1 []", "1 [1]", "4 []", "4 [4]", "4 [4, 5, 6, 7]");
+  }
+}
