@@ -63,6 +63,11 @@ Selecting and scoring take a quarter less CPU on the cut, which is 5% of inferen
 | The workers of an empty cluster of 256 shards or more warm up when they start | With the limit lowered for three nodes, the first epoch's stages took 28 s for 41. The second's took 25 for 30, so a third of that is the machine |
 | A client sends an epoch's lines over a third of the last epoch's time | **Not shown.** On real nodes the first stage, beside all the ingest, took 15 s with the mean core idle for 7. Three local nodes have no such idle time to fill |
 
+## The sample at that size
+
+At billions, each surname block of the sample is cut to 400 mentions by whole names. We feared that the fit would then never see an entity's other spellings.
+So we scanned 2.1 billion mentions for the entities of a few blocks, and fitted three models to 2,400 to 4,000 of their mentions each, with the rest of the sample unchanged. On the cut of 500 million their F1 was .9621 to .9623, against .9608. The fear was unfounded.
+
 ## Tried, and not kept
 
 Both were patches of a few lines, run outside the repository. Their dense cut is `bench/vast/Cut.java FOLDER 300000000 250 0`, loaded in ten sorted epochs.
