@@ -65,7 +65,7 @@ final class ResidentAttempt implements EpochWorkers {
     this.runners = runners;
     this.base = base;
     this.settings = settings;
-    stragglers = new StragglerPolicy(registry.drops);
+    stragglers = new StragglerPolicy(registry.drops, runners.nodes().size());
     id = registry.open(runners.nodes());
   }
 
@@ -132,6 +132,7 @@ final class ResidentAttempt implements EpochWorkers {
     if (runners.isReplaceable(node)) {
       LOG.warn("{} is slow, and leaves in stage {}", registry.nameOf(node), past.size());
       registry.drops.onSlow(node);
+      registry.speeds.recordStarved(registry.nameOf(node));
       remove(List.of(node));
     }
   }

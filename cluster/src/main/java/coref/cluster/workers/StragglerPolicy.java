@@ -17,18 +17,20 @@ import java.util.Optional;
 final class StragglerPolicy {
   private static final int SLOW_FACTOR = 3;
   private static final int MAX_MOVES = 3;
+  private static final int NODES_PER_FURTHER_MOVE = 200;
   private static final int MAX_DOUBLINGS = 3;
   private static final long MIN_DELAY_NANOS = SECONDS.toNanos(1);
 
   private final DropHistory drops;
   private final Map<PeerAddress, Long> delays = new HashMap<>();
-  private int movesLeft = MAX_MOVES;
+  private int movesLeft;
 
   /** A mean shard's work so far. */
   private long replayNanos;
 
-  StragglerPolicy(DropHistory drops) {
+  StragglerPolicy(DropHistory drops, int nodes) {
     this.drops = drops;
+    movesLeft = MAX_MOVES + nodes / NODES_PER_FURTHER_MOVE;
   }
 
   /**

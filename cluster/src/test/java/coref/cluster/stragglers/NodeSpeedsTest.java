@@ -27,7 +27,9 @@ class NodeSpeedsTest {
 
   @Test
   void aHeavyShardIsNotHeldAgainstItsNode() {
-    speeds.record(stage(9000, 900, 900, 900, 900, 900, 1800, 1800, 1800), THREE_EACH);
+    for (int stage = 0; stage < 20; stage++) {
+      speeds.record(stage(9000, 900, 900, 900, 900, 900, 1800, 1800, 1800), THREE_EACH);
+    }
     assertThat(speeds.cost("n0")).isEqualTo(1);
     assertThat(speeds.cost("n2")).isGreaterThan(1.25);
   }

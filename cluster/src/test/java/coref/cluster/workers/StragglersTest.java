@@ -3,6 +3,8 @@ package coref.cluster.workers;
 import static coref.cluster.workers.ResidentSimulationTest.resultOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.cluster.config.NodeAddress;
+import coref.cluster.replicas.ReplicaPlan;
 import coref.cluster.workers.SimulatedCluster.Node;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -14,6 +16,7 @@ import coref.store.worker.EpochWorkers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -86,6 +89,34 @@ class StragglersTest {
     cluster.nodes.get(0).taskNanos /= 2;
     tasksOfAStage(40);
     assertThat(tasksOfAStage(1)).containsOnly(4);
+  }
+
+  @Test
+  void oneLongStageDoesNotMakeANodeSlow() {
+    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofSeconds(3).toNanos());
+    tasksOfAStage(20);
+    cluster.nodes.get(0).taskNanos *= 2;
+    tasksOfAStage(1);
+    assertThat(tasksOfAStage(1)).containsOnly(4);
+  }
+
+  @Test
+  void aStarvedNodeComesBackWithOneShard() {
+    cluster.nodes.get(0).slowness = 200;
+    tasksOfAStage(3);
+    cluster.nodes.get(0).slowness = 1;
+    cluster.network.pass(Duration.ofMinutes(2));
+    assertThat(tasksOfAStage(1)).startsWith(1);
+  }
+
+  @Test
+  void aThirdOwnerRunsAShardWhoseServersAreBothStarved() {
+    List<List<NodeAddress>> owners =
+        Collections.nCopies(SHARDS, List.of(new NodeAddress("n6", 7000)));
+    engine.setReplicaPlan(() -> new ReplicaPlan(1, List.of(), owners, false));
+    cluster.nodes.get(0).slowness = 200;
+    cluster.nodes.get(1).slowness = 200;
+    assertThat(tasksOfAStage(3)).startsWith(0, 0);
   }
 
   /**

@@ -24,6 +24,9 @@ final class FreshnessBenchmark {
   private static final int MAX_IN_FLIGHT = 64;
   private static final long POLL_MILLIS = 20;
 
+  /** With more clients, more wait at the same time, so each looks less often. */
+  private static final int CLIENTS_PER_POLL_STEP = 100;
+
   private record AcknowledgedRequest(String path, long at) {}
 
   private final CorefClient client;
@@ -49,7 +52,8 @@ final class FreshnessBenchmark {
     long mentions = (long) rate * seconds;
     long start = System.nanoTime();
     try (ParallelTasks tasks = new ParallelTasks(MAX_IN_FLIGHT)) {
-      tasks.start(() -> watch(turns));
+      tasks.start(
+          () -> watch(turns, POLL_MILLIS * Math.max(1, part.count() / CLIENTS_PER_POLL_STEP)));
       for (int i = part.index(); i < requests; i += part.count()) {
         long from = first + mentions * i / requests;
         long to = first + mentions * (i + 1) / requests;
@@ -68,11 +72,11 @@ final class FreshnessBenchmark {
   }
 
   /** Looks for each request once when it is acknowledged, and again in each new epoch. */
-  private void watch(int requests) throws IOException, InterruptedException {
+  private void watch(int requests, long pollMillis) throws IOException, InterruptedException {
     List<AcknowledgedRequest> missing = new ArrayList<>();
     long epoch = -1;
     while (millis.size() < requests) {
-      Thread.sleep(POLL_MILLIS);
+      Thread.sleep(pollMillis);
       if (waiting.isEmpty() && missing.isEmpty()) {
         continue;
       }

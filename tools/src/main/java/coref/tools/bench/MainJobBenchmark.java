@@ -342,6 +342,7 @@ public final class MainJobBenchmark {
     Percentiles freshness =
         new FreshnessBenchmark(client, mentionSequence, TIMEOUT)
             .run(first, settings.pace, settings.paceSeconds, settings.part);
+    log.accept("from acknowledged to found: " + BenchResultPrinter.summary(freshness));
     long end = first + (long) settings.pace * settings.paceSeconds;
     // The rest must not hold up what other clients are still timing.
     awaitSettled(end);

@@ -46,7 +46,7 @@ public final class ReplicaLeader {
   private final Thread thread = ThreadPools.background("replicas").newThread(this::repeat);
   private ServingPlan plannedFor;
   private Set<NodeAddress> plannedWithout;
-  private ReplicaPlan stored;
+  private volatile ReplicaPlan stored;
 
   /** The highest version that may have been stored. */
   private long version;
@@ -98,6 +98,11 @@ public final class ReplicaLeader {
   /** A distributor without this thread has to make way for another. */
   public boolean isAlive() {
     return thread.isAlive();
+  }
+
+  /** The plan in force. */
+  public ReplicaPlan plan() {
+    return stored;
   }
 
   void stop() {

@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * here a failure accuses nobody. Used on the event loop only. See journal/a-thousand-workers.md.
  */
 final class GridConnections {
-  private static final int CONCURRENT_HANDSHAKES = 2;
+  private static final int CONCURRENT_HANDSHAKES = 4;
   private static final int RETRIES = 3;
   private static final Duration TICK = Duration.ofSeconds(1);
 
