@@ -1,5 +1,6 @@
 package coref.cli.service;
 
+import coref.cluster.config.GrownSize;
 import com.sun.management.OperatingSystemMXBean;
 import coref.cli.options.NodeOptions;
 import coref.cluster.config.NodeAddress;
@@ -73,7 +74,7 @@ public final class NodeCommand implements Callable<Integer> {
     NodeConfig node = config == null ? fromFlags() : NodeConfig.read(config);
     RemovedSettings.requireNone(node.settings());
     ClientListener.requireProtected(node);
-    NodeSupervisor.run(node, Optional.ofNullable(config), NodeCommand::roles);
+    NodeSupervisor.run(GrownSize.applyTo(node), Optional.ofNullable(config), NodeCommand::roles);
     return 0;
   }
 

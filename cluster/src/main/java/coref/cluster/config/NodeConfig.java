@@ -235,6 +235,10 @@ public record NodeConfig(
     return value == null ? SplitTask.DEFAULT_MIN_MENTIONS : parseAutoSplit(value);
   }
 
+  NodeConfig withShards(int count) {
+    return new NodeConfig(id, dir, address, seeds, secretFile, count, cores, memoryMb, lostAfterSeconds, settings);
+  }
+
   /** The same node without these settings. */
   public NodeConfig without(List<String> names) {
     Map<String, String> kept = new HashMap<>(settings);

@@ -1,5 +1,6 @@
 package coref.cluster.restart;
 
+import coref.cluster.config.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -78,7 +79,7 @@ public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
 
   @Override
   public Optional<String> obstacleToRestart(Node node) throws IOException {
-    byte[] text = call(node.address(), NodePort.SUPERVISOR, RpcMethod.CHECK_RESTART, new byte[0]);
+    byte[] text = call(node.address(), NodePort.SUPERVISOR, RpcMethod.CHECK_RESTART, Release.VERSION.getBytes(UTF_8));
     return text.length == 0 ? Optional.empty() : Optional.of(new String(text, UTF_8));
   }
 

@@ -1,5 +1,6 @@
 package coref.cluster.restart;
 
+import coref.cluster.config.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
@@ -54,7 +55,7 @@ public final class SelfRestart {
     return (call, payload) ->
         switch (call) {
           case RUN_ID -> completedFuture(run);
-          case CHECK_RESTART -> supplyAsync(() -> obstacle().getBytes(UTF_8));
+          case CHECK_RESTART -> supplyAsync(() -> obstacle(new String(payload, UTF_8)).getBytes(UTF_8));
           case RESTART -> {
             if (Arrays.equals(payload, run)) {
               requested = true;
@@ -67,7 +68,11 @@ public final class SelfRestart {
   }
 
   /** Empty if there is none. */
-  private String obstacle() {
+  private String obstacle(String callersRelease) {
+    if (!callersRelease.equals(Release.VERSION)) {
+      return "It runs coref %s, and this command is of %s. To upgrade, follow docs/upgrading.md."
+          .formatted(Release.VERSION, callersRelease);
+    }
     try {
       check.run();
       return Files.exists(COMMAND_LINE) ? "" : "Only on Linux can a node restart itself.";

@@ -49,9 +49,8 @@ record LocalDeployment(
   }
 
   @Override
-  public long backlogThatFits(long bearable) {
-    return Deployment.super.backlogThatFits(
-        Math.min(bearable, LocalEpochs.mentionsThatFitTheHeap()));
+  public long maxBacklog() {
+return LocalEpochs.mentionsThatFitTheHeap();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package coref.server.node;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import coref.cluster.config.GrownSize;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.election.DistributorStatus;
 import coref.cluster.placement.PlacementCache;
@@ -40,16 +43,17 @@ final class ClusterView {
       boolean voter,
       long shards) {}
 
-  private static final Duration STATUS_AGE_PER_NODE = Duration.ofMillis(5);
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterView.class);
+private static final Duration STATUS_AGE_PER_NODE = Duration.ofMillis(5);
 
-  private final String self;
+  private final NodeConfig self;
   private final CuratorFramework curator;
   private final MembershipCache membership;
   private final PlacementCache placements;
   private long backlog;
   private long backlogExpires = System.nanoTime();
 
-  ClusterView(String self, CuratorFramework curator) {
+  ClusterView(NodeConfig self, CuratorFramework curator) {
     this.self = self;
     this.curator = curator;
     this.membership = new MembershipCache(curator);
@@ -96,7 +100,16 @@ final class ClusterView {
   /** Those of so many shards whose files this node keeps, or null while no placement is known. */
   Set<Integer> storedShards(int shards) {
     ShardPlacement placement = placements.current();
-    return placement.shards() == 0 ? null : placement.forShards(shards).shardsStoredOn(self);
+    return placement.shards() == 0 ? null : placement.forShards(shards).shardsStoredOn(self.id());
+  }
+
+  /** See {@link GrownSize}. */
+  void noteSize() {
+    try {
+      GrownSize.note(self, placements.current().shards());
+    } catch (IOException e) {
+      LOG.warn("Could not note the number of shards, and will try again: {}", e.toString());
+    }
   }
 
   boolean isEveryShardServed() {
@@ -131,6 +144,9 @@ final class ClusterView {
     Set<String> down = new TreeSet<>(DownServers.read(curator));
     if (!down.isEmpty()) {
       warnings.add("The shard server stays down on %s. Read server.log there.".formatted(down));
+    }
+    if (GrownSize.exceeds(self, placements.current().shards())) {
+      warnings.add("The cluster has outgrown this node's timeouts. Run `coref cluster restart`.");
     }
     return warnings;
   }

@@ -49,7 +49,12 @@ public interface Deployment {
    * How much of that backlog the disks of all gateways have room for, if they are like this one's.
    */
   default long backlogThatFits(long bearable) {
-    return Math.min(bearable, mentionCapacity());
+    return Math.min(Math.min(bearable, maxBacklog()), mentionCapacity());
+  }
+
+  /** The most mentions that may wait, however many shards there are. */
+  default long maxBacklog() {
+    return Long.MAX_VALUE;
   }
 
   /** How many mentions the epoch under way has taken up, or 0. May block. */
