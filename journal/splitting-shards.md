@@ -32,3 +32,22 @@ A shard is a range of keys, and a manifest's entry already says for which keys a
 | `serve` | It divides one heap by the number of shards at its start. It now starts a new epoch loop after a split | |
 
 Nothing had to change in the manifest's pages, which begin a new chain, or in the workers' caches and prepared merges, which go by files and keys.
+
+## What was run
+
+One run each, on three cores of a busy machine, so the times are upper bounds. How much faster a day gets on more machines was not measured here.
+
+| run | outcome |
+| --- | --- |
+| `coref cluster split` on `serve` with 424,000 mentions | 1.5 s, with the command's own start |
+| A base of 400,000 mentions that split by itself from 3 to 24 shards while it was loaded, and four days | `verify` passed. The score was within 0.001% of a run that was split once, after the second day, and the folder had 389 MB against 387 |
+| `cases/split-survives-kills`: the distributor, its node, and all nodes, each killed within 0.8 s of a request | The splits came after 3, 7 and 42 s. No id, score or change differed |
+| `cases/growth-under-load`: 4 to 8 nodes, 4 to 32 shards, a restart and two drains | None of 6,147 requests failed at all nodes. The longest wait of a mention was 19 s |
+| `SPLITS=1 cases/random-histories`, two seeds, 12 requests for a split among purges, refits and kills | No difference in 27,000 answers |
+| `ResidentClusterTest`: an erasure and a purge after two splits | The name is in no decoded row or frame on any disk |
+| A backup right after a split | It copied 3 KB of 4.9 MB. A restore after three splits had the same ids and the same feed |
+
+## Left
+
+- `keyParts` stays as it was founded, so a cluster that grows from 20 to 4,000 shards keeps each word's names under one key. Raising it needs a rebuild of the query index.
+- Shards are never merged.

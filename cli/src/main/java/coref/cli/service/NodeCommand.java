@@ -1,8 +1,8 @@
 package coref.cli.service;
 
-import coref.cluster.config.GrownSize;
 import com.sun.management.OperatingSystemMXBean;
 import coref.cli.options.NodeOptions;
+import coref.cluster.config.GrownSize;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.RemovedSettings;

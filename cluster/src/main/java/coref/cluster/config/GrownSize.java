@@ -1,12 +1,15 @@
 package coref.cluster.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coref.store.DurableFiles;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+
 /**
  * A node's {@linkplain NodeConfig#timeoutFactor timeouts} follow from the number of shards, and are
- * fixed when it starts. So it notes in its folder when splits have outgrown them, for its next start.
+ * fixed when it starts. So it notes in its folder when splits have outgrown them, for its next
+ * start.
  */
 public final class GrownSize {
   private static final String FILE = "shards";

@@ -236,7 +236,8 @@ public record NodeConfig(
   }
 
   NodeConfig withShards(int count) {
-    return new NodeConfig(id, dir, address, seeds, secretFile, count, cores, memoryMb, lostAfterSeconds, settings);
+    return new NodeConfig(
+        id, dir, address, seeds, secretFile, count, cores, memoryMb, lostAfterSeconds, settings);
   }
 
   /** The same node without these settings. */

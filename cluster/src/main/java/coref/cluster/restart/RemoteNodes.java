@@ -1,6 +1,5 @@
 package coref.cluster.restart;
 
-import coref.cluster.config.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +8,7 @@ import com.google.common.primitives.Longs;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
+import coref.cluster.config.Release;
 import coref.cluster.restart.ClusterState.Node;
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.rpc.StatusClient;
@@ -79,7 +79,12 @@ public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
 
   @Override
   public Optional<String> obstacleToRestart(Node node) throws IOException {
-    byte[] text = call(node.address(), NodePort.SUPERVISOR, RpcMethod.CHECK_RESTART, Release.VERSION.getBytes(UTF_8));
+    byte[] text =
+        call(
+            node.address(),
+            NodePort.SUPERVISOR,
+            RpcMethod.CHECK_RESTART,
+            Release.VERSION.getBytes(UTF_8));
     return text.length == 0 ? Optional.empty() : Optional.of(new String(text, UTF_8));
   }
 

@@ -1,6 +1,5 @@
 package coref.cluster.restart;
 
-import coref.cluster.config.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
@@ -9,6 +8,7 @@ import com.google.common.primitives.Longs;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
+import coref.cluster.config.Release;
 import coref.cluster.rpc.RpcServer.RpcHandler;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
@@ -55,7 +55,8 @@ public final class SelfRestart {
     return (call, payload) ->
         switch (call) {
           case RUN_ID -> completedFuture(run);
-          case CHECK_RESTART -> supplyAsync(() -> obstacle(new String(payload, UTF_8)).getBytes(UTF_8));
+          case CHECK_RESTART ->
+              supplyAsync(() -> obstacle(new String(payload, UTF_8)).getBytes(UTF_8));
           case RESTART -> {
             if (Arrays.equals(payload, run)) {
               requested = true;

@@ -1,21 +1,25 @@
 package coref.cluster.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
-import java.util.stream.Stream;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class GrownSizeTest {
   @TempDir Path dir;
 
   @Test
   void aNodeStartsWithTheTimeoutsOfTheLargestSizeThatItHasSeen() throws IOException {
     List<NodeAddress> seeds = Stream.of("a", "b", "c").map(NodeAddress::parse).toList();
-    NodeConfig node = new NodeConfig("a", dir.toString(), seeds.get(0), seeds, "secret", 20, 1, 4096, 30, Map.of());
+    NodeConfig node =
+        new NodeConfig(
+            "a", dir.toString(), seeds.get(0), seeds, "secret", 20, 1, 4096, 30, Map.of());
     GrownSize.note(node, 320);
     assertThat(GrownSize.applyTo(node)).isEqualTo(node);
 

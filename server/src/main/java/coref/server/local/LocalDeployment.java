@@ -50,7 +50,7 @@ record LocalDeployment(
 
   @Override
   public long maxBacklog() {
-return LocalEpochs.mentionsThatFitTheHeap();
+    return LocalEpochs.mentionsThatFitTheHeap();
   }
 
   @Override

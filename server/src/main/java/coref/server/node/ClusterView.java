@@ -1,7 +1,5 @@
 package coref.server.node;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import coref.cluster.config.GrownSize;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.election.DistributorStatus;
@@ -31,6 +29,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The cluster as this node last heard of it. It decides whom to ask, and never what is true. */
 final class ClusterView {
@@ -44,7 +44,7 @@ final class ClusterView {
       long shards) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterView.class);
-private static final Duration STATUS_AGE_PER_NODE = Duration.ofMillis(5);
+  private static final Duration STATUS_AGE_PER_NODE = Duration.ofMillis(5);
 
   private final NodeConfig self;
   private final CuratorFramework curator;
