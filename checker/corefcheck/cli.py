@@ -85,6 +85,12 @@ def _parser():
         default=Load.inspect_every,
         help="seconds between inspections of rights, notes, spellings and reconciliation; 0 for none",
     )
+    run.add_argument(
+        "--follow-every",
+        type=float,
+        default=Load.follow_every,
+        help="seconds between readings of the changes of mentions, beside watchlists and histories; 0 for none",
+    )
     run.add_argument("--loads", type=float, default=Load.loads, help="requests a second that correct one table")
     run.add_argument("--hot-name", type=float, default=Load.hot_name, help="the share of the base that has one name")
     run.add_argument("--timeout", type=int, default=300, help='seconds after which "eventually" has failed')
@@ -100,6 +106,7 @@ def _parser():
     )
     local.add_argument("--seconds", type=float, default=math.inf, help="starts no fault after this long")
     local.add_argument("--memory", type=int, default=MEMORY_MB, help="of each node, in MB")
+    local.add_argument("--shards", type=int, help="of the new cluster; else two for each node")
     local.add_argument("--zones", type=int, default=0, help="the nodes are dealt out to so many zones")
     local.add_argument("--backlog", type=int, default=BACKLOG, help="for each shard; *large-epoch need 8000")
     local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="for every coref node")
@@ -153,7 +160,7 @@ def _local(arguments):
             "No namespaces (they need root, iproute2 and nftables): partitions and disk images are left out.",
             flush=True,
         )
-    options = {name: getattr(arguments, name) for name in ("memory", "zones", "backlog", "failing_name")}
+    options = {name: getattr(arguments, name) for name in ("memory", "shards", "zones", "backlog", "failing_name")}
     options["settings"] = arguments.set
     if arguments.old_coref and plan[:1] == ["upgrade-under-kills"]:
         options["old_coref"] = [str(arguments.old_coref.resolve())]

@@ -15,6 +15,7 @@ from . import (
     fresh,
     inspections,
     loads,
+    mention_changes,
     quarantine,
     shown,
     successors,
@@ -44,6 +45,7 @@ CHECKS = [
         quarantine,
         inspections,
         loads,
+        mention_changes,
     )
     for check in module.CHECKS
 ]

@@ -29,6 +29,9 @@ ALSO_ALLOWED = {
     "mentions": {404, 410, 429},
     "superseded": {404, 410, 429},
     "redirects": {404, 410, 429},
+    "mention-changes": {410, 429},
+    "mention-history": {404, 410},
+    "watch": {410},
 }
 
 

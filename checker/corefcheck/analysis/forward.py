@@ -40,6 +40,8 @@ def epoch_zero_is_empty(history):
 def epochs_are_retained(history):
     """A 410 is early if the next epoch had not been published a retention before it, unless a purge retired it."""
     for exchange in history.exchanges:
+        if exchange["op"] == "mention-changes" and "earliest" in exchange.get("body", {}):
+            continue  # It is about the span's first epoch, which `changes_are_kept` judges.
         if exchange["status"] == 410 and "pinned" in exchange:
             if any(p["start"] < exchange["end"] and exchange["pinned"] < p["epoch"] for p in history.of("purge")):
                 continue

@@ -17,7 +17,7 @@ REFUSED = range(400, 500)
 WITHOUT_EPOCH = {"ingest", "decide", "revoke", "erase", "erase-unknown", "set-rights", "revoke-token", "me", "audit"}
 WITHOUT_EPOCH |= {"load"}
 
-BY_MENTION = {"mention", "explanation"}
+BY_MENTION = {"mention", "explanation", "mention-history"}
 """They answer 410 for an erased mention."""
 
 NOT_READ = object()

@@ -13,6 +13,7 @@ from .analysts import Analysts
 from .api import status_of
 from .erasers import Erasers
 from .exports import export_and_verify
+from .followers import Followers
 from .inspectors import Inspectors
 from .loaders import Loaders
 from .readers import Readers
@@ -38,6 +39,7 @@ class Load:
     export_every: int = 60
     token_every: int = 4
     inspect_every: int = 0
+    follow_every: float = 0
     loads: float = 0
     hot_name: float = 0
     stall: int = 120
@@ -55,6 +57,7 @@ class Workload:
         self.erasers = Erasers(api, self.writers, self.readers, self.analysts)
         self._administrators = Administrators(api, self.readers, self.urls, self.prefix + "user")
         self._loaders = Loaders(api, self.writers, self.urls, self.prefix)
+        self._followers = Followers(api, self.writers, self.readers, self.urls)
         self._is_current = False
         self.erasing = False
         self.unsent_base = []
@@ -102,6 +105,11 @@ class Workload:
         if every := self._load.inspect_every:
             for step in self._inspectors.steps():
                 self._repeat(step.__name__, every, lambda rng, step=step: self._may_inspect() and step(rng))
+        if every := self._load.follow_every:
+            followers = self._followers
+            slowness = {followers.follow: 1, followers.ask_for_history: 0.25, followers.watch: 2, followers.read_span: 8}
+            for step, factor in slowness.items():
+                self._repeat(step.__name__, factor * every, lambda rng, step=step: self._is_current and step(rng))
         if rate := self._load.loads:
             self._repeat("loads", 1 / rate, lambda rng: self._may_inspect() and self._loaders.step(rng))
             self._repeat("rows", 0.2 / rate, self._loaders.look_up)
@@ -225,6 +233,9 @@ class Workload:
             readings["erased mentions"] = lambda: self.readers.erased_mentions(rng, self._first_epoch, epoch)
         if self._load.loads:
             readings["replaced rows"] = lambda: self.readers.stream(rng, "superseded", epoch)
+        if self._load.follow_every:
+            readings["last changes"] = lambda: self._followers.follow(rng)
+            readings["changes over the whole run"] = lambda: self._followers.read_whole_run(rng)
         if self._is_current and self._load.token_every:
             readings["audit trail"] = lambda: self._administrators.read_audit_trail(rng)
         for name, reading in readings.items():

@@ -33,6 +33,11 @@ def add_and_drain(injector, role=None):
         injector.expect("the new node is ready", cluster.ready)
         injector.workload.add_node(added.url)
         injector.expect_progress(cluster.nodes)
+    drain_and_remove(injector, leaving)
+
+
+def drain_and_remove(injector, leaving):
+    cluster = injector.cluster
     with injector.fault([leaving], what="drained"):
         drain = subprocess.Popen(_drain(injector, leaving), stdout=subprocess.DEVNULL)
         try:

@@ -73,7 +73,7 @@ def purge(injector, fault):
         before = injector.read("/v1/snapshots/latest")["epoch"]
         for mention in marked:
             hard_input.erase(injector, mention["id"])
-        _purge_and_wait(injector, fault)
+        purge_and_wait(injector, fault)
     left = files_with(cluster, word)
     probe("erasure", not left, f"after a purge, no file has a word of the erased mentions: {left}")
     probe("erasure", word not in str(injector.read(search)), "no search finds an erased mention")
@@ -94,7 +94,7 @@ def long_purge(injector):
     with _epoch_gaps(injector) as usual:
         injector.expect_progress(injector.cluster.nodes, epochs=6)
     with injector.workload.without_erasures(), _epoch_gaps(injector) as gaps:
-        _purge_and_wait(injector, no_fault)
+        purge_and_wait(injector, no_fault)
     limit = max(5 * max(usual) + 5, sum(gaps) / 3)
     detail = f"epochs go on in a purge of {sum(gaps):.0f} s: one took {max(gaps):.0f} s, and {max(usual):.0f} s before"
     injector.log(detail)
@@ -112,14 +112,14 @@ def _epoch_gaps(injector):
 
 def purge_among_erasures(injector):
     """`coref purge --wait` returns once the erasures from before it are on no disk, though others keep coming."""
-    word, marked = _resolve_marked(injector)
+    word, marked = resolve_marked(injector)
     for mention in marked:
         hard_input.erase(injector, mention["id"])
     with _purging(injector), injector.fault([], tolerated=True):
         _declare_gone(injector)
         done = commands.output(injector, "purge", "--wait")
     injector.record.probe("erasure", done, "coref purge --wait returns while others erase")
-    _expect_nowhere(injector, word)
+    expect_nowhere(injector, word)
 
 
 def erasures_race_a_purge(injector, role=None):
@@ -135,7 +135,7 @@ def erasures_race_a_purge(injector, role=None):
             time.sleep(1)
 
     with workload.without_erasures(), _purging(injector):
-        word, marked = _resolve_marked(injector)
+        word, marked = resolve_marked(injector)
         erasing = spawn(injector.record, erase_in_turn)
         time.sleep(2)
         _ask(injector, "/v1/purge")
@@ -148,10 +148,10 @@ def erasures_race_a_purge(injector, role=None):
             time.sleep(15)
         injector.recover()
         hard_input.await_due_epoch(injector)  # What was sent again counts as pending from the epoch that reads it.
-        _purge_and_wait(injector, no_fault)
-        _expect_nowhere(injector, word)
+        purge_and_wait(injector, no_fault)
+        expect_nowhere(injector, word)
         injector.expect_progress(nodes)
-        _expect_nowhere(injector, word)
+        expect_nowhere(injector, word)
 
 
 def old_disk_after_purge(injector):
@@ -159,11 +159,11 @@ def old_disk_after_purge(injector):
     injector.expect_copies()
     node = injector.any_leader_or_node()
     with injector.workload.without_erasures():
-        word, marked = _resolve_marked(injector)
+        word, marked = resolve_marked(injector)
         copy = storage.copy_disk(injector, node)
         for mention in marked:
             hard_input.erase(injector, mention["id"])
-        _purge_and_wait(injector, no_fault)
+        purge_and_wait(injector, no_fault)
         injector.expect_copies()
         node.kill()
         with injector.fault([node]):
@@ -171,7 +171,7 @@ def old_disk_after_purge(injector):
         node.start()
         injector.recover()
         injector.expect("nothing is pending", lambda: _pending(injector) == 0, "erasure")
-        _expect_nowhere(injector, word)
+        expect_nowhere(injector, word)
     injector.expect_copies()
 
 
@@ -195,7 +195,7 @@ def _word(injector):
     return "".join(injector.rng.choices(string.ascii_lowercase, k=16))
 
 
-def _resolve_marked(injector):
+def resolve_marked(injector):
     word = _word(injector)
     marked = [_marked(injector.workload.writers.new_id(), word, number) for number in range(MARKED)]
     hard_input.resolve(injector, marked, reused=False)
@@ -208,12 +208,12 @@ def _expect_on_disk(injector, word):
     injector.record.probe("checker", found, "a compressed block has the word before the purge")
 
 
-def _expect_nowhere(injector, word):
+def expect_nowhere(injector, word):
     left = files_with(injector.cluster, word)
     injector.record.probe("erasure", not left, f"{injector.kind}: no file has a word of the erased mentions: {left}")
 
 
-def _purge_and_wait(injector, fault):
+def purge_and_wait(injector, fault):
     with _purging(injector):
         with fault(injector):
             _ask(injector, "/v1/purge")

@@ -28,7 +28,18 @@ class Cluster:
     distributed = True
 
     def __init__(
-        self, coref, folder, size, sandboxed, memory, zones, backlog, settings, old_coref=None, failing_name=None
+        self,
+        coref,
+        folder,
+        size,
+        sandboxed,
+        memory,
+        zones,
+        backlog,
+        settings,
+        shards=None,
+        old_coref=None,
+        failing_name=None,
     ):
         """With `old_coref`, that version runs until `upgrade`. Mentions of `failing_name` make a stage throw."""
         self.coref = old_coref or coref
@@ -40,7 +51,7 @@ class Cluster:
         self.secret = secrets.token_hex(32)
         self.token = hmac.new(self.secret.encode(), b"token/admin", hashlib.sha256).hexdigest()
         self.size = size
-        self.shards = 2 * size
+        self.shards = shards or 2 * size
         self.memory = memory
         self.zones = zones
         self.backlog = backlog

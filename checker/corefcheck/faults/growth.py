@@ -1,0 +1,104 @@
+"""The shards are doubled, nodes join and leave, and the cluster is restarted, all under load."""
+
+import contextlib
+import signal
+import time
+from collections.abc import Callable, Iterator
+from urllib.parse import urlencode
+
+from . import commands, hard_input, operations, purge, storage
+from .injector import Injector
+from .outages import kill_node, pause_role
+from .timing import MOMENTS, await_moment
+
+
+def no_fault(injector: Injector) -> None:
+    with injector.fault([], tolerated=True):
+        injector.expect_progress(injector.cluster.nodes, epochs=4)
+
+
+def kill_distributor(injector: Injector) -> None:
+    """Twice, so that its successor dies in the first epoch that it builds."""
+    for moment in (injector.rng.choice(list(MOMENTS)), "mid-round"):
+        node = injector.node_with("distributor")
+        moment = await_moment(injector, moment)
+        node.signal(signal.SIGKILL, "distributor")
+        with injector.fault([node], moment=moment, what="distributor killed", tolerated=True):
+            injector.expect("another leads", lambda node=node: injector.cluster.distributor() not in (None, node))
+
+
+def depose_distributor(injector: Injector) -> None:
+    node = injector.node_with("distributor")
+    moment = await_moment(injector, "before-publishing")
+    with pause_role(injector, node, "distributor"), injector.fault([node], moment=moment, what="distributor paused"):
+        injector.await_progress_without(node, their_disks_serve=True)
+
+
+def lose_node(injector: Injector) -> None:
+    """It returns when the shards that it knew are gone."""
+    node = injector.any_leader_or_node()
+    with kill_node(injector, node, None), injector.fault([node], what="node killed"):
+        injector.await_progress_without(node)
+
+
+def lose_power(injector: Injector) -> None:
+    storage.power_loss(injector, moment="after-publishing")
+
+
+def double_shards(injector: Injector, fault: Callable[[Injector], None]) -> None:
+    with _doubling(injector):
+        fault(injector)
+
+
+@contextlib.contextmanager
+def _doubling(injector: Injector) -> Iterator[None]:
+    """It is entered once the cluster has the request. However often that is repeated, the shards double once."""
+    cluster, before = injector.cluster, _shards(injector)
+    with commands.start(injector, "cluster", "split") as command:
+        try:
+            injector.expect("the split is asked for", lambda: _is_asked(injector, before) or command.poll() is not None)
+            yield
+            injector.expect("coref cluster split ends", lambda: command.poll() is not None)
+        finally:
+            command.kill()
+    cluster.shards = _shards(injector)
+    detail = f"coref cluster split exits with {command.returncode}, and {before} shards have become {cluster.shards}"
+    injector.record.probe("progress", command.returncode == 0 and cluster.shards == 2 * before, detail)
+
+
+def _shards(injector: Injector) -> int:
+    return injector.read("/v1/snapshots/latest")["shards"]
+
+
+def _is_asked(injector: Injector, before: int) -> bool:
+    return injector.cluster.get("/v1/shards").get("wanted", 0) > before
+
+
+def erase_across_a_split(injector: Injector) -> None:
+    """What was indexed under the old shards is erased under the new ones, and leaves no search and no disk."""
+    word, marked = purge.resolve_marked(injector)
+    double_shards(injector, no_fault)
+    with injector.workload.without_erasures():
+        for mention in marked:
+            hard_input.erase(injector, mention["id"])
+        hard_input.await_due_epoch(injector)
+        for query in ({"name": marked[0]["name"], "similar": "true"}, {"attr.email": marked[0]["attrs"]["email"]}):
+            found = injector.read("/v1/search?" + urlencode(query))["entities"]
+            injector.record.probe("erasure", word not in str(found), f"{query} finds no erased mention")
+        purge.purge_and_wait(injector, purge.kill_distributor)
+    purge.expect_nowhere(injector, word)
+
+
+def grow_and_lose_disks(injector: Injector) -> None:
+    """A node joins while the shards double. At the full margin two disks are lost, and then a node is drained."""
+    cluster = injector.cluster
+    injector.expect_copies()
+    added = cluster.add()
+    with injector.fault([added], what="added", tolerated=True):
+        injector.expect("the new node is ready", cluster.ready)
+    injector.workload.add_node(added.url)
+    double_shards(injector, lose_node)
+    injector.recover()
+    storage.empty_disk(injector, count=2)
+    injector.recover()
+    operations.drain_and_remove(injector, injector.rng.choice(cluster.others(added)))
