@@ -10,11 +10,11 @@ MAX_BLOCK = 8 << 20
 ZSTD = (_library := ctypes.util.find_library("zstd")) and ctypes.CDLL(_library)
 
 
-def contents(cluster):
-    """(name, bytes) for each file of each node, and again for the text that a segment has compressed."""
+def contents(cluster, files=None):
+    """(name, bytes) for these files or those of each node, and again for the text that a segment has compressed."""
     with _Decompressor() as decompress:
-        for node in cluster.nodes:
-            for path in node.files():
+        for paths in (node.files() for node in cluster.nodes) if files is None else [files]:
+            for path in paths:
                 with contextlib.suppress(OSError):  # Nodes delete files meanwhile.
                     name, data = str(path.relative_to(cluster.folder)), path.read_bytes()
                     yield name, data
@@ -22,8 +22,8 @@ def contents(cluster):
                         yield f"{name} (compressed)", b"".join(_text_blocks(data, decompress))
 
 
-def files_with(cluster, word):
-    return [name for name, data in contents(cluster) if word.encode() in data]
+def files_with(cluster, word, files=None):
+    return [name for name, data in contents(cluster, files) if word.encode() in data]
 
 
 def _text_blocks(segment, decompress):

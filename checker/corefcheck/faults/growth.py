@@ -54,24 +54,16 @@ def double_shards(injector: Injector, fault: Callable[[Injector], None]) -> None
 def _doubling(injector: Injector) -> Iterator[None]:
     """It is entered once the cluster has the request. However often that is repeated, the shards double once."""
     cluster, before = injector.cluster, _shards(injector)
-    with commands.start(injector, "cluster", "split") as command:
-        try:
-            injector.expect("the split is asked for", lambda: _is_asked(injector, before) or command.poll() is not None)
-            yield
-            injector.expect("coref cluster split ends", lambda: command.poll() is not None)
-        finally:
-            command.kill()
+    purge.ask(injector, f"/v1/split?shards={2 * before}")
+    yield
+    command = ["cluster", "split", "--shards", 2 * before]
+    injector.record.probe("progress", commands.output(injector, *command), "coref cluster split succeeds")
     cluster.shards = _shards(injector)
-    detail = f"coref cluster split exits with {command.returncode}, and {before} shards have become {cluster.shards}"
-    injector.record.probe("progress", command.returncode == 0 and cluster.shards == 2 * before, detail)
+    injector.record.probe("status", cluster.shards == 2 * before, f"{before} shards have become {cluster.shards}")
 
 
 def _shards(injector: Injector) -> int:
     return injector.read("/v1/snapshots/latest")["shards"]
-
-
-def _is_asked(injector: Injector, before: int) -> bool:
-    return injector.cluster.get("/v1/shards").get("wanted", 0) > before
 
 
 def erase_across_a_split(injector: Injector) -> None:

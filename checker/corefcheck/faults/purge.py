@@ -138,12 +138,12 @@ def erasures_race_a_purge(injector, role=None):
         word, marked = resolve_marked(injector)
         erasing = spawn(injector.record, erase_in_turn)
         time.sleep(2)
-        _ask(injector, "/v1/purge")
+        ask(injector, "/v1/purge")
         time.sleep(injector.rng.uniform(0, 6))
         victims = [injector.node_with(role)] if role else []
         with pause_role(injector, *victims, role) if role else contextlib.nullcontext(), injector.fault(victims):
             erasing.join()
-            _ask(injector, "/v1/purge")
+            ask(injector, "/v1/purge")
             injector.await_progress_without(*victims)
             time.sleep(15)
         injector.recover()
@@ -182,7 +182,7 @@ def search_disks(injector):
     listed = request(cluster.nodes[0].url, f"/v1/snapshots/{epoch}/erasures", cluster.token)[1].splitlines()
     serial = re.compile(re.escape(injector.workload.prefix) + r"(\d+)")
     erased = {serial.match(json.loads(line)["id"])[1].encode() for line in listed}
-    _ask(injector, "/v1/purge")
+    ask(injector, "/v1/purge")
     _declare_gone(injector)
     injector.expect("the purge ends", lambda: _pending(injector) == 0, "erasure")
     docs = {name: set(re.findall(rb"filing-(\d+)z", data)) for name, data in disk_search.contents(cluster)}
@@ -216,7 +216,7 @@ def expect_nowhere(injector, word):
 def purge_and_wait(injector, fault):
     with _purging(injector):
         with fault(injector):
-            _ask(injector, "/v1/purge")
+            ask(injector, "/v1/purge")
         injector.recover()
         _declare_gone(injector)
         injector.expect("the purge ends", lambda: _pending(injector) == 0, "erasure")
@@ -235,10 +235,10 @@ def _purging(injector):
 
 def _declare_gone(injector):
     while injector.cluster.removed:
-        _ask(injector, f"/v1/purge?gone={injector.cluster.removed.pop().name}")
+        ask(injector, f"/v1/purge?gone={injector.cluster.removed.pop().name}")
 
 
-def _ask(injector, path):
+def ask(injector, path):
     cluster = injector.cluster
     accepted = (status_of(node.url, path, cluster.token, b"") == 202 for node in itertools.cycle(cluster.nodes))
     injector.expect(f"{path} is accepted", lambda: next(accepted))
