@@ -107,7 +107,12 @@ class Workload:
                 self._repeat(step.__name__, every, lambda rng, step=step: self._may_inspect() and step(rng))
         if every := self._load.follow_every:
             followers = self._followers
-            slowness = {followers.follow: 1, followers.ask_for_history: 0.25, followers.watch: 2, followers.read_span: 8}
+            slowness = {
+                followers.follow: 1,
+                followers.ask_for_history: 0.25,
+                followers.watch: 2,
+                followers.read_span: 8,
+            }
             for step, factor in slowness.items():
                 self._repeat(step.__name__, factor * every, lambda rng, step=step: self._is_current and step(rng))
         if rate := self._load.loads:

@@ -37,7 +37,9 @@ def backup_under_kills(injector: Injector) -> None:
     injector.record.probe("restore", command.returncode == 0, "a backup succeeds after those that were struck")
     epoch = _newest(injector)["epoch"]
     injector.record.add("backup", start=start, end=injector.record.now(), epoch=epoch)
-    injector.expect("its epoch is streamed", lambda: injector.workload.readers.stream(injector.rng, "assignments", epoch))
+    injector.expect(
+        "its epoch is streamed", lambda: injector.workload.readers.stream(injector.rng, "assignments", epoch)
+    )
 
 
 def _kill_any_node(injector: Injector) -> None:
