@@ -7,11 +7,13 @@ from pathlib import Path
 from urllib.parse import quote
 
 from ..analysis.history import History
+from ..clients.api import request
 from . import commands, disk_search, hard_input, purge, storage
 from .injector import Injector
 from .outages import kill_node, kill_together
 from .salvage_and_restore import EXPORTED, assignments_in, bodies_in, erased_in, export, lines, send_some, standing_in
 
+LAST_TARGET = "last-backup"
 MIN_IDS_KEPT = 0.95
 """The restored epoch also resolves what waited in the log, and carries out later erasures."""
 COPYING_SECONDS = 10
@@ -55,6 +57,13 @@ def _kill_distributor(injector: Injector) -> None:
         injector.await_progress_without(node, their_disks_serve=True)
 
 
+def schedule_backups(injector: Injector) -> None:
+    """From now on every fault strikes a backup, to the target of `restore-last-backup`, which keeps only the newest."""
+    command = ["backup", "--to", injector.cluster.folder / LAST_TARGET, "--every", "2s", "--keep", "0s"]
+    with injector.fault([], tolerated=True):
+        injector.expect("a backup is made", lambda: commands.output(injector, *command))
+
+
 def backup_and_purge(injector: Injector) -> None:
     """With no further request, the target loses the bytes of mentions that were erased after the backup."""
     word, marked = purge.resolve_marked(injector)
@@ -82,11 +91,13 @@ def restore_earlier_backup(injector: Injector) -> None:
 
     held, erased = {version.id: version for version in bodies_in(restored)}, erased_in(last)
     due = [v for write in history.acknowledged if write["end"] < backup["start"] for v in write["versions"]]
-    lost = [v for v in due if v.id not in erased and (v.id not in held or held[v.id].revision < v.revision)]
+    gone = erased_in(restored)
+    lost = [v for v in due if v.id not in gone and (v.id not in held or held[v.id].revision < v.revision)]
     probe("durable", due and not lost, f"the backup has all {len(due)} that were acknowledged: not {lost[:3]}")
     unsent = set(held.values()) - history.first_sent.keys()
     probe("whole", not unsent, f"the backup has only what was sent: not {sorted(unsent)[:3]}")
-    differing = (erased ^ erased_in(restored)) | (erased & held.keys())
+    in_doubt = {asked["id"] for asked in history.erasures if asked["status"] in (None, 503)}
+    differing = (erased - gone) | (gone - erased - in_doubt) | (erased & held.keys())
     probe("erasure", not differing, f"a restore has the later erasures, and no others: not {sorted(differing)[:3]}")
     revived = standing_in(restored) - standing_in(last)
     probe("decisions", not revived, f"a restore brings no revoked decision back: {sorted(revived)[:3]}")
@@ -97,11 +108,23 @@ def restore_earlier_backup(injector: Injector) -> None:
     entities = assignments_in(restored)
     kept = [entities[seen.id] == seen.entity for seen in history.read(stream) if seen.id in entities]
     probe("entity-ids", sum(kept) >= MIN_IDS_KEPT * len(kept), f"{sum(kept)} of {len(kept)} keep their entity ids")
+    followed = {seen.id: seen.entity for seen in history.read(stream)} | _moves(injector, backup["epoch"])
+    alike = {mention_id: entity for mention_id, entity in followed.items() if entity} == entities
+    probe("changes", alike, "the backup's snapshot with the changes since is the restored one")
+
+
+def _moves(injector: Injector, since: int) -> dict[str, str | None]:
+    """The entity of each mention that has changed, as of the restored epoch."""
+    path = f"/v1/changes/mentions?from={since}&to={injector.read('/v1/restore')['epoch']}"
+    response, body = request(injector.cluster.nodes[0].url, path, injector.cluster.token, timeout=120)
+    if not injector.record.probe("changes", response.status == 200, f"{path} is answered: {body[:300]!r}"):
+        return {}
+    return {row["id"]: row["entity"] for row in map(json.loads, body.splitlines())}
 
 
 def restore_last_backup(injector: Injector) -> None:
     """Nothing is written after it, so the restored service equals the old one in every line."""
-    target, probe = injector.cluster.folder / "last-backup", injector.record.probe
+    target, probe = injector.cluster.folder / LAST_TARGET, injector.record.probe
     injector.expect("a backup is made", lambda: commands.output(injector, "backup", "--to", target))
     epoch = _newest(injector, target)["epoch"]
     before, access = export(injector, "--epoch", epoch), _access(injector)

@@ -2,9 +2,11 @@
 
 import contextlib
 import signal
+import subprocess
 from collections.abc import Callable, Iterator
 from urllib.parse import urlencode
 
+from ..clients.api import status_of
 from . import commands, hard_input, operations, purge, storage
 from .injector import Injector
 from .outages import kill_node, pause_role
@@ -93,3 +95,25 @@ def grow_and_lose_disks(injector: Injector) -> None:
     storage.empty_disk(injector, count=2)
     injector.recover()
     operations.drain_and_remove(injector, injector.rng.choice(cluster.others(added)))
+
+
+def restart_cluster(injector: Injector) -> None:
+    """One command gives every node new children. Epochs have to go on, and all but one node have to answer."""
+    cluster, (via,) = injector.cluster, injector.any_nodes(1)
+    injector.expect_copies()
+    before, unready = _children(injector), []
+
+    def count_unready() -> None:
+        silent = [node for node in cluster.nodes if status_of(node.url, "/readyz") != 200]
+        unready.append(sum(status_of(node.url, "/readyz") != 200 for node in silent))
+
+    command = [*via.on_node, *cluster.coref, "cluster", "restart", "--dir", via.folder, f"--timeout={injector.timeout}"]
+    with injector.fault(cluster.nodes, tolerated=True), injector.repeating(count_unready, pause=0.5):
+        done = subprocess.run(command, capture_output=True, text=True)
+    injector.record.probe("progress", done.returncode == 0, f"coref cluster restart succeeds: {done.stderr[-500:]}")
+    injector.record.probe("status", not before & _children(injector), "every process is a new one")
+    injector.record.probe("available", max(unready) <= 1, f"{max(unready)} nodes were not ready at once")
+
+
+def _children(injector: Injector) -> set[int]:
+    return {pid for node in injector.cluster.nodes for role, pid in node.roles().items() if role != "supervisor"}
