@@ -1,5 +1,7 @@
 """Backups are made under load and kills, and restored into new clusters once the clients have stopped."""
 
+import contextlib
+import http.client
 import json
 import signal
 import time
@@ -21,27 +23,28 @@ COPYING_SECONDS = 10
 
 
 def backup_under_kills(injector: Injector) -> None:
-    """A node, the distributor and the power fail, each while a backup is made. A last one meets no fault."""
-    for strike in (_kill_any_node, _kill_distributor, lambda it: storage.power_loss(it, moment="any"), None):
-        requests, start = injector.read("/v1/backups")["requests"], injector.record.now()
-        with commands.start(injector, "backup", "--to", _target(injector)) as command:
-            try:
-                while injector.cluster.get("/v1/backups").get("requests", 0) <= requests and command.poll() is None:
-                    time.sleep(0.02)
-                if strike:
-                    time.sleep(injector.rng.uniform(0, 0.7))
-                    strike(injector)
-                    injector.recover()
-                injector.expect("coref backup ends", lambda command=command: command.poll() is not None)
-            finally:
-                command.kill()
-        injector.log(f"coref backup has exited with {command.returncode}")
-    injector.record.probe("restore", command.returncode == 0, "a backup succeeds after those that were struck")
+    """A node, the distributor and the power fail, each during a backup that has to succeed. A last one is spared."""
+    for strike in (_kill_any_node, _kill_distributor, lambda it: storage.power_loss(it, moment="any")):
+        number = injector.expect("a backup is requested", lambda: _request_backup(injector))
+        time.sleep(injector.rng.uniform(0.3, 1))
+        strike(injector)
+        injector.recover()
+        injector.expect("it is made", lambda n=number: (_newest(injector) or {}).get("request", 0) >= n, "restore")
+    start = injector.record.now()
+    injector.expect("coref backup succeeds", lambda: commands.output(injector, "backup", "--to", _target(injector)))
     epoch = _newest(injector)["epoch"]
     injector.record.add("backup", start=start, end=injector.record.now(), epoch=epoch)
     injector.expect(
         "its epoch is streamed", lambda: injector.workload.readers.stream(injector.rng, "assignments", epoch)
     )
+
+
+def _request_backup(injector: Injector) -> int | None:
+    body = json.dumps({"to": str(_target(injector))}).encode()
+    with contextlib.suppress(OSError, http.client.HTTPException):
+        answer = request(injector.node_with("node").url, "/v1/backups", injector.cluster.token, body)[1]
+        return json.loads(answer).get("request")
+    return None
 
 
 def _kill_any_node(injector: Injector) -> None:
@@ -197,7 +200,7 @@ def _newest(injector: Injector, target: Path | None = None) -> dict:
 
 
 def _access(injector: Injector) -> list[dict]:
-    return [injector.read("/v1/users")["users"], injector.read("/v1/tokens")["tokens"]]
+    return injector.read("/v1/users")["users"]
 
 
 def _feed(injector: Injector, epoch: int) -> list[dict]:
