@@ -133,11 +133,7 @@ final class RunningCluster {
       attacked.add(port);
     }
 
-    Set<NodePort> expected = EnumSet.allOf(NodePort.class);
-    if (!new LocalCluster(dir).nodes().get(0).usesReplicaStore()) {
-      expected.remove(NodePort.REPLICAS);
-    }
-    assertThat(attacked).isEqualTo(expected);
+    assertThat(attacked).isEqualTo(EnumSet.allOf(NodePort.class));
   }
 
   /** The nodes' supervisors and all that they have started. */

@@ -63,11 +63,6 @@ public interface BlobStore {
    */
   long put(Path file, long epoch) throws IOException;
 
-  /** Stores a segment, if possible on the nodes that serve its shard. */
-  default long put(Path file, long epoch, int shard) throws IOException {
-    return put(file, epoch);
-  }
-
   /** A segment's blob, and the nodes that hold a copy in place of one of its shard's. */
   record StoredSegment(long blob, List<String> substitutes) {}
 
@@ -79,7 +74,7 @@ public interface BlobStore {
    */
   default StoredSegment putSegment(Path file, int checksum, long epoch, int shard, long firstKey)
       throws IOException {
-    return new StoredSegment(put(file, epoch, shard), List.of());
+    return new StoredSegment(put(file, epoch), List.of());
   }
 
   /** Where the leading distributor says which segments are needed. */

@@ -14,11 +14,10 @@ import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
-import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BookieSecurity;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
-import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
+import coref.cluster.patches.bookkeeper.ZoneAwareEnsemblePolicy;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
@@ -27,7 +26,6 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +38,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.apache.bookkeeper.client.BookKeeper;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
@@ -50,7 +47,6 @@ import org.apache.bookkeeper.client.api.LedgerEntries;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
-import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.net.BookieId;
@@ -65,8 +61,8 @@ import org.apache.zookeeper.ZooKeeper;
  * A BookKeeper client. Every entry is fsynced on three bookies before it is confirmed.
  *
  * <p>No ledger is ever opened with BookKeeper's recovery, which ends a ledger where one bookie says
- * "no such entry", as a bookie with an old disk would. A blob's writer closes it, and a stream's
- * length is kept in ZooKeeper: see {@link StreamPositions}.
+ * "no such entry", as a bookie with an old disk would. A stream's length is kept in ZooKeeper: see
+ * {@link StreamPositions}.
  */
 public final class LedgerClient implements AutoCloseable {
   /** Takes a ledger's entries in order. */
@@ -161,7 +157,7 @@ public final class LedgerClient implements AutoCloseable {
     settings.setMetadataServiceUri(METADATA_URI);
 
     settings.setEnableBookieAddressTracking(false).setBookieAddressResolverEnabled(false);
-    settings.setEnsemblePlacementPolicy(ShardAwareEnsemblePolicy.class);
+    settings.setEnsemblePlacementPolicy(ZoneAwareEnsemblePolicy.class);
     settings.setNumIOThreads(1).setNumWorkerThreads(1);
     // A silent bookie is replaced after two to three seconds, and avoided for a while.
     settings.setAddEntryTimeout(2).setTimeoutMonitorIntervalSec(1);
@@ -176,11 +172,6 @@ public final class LedgerClient implements AutoCloseable {
     return settings;
   }
 
-  /** From now on, new and rebuilt copies of a shard's segments go to these nodes if they can. */
-  public void setPreferredNodes(IntFunction<List<NodeAddress>> serversOfShard) {
-    policy().setPreferredNodes(serversOfShard);
-  }
-
   /** From now on, new and rebuilt copies are spread over the zones of these members. */
   public void spreadOverZones(MembershipCache membership) {
     AtomicReference<BookieZones> zones = new AtomicReference<>();
@@ -189,14 +180,11 @@ public final class LedgerClient implements AutoCloseable {
     policy().setZones(zones::get);
   }
 
-  public ShardAwareEnsemblePolicy policy() {
-    return (ShardAwareEnsemblePolicy) client.getClientCtx().getPlacementPolicy();
+  public ZoneAwareEnsemblePolicy policy() {
+    return (ZoneAwareEnsemblePolicy) client.getClientCtx().getPlacementPolicy();
   }
 
-  public CompletableFuture<WriteAdvHandle> create(
-      long id, Map<String, byte[]> metadata, EnumSet<WriteFlag> flags) {
-    Map<String, byte[]> custom = new HashMap<>(metadata);
-    custom.put(MOVES_ARE_NOTED, new byte[0]);
+  public CompletableFuture<WriteAdvHandle> create(long id) {
     return client
         .newCreateLedgerOp()
         .withEnsembleSize(REPLICATION_FACTOR)
@@ -204,8 +192,7 @@ public final class LedgerClient implements AutoCloseable {
         .withAckQuorumSize(REPLICATION_FACTOR)
         .withDigestType(DigestType.CRC32C)
         .withPassword(NO_PASSWORD)
-        .withCustomMetadata(custom)
-        .withWriteFlags(flags)
+        .withCustomMetadata(Map.of(MOVES_ARE_NOTED, new byte[0]))
         .makeAdv()
         .withLedgerId(id)
         .execute();

@@ -44,7 +44,8 @@ public final class LedgerInventory {
   /** How many ledgers count on this node for a copy. */
   public long countOn(NodeAddress node) throws IOException {
     LongAdder count = new LongAdder();
-    forEachNeeded(ledger -> count.add(bookiesOf(ledger).contains(Bookies.id(node)) ? 1 : 0));
+    forEachNeeded(
+        ledgers.list(), ledger -> count.add(bookiesOf(ledger).contains(Bookies.id(node)) ? 1 : 0));
     return count.sum();
   }
 
@@ -56,6 +57,7 @@ public final class LedgerInventory {
     whole.remove(own);
     LongAdder atRisk = new LongAdder();
     forEachNeeded(
+        ledgers.list(),
         ledger ->
             atRisk.add(
                 ledger.getAllEnsembles().values().stream()
@@ -108,7 +110,7 @@ public final class LedgerInventory {
   }
 
   /**
-   * Numbers of ledgers.
+   * Numbers of the log's ledgers.
    *
    * @param underReplicated those that count on a bookie that is down, or twice on one
    * @param poorlySpread those with two copies in one zone, and none in another that is up
@@ -120,6 +122,7 @@ public final class LedgerInventory {
     LongAdder underReplicated = new LongAdder();
     LongAdder poorlySpread = new LongAdder();
     forEachNeeded(
+        ledgers.listStreams(),
         ledger -> {
           if (!up.containsAll(bookiesOf(ledger)) || LedgerZnodes.namesABookieTwice(ledger)) {
             underReplicated.increment();
@@ -155,8 +158,7 @@ public final class LedgerInventory {
   }
 
   /** All but the empty ones, and unfinished blobs. */
-  private void forEachNeeded(LedgerConsumer consumer) throws IOException {
-    List<Long> ids = ledgers.list();
+  private void forEachNeeded(List<Long> ids, LedgerConsumer consumer) throws IOException {
     Set<Long> streams =
         ledgers.streams().all().stream()
             .filter(stream -> stream.position().entries() > 0)

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -61,12 +60,6 @@ public final class UnreadableLedgerDetector {
   /** Takes an entry that can be read, with its number. */
   public interface SurvivorConsumer {
     void accept(long entry, byte[] bytes) throws IOException;
-
-    /**
-     * Takes one bookie's copy of an entry that none has intact, and then that bookie's damaged
-     * copies of later ones. Any of the bytes may be wrong.
-     */
-    default void acceptDamaged(String bookie, long entry, byte[] bytes) throws IOException {}
   }
 
   private final LedgerClient ledgers;
@@ -127,9 +120,8 @@ public final class UnreadableLedgerDetector {
   }
 
   /**
-   * Reads the entries that some bookie has intact, and offers the damaged copies of the others. If
-   * one of those may be on a node that is down and not known to be gone, it reports the entry and
-   * fails.
+   * Reads the entries that some bookie has intact. If another may be on a node that is down and not
+   * known to be gone, it reports the entry and fails.
    */
   public void readSurvivors(
       long id, long first, long end, Predicate<String> isGone, SurvivorConsumer consumer)
@@ -138,39 +130,16 @@ public final class UnreadableLedgerDetector {
     Set<BookieId> up = new LedgerInventory(ledgers).bookiesUp();
     for (LedgerMetadata ledger : new LedgerInventory(ledgers).describe(List.of(id))) {
       long stop = LedgerIds.isStream(id) ? end : Math.min(end, ledger.getLastEntryId() + 1);
-      Set<BookieId> offered = new HashSet<>();
+      RawEntryReader entries = new RawEntryReader(ledgers.client(), ledger);
       for (long entry = first; entry < stop; entry++) {
-        Map<BookieId, byte[]> damaged =
-            new ConcurrentSkipListMap<>(Comparator.comparing(BookieId::getId));
-        RawEntryReader entries = new RawEntryReader(ledgers.client(), ledger, damaged::put);
         EntryLookup lookup = read(ledger, entry, up, entries);
         if (lookup.stored.isPresent()) {
           consumer.accept(entry, RawEntryReader.payloadOf(lookup.stored.get()));
-          // Where such a copy ends can show that it is another blob's.
-          askEach(offered, entry, entries);
-          damaged.keySet().retainAll(offered);
         } else if (!lookup.downNodes.stream().allMatch(isGone)) {
           report(ledgers.zooKeeper(), id, entry);
           throw new IOException(
               "Entry %d of ledger %d may survive on the nodes %s, which are down"
                   .formatted(entry, id, lookup.downNodes));
-        }
-        for (var copy : damaged.entrySet()) {
-          offered.add(copy.getKey());
-          consumer.acceptDamaged(copy.getKey().getId(), entry, copy.getValue());
-        }
-      }
-    }
-  }
-
-  private static void askEach(Set<BookieId> bookies, long entry, RawEntryReader entries)
-      throws IOException {
-    for (var answer : entries.readEach(bookies, entry).values()) {
-      try {
-        LedgerClient.await(answer);
-      } catch (IOException e) {
-        if (!RawEntryReader.isDiskError(e)) {
-          throw e;
         }
       }
     }

@@ -72,7 +72,6 @@ public record NodeConfig(
     parseIdleDelay(settings.getOrDefault("idle-search", DEFAULT_IDLE_DELAY));
     erasureDeadlineIn(settings);
     autoSplitMentionsIn(settings);
-    segmentStoreIn(settings);
     keepsRebuildReserveIn(settings);
     if (settings.containsKey(ZONE) && !settings.get(ZONE).matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
       throw new BadInputException(
@@ -143,28 +142,6 @@ public record NodeConfig(
     // killed. Off, since only the operator knows which machines fail together. Name them if there
     // are three or more. See journal/zones.md.
     return setting(ZONE).orElse("");
-  }
-
-  /** Whether segments and the other blobs are plain replicated files, and not ledgers. */
-  public boolean usesReplicaStore() {
-    // The replica store writes nothing to ZooKeeper for a segment, and moves old files to new
-    // nodes.
-    // Off, since a cluster cannot go back from it, and it has had less testing under faults than
-    // the
-    // ledgers. Turn it on to try it on data that can be loaded again. See journal/replica-store.md.
-    return segmentStoreIn(settings).equals("replicas");
-  }
-
-  /** The environment gives the default, so that any test can be run on either store. */
-  private static String segmentStoreIn(Map<String, String> settings) {
-    String store =
-        settings.getOrDefault(
-            "segment-store", System.getenv().getOrDefault("COREF_SEGMENT_STORE", "ledgers"));
-    if (!store.matches("ledgers|replicas")) {
-      throw new BadInputException(
-          "segment-store is \"%s\"; expected \"ledgers\" or \"replicas\".".formatted(store));
-    }
-    return store;
   }
 
   /** Whether ingest leaves the disk space free that an upgrade or a salvage needs. */

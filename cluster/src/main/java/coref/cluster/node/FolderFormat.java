@@ -2,7 +2,9 @@ package coref.cluster.node;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.store.DurableFiles;
@@ -21,6 +23,14 @@ final class FolderFormat {
   private static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
+  /**
+   * Builds that keep segments as ledgers look only at the numbers at the top of the file. None of
+   * them reads a record of this version, so they stay off. The true numbers are under {@link #OWN}.
+   */
+  private static final int AFTER_LEDGERS = 7;
+
+  private static final String OWN = "versions";
+
   private FolderFormat() {}
 
   /**
@@ -38,14 +48,20 @@ final class FolderFormat {
         RebuildReserve.requireForUpgradeOfNode(storedBytes(node), freeBytes);
       }
     }
-    DurableFiles.replace(file, JSON.writeValueAsBytes(FormatVersions.CURRENT));
+    ObjectNode claim = JSON.valueToTree(FormatVersions.CURRENT);
+    claim.set(OWN, claim.deepCopy());
+    claim.put("record", Math.max(AFTER_LEDGERS, FormatVersions.CURRENT.record()));
+    DurableFiles.replace(file, JSON.writeValueAsBytes(claim));
   }
 
   private static Optional<FormatVersions> read(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
     try {
-      return Files.exists(file)
-          ? Optional.ofNullable(JSON.readValue(file.toFile(), FormatVersions.class))
-          : Optional.empty();
+      JsonNode claim = JSON.readValue(file.toFile(), JsonNode.class);
+      return Optional.ofNullable(
+          JSON.treeToValue(claim.has(OWN) ? claim.get(OWN) : claim, FormatVersions.class));
     } catch (JacksonException damaged) {
       // The manifests name their format too, so a damaged file need not keep the node down.
       LoggerFactory.getLogger(FolderFormat.class).warn("{} is damaged, and is written anew", file);

@@ -15,7 +15,6 @@ import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.log.StreamAppender;
 import coref.cluster.patches.zookeeper.RecoveryQuorum;
-import coref.cluster.replicas.store.PlanZnode;
 import coref.cluster.replicas.store.ReplicaCensus;
 import coref.cluster.replicas.store.ReplicaLeader;
 import coref.cluster.replicas.store.ReplicaStore;
@@ -27,7 +26,6 @@ import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
-import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
@@ -43,7 +41,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.curator.framework.CuratorFramework;
@@ -53,10 +50,10 @@ public final class ClusterStorage implements Storage {
   private final NodeConfig node;
   private final CuratorFramework curator;
   private final LazyLedgerClient ledgers;
-  private final Optional<ReplicaStore> replicas;
+  private final ReplicaStore replicas;
   private final EpochPointerReader latest;
   private final LedgerIngestLog log;
-  private final UnderReplicatedCount underReplicated = new UnderReplicatedCount();
+
   private final Optional<String> leaderZnode;
   private final EpochPointer pointer;
   private UnreadableLedgerDetector unreadable;
@@ -65,7 +62,7 @@ public final class ClusterStorage implements Storage {
       NodeConfig node,
       CuratorFramework curator,
       LazyLedgerClient ledgers,
-      Optional<ReplicaStore> replicas,
+      ReplicaStore replicas,
       EpochPointerReader latest,
       Optional<String> leaderZnode) {
     this.node = node;
@@ -86,12 +83,8 @@ public final class ClusterStorage implements Storage {
    */
   public static ClusterStorage open(NodeConfig node, CuratorFramework curator) throws IOException {
     LazyLedgerClient ledgers = new LazyLedgerClient(node, curator);
-    Optional<ReplicaStore> replicas =
-        node.usesReplicaStore()
-            ? Optional.of(
-                new ReplicaStore(node, curator, ledgers::get, new LedgerBlobStore(node, ledgers)))
-            : Optional.empty();
-    EpochPointerReader latest = new EpochPointerReader(node, blobs(node, ledgers, replicas));
+    ReplicaStore replicas = new ReplicaStore(node, curator, ledgers::get);
+    EpochPointerReader latest = new EpochPointerReader(node, replicas.blobs());
     return new ClusterStorage(node, curator, ledgers, replicas, latest, Optional.empty());
   }
 
@@ -103,34 +96,23 @@ public final class ClusterStorage implements Storage {
     return new ClusterStorage(node, curator, ledgers, replicas, latest, Optional.of(leaderZnode));
   }
 
-  /** Takes charge of the replica store, if the cluster uses it. Call it before the first epoch. */
-  public Optional<ReplicaLeader> leadReplicas(String leaderZnode, Supplier<ServingPlan> serving)
+  /** Takes charge of the replica store. Call it before the first epoch. */
+  public ReplicaLeader leadReplicas(String leaderZnode, Supplier<ServingPlan> serving)
       throws IOException {
-    if (replicas.isEmpty()) {
-      PlanZnode.requireSameStore(
-          node, ZooKeeperClients.call(curator.getZookeeperClient()::getZooKeeper));
-      return Optional.empty();
-    }
     long epoch = fencedBy(leaderZnode).pointer().latest().epoch();
     Set<Long> lost =
         pointer.progress().dataLoss().ledgers().stream()
             .map(DataLoss.LostLedger::id)
             .collect(toSet());
-    return Optional.of(replicas.get().lead(leaderZnode, epoch, lost, serving));
+    return replicas.lead(leaderZnode, epoch, lost, serving);
   }
 
   /** Why the replica store still needs a node that drains, if it does. */
   Optional<String> replicaDutyOf(NodeAddress leaving, long epoch) throws IOException {
     return replicas
-        .orElseThrow()
         .census(any -> true)
         .map(census -> census.dutyOf(leaving, epoch))
         .orElse(Optional.of("its files"));
-  }
-
-  /** Has each shard's segments stored on these nodes, where it can. */
-  public void setPreferredNodes(IntFunction<List<NodeAddress>> serversOfShard) {
-    ledgers.onceConnected(connected -> connected.setPreferredNodes(serversOfShard));
   }
 
   @Override
@@ -145,12 +127,7 @@ public final class ClusterStorage implements Storage {
 
   @Override
   public BlobStore blobs() {
-    return blobs(node, ledgers, replicas);
-  }
-
-  private static BlobStore blobs(
-      NodeConfig node, LazyLedgerClient ledgers, Optional<ReplicaStore> replicas) {
-    return replicas.map(ReplicaStore::blobs).orElseGet(() -> new LedgerBlobStore(node, ledgers));
+    return replicas.blobs();
   }
 
   @Override
@@ -165,8 +142,7 @@ public final class ClusterStorage implements Storage {
 
   @Override
   public boolean suspectsDamage() throws IOException {
-    return (replicas.isPresent() && replicas.get().suspectsDamage())
-        || new UnreadableLedgerDetector(ledgers.get()).anyReported();
+    return replicas.suspectsDamage() || new UnreadableLedgerDetector(ledgers.get()).anyReported();
   }
 
   @Override
@@ -175,14 +151,11 @@ public final class ClusterStorage implements Storage {
     if (unreadable == null) {
       unreadable = new UnreadableLedgerDetector(ledgers.get());
     }
-    if (replicas.isEmpty()) {
-      return unreadable.find(blobs, published, cut);
-    }
     List<UnreadableData> found =
-        new ArrayList<>(unreadable.find(replicas.get().stillLedgers(blobs), published, cut));
+        new ArrayList<>(unreadable.find(replicas.stillLedgers(blobs), published, cut));
     // A ledger that was migrated meanwhile is gone, but its blob is not.
-    Set<Long> unmigrated = replicas.get().stillLedgers(blobs);
-    List<UnreadableData> files = replicas.get().findUnreadable(Sets.difference(blobs, unmigrated));
+    Set<Long> unmigrated = replicas.stillLedgers(blobs);
+    List<UnreadableData> files = replicas.findUnreadable(Sets.difference(blobs, unmigrated));
     found.removeIf(it -> !it.isStream() && !unmigrated.contains(it.id()));
     found.addAll(files);
     return found;
@@ -193,7 +166,7 @@ public final class ClusterStorage implements Storage {
     return health(new ClusterMembers(List.of(), List.of()));
   }
 
-  /** May read every ledger's metadata, and asks every voter: not for a hot path. */
+  /** Reads every stream's metadata, and asks every node: not for a hot path. */
   public StorageHealth health(ClusterMembers members) throws IOException {
     LedgerInventory census = new LedgerInventory(ledgers.get());
     VoterEnsemble ensemble = VoterEnsemble.known(node);
@@ -201,7 +174,7 @@ public final class ClusterStorage implements Storage {
     // At the same time, since a silent node keeps each of the two waiting.
     var asked = CompletableFuture.supplyAsync(() -> VoterStatus.askAll(ensemble, statuses));
     var up = census.respondingBookies();
-    var counts = underReplicated.count(census::count, up, BookieZones.of(members.zones()));
+    var counts = census.count(up, BookieZones.of(members.zones()));
     Map<NodeAddress, VoterStatus> voters = asked.join();
     var trees = TreeDigests.of(voters).map(StorageHealth.HexTreeDigests::of);
     Optional<Map.Entry<NodeAddress, VoterStatus>> leader =
@@ -228,13 +201,10 @@ public final class ClusterStorage implements Storage {
   }
 
   private long missingReplicas(Set<BookieId> up) throws IOException {
-    return replicas.isEmpty()
-        ? 0
-        : replicas
-            .get()
-            .census(it -> up.contains(Bookies.id(it)))
-            .map(ReplicaCensus::shortOfCopies)
-            .orElse(1L);
+    return replicas
+        .census(it -> up.contains(Bookies.id(it)))
+        .map(ReplicaCensus::shortOfCopies)
+        .orElse(1L);
   }
 
   private long lostOnRunningNodes() throws IOException {
@@ -287,6 +257,7 @@ public final class ClusterStorage implements Storage {
   public void close() {
     if (leaderZnode.isEmpty()) {
       latest.close();
+      replicas.close();
       ledgers.close();
     }
   }

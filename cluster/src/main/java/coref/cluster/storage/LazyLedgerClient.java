@@ -6,7 +6,6 @@ import coref.cluster.zookeeper.MembershipCache;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,14 +49,10 @@ final class LazyLedgerClient implements AutoCloseable {
     return LedgerClient.await(ledgers, TIMEOUT);
   }
 
-  void onceConnected(Consumer<LedgerClient> action) {
-    var unused = ledgers.thenAccept(action);
-  }
-
   @Override
   public void close() {
     if (!ledgers.completeExceptionally(new IOException("The storage is closed"))) {
-      onceConnected(LedgerClient::close);
+      var unused = ledgers.thenAccept(LedgerClient::close);
     }
   }
 }

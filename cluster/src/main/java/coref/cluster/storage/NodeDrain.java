@@ -7,7 +7,6 @@ import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.PlacementCache;
-import coref.cluster.replicas.store.PlanZnode;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.LostNodes;
 import coref.cluster.zookeeper.MembershipCache;
@@ -27,9 +26,7 @@ public final class NodeDrain implements AutoCloseable {
   private final CuratorFramework curator;
   private final MembershipCache membership;
   private final PlacementCache placements;
-
-  /** Only if the cluster uses the replica store. */
-  private final Optional<ClusterStorage> replicas;
+  private final ClusterStorage storage;
 
   private NodeAddress address;
 
@@ -45,8 +42,7 @@ public final class NodeDrain implements AutoCloseable {
     ZooKeeperClients.call(() -> curator.blockUntilConnected(1, MINUTES));
     this.membership = new MembershipCache(curator);
     this.placements = new PlacementCache(curator);
-    this.replicas =
-        via.usesReplicaStore() ? Optional.of(ClusterStorage.open(via, curator)) : Optional.empty();
+    this.storage = ClusterStorage.open(via, curator);
   }
 
   public void begin() throws IOException {
@@ -124,17 +120,14 @@ public final class NodeDrain implements AutoCloseable {
     if (membership.get().voters().contains(address)) {
       duties.add("voting");
     }
-    PlanZnode.requireSameStore(via, ledgers.zooKeeper());
-    if (replicas.isPresent()) {
-      epoch = epoch < 0 || !duties.isEmpty() ? replicas.get().pointer().latest().epoch() : epoch;
-      replicas.get().replicaDutyOf(address, epoch).ifPresent(duties::add);
-    }
+    epoch = epoch < 0 || !duties.isEmpty() ? storage.pointer().latest().epoch() : epoch;
+    storage.replicaDutyOf(address, epoch).ifPresent(duties::add);
     return duties;
   }
 
   @Override
   public void close() {
-    replicas.ifPresent(ClusterStorage::close);
+    storage.close();
     placements.close();
     membership.close();
     curator.close();

@@ -3,6 +3,7 @@ package coref.cluster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.model.mentions.BadInputException;
@@ -33,6 +34,9 @@ class FolderFormatTest {
     FolderFormat.claim(node, 1000);
     String claimed = Files.readString(format);
     assertThat(claimed).isNotEqualTo(OLD);
+    assertThat(new ObjectMapper().readTree(claimed).path("record").asInt())
+        .as("what the last build with segments in ledgers compares with its 6")
+        .isGreaterThan(6);
 
     // From now on a full disk must not keep the node down.
     FolderFormat.claim(node, 0);

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,21 @@ final class ReplicaScenariosTest {
     owners.get(1).rot(file.id(), 500_000);
     owners.get(2).restore(SimulatedNode.Image.EMPTY);
     cluster.settle();
+    assertThat(intactCopies()).isEqualTo(owners);
+  }
+
+  /** Each bookie has the entries from when it joined the ledger until it was replaced. */
+  @Test
+  void soDoThePartsOfALedgerWhoseBookiesWereReplacedWhileItWasWritten() throws IOException {
+    byte[] whole = Files.readAllBytes(owners.get(0).pathOf(file.id()));
+    int[] starts = {0, 256 << 10, 768 << 10, BYTES};
+    for (int node = 0; node < 6; node++) {
+      byte[] part = Arrays.copyOf(whole, starts[node / 2 + 1]);
+      Arrays.fill(part, 0, starts[node / 2], (byte) 0);
+      Files.write(cluster.nodes.get(node).pathOf(file.id()), part);
+    }
+    cluster.settle();
+
     assertThat(intactCopies()).isEqualTo(owners);
   }
 

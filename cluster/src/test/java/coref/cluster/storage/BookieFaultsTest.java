@@ -7,7 +7,7 @@ import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.collect.Lists;
 import coref.cluster.bookkeeper.LedgerClient;
@@ -18,22 +18,24 @@ import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.patches.bookkeeper.BlobFiles;
+import coref.cluster.patches.bookkeeper.RawEntryReader;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
-import coref.store.BlobStore;
 import coref.store.DurableFiles;
+import coref.store.Storage;
 import coref.store.log.Cut;
+import coref.store.log.Cut.StreamPosition;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
@@ -52,7 +54,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One blob on three of four bookies, whose files and metadata go wrong. Each test heals them. */
+/** One stream on three of four bookies, whose files and metadata go wrong. Each test heals them. */
 @Tag("slow")
 class BookieFaultsTest {
   private static final byte[] CONTENT = {1, 2, 3};
@@ -64,12 +66,13 @@ class BookieFaultsTest {
   private static ClusterStorage storage;
   private static LedgerClient ledgers;
 
-  private long blob;
+  private long stream;
+  private LedgerMetadata written;
   private List<NodeConfig> holders;
 
   @BeforeAll
   static void startCluster() throws Exception {
-    fixture = new StorageTestCluster(dir, 5);
+    fixture = StorageTestCluster.withReplicaLeader(dir, 5);
     fixture.up(4);
     storage = fixture.storage(0);
     ledgers = retry(() -> LedgerClient.connect(fixture.node(0)));
@@ -82,9 +85,11 @@ class BookieFaultsTest {
   }
 
   @BeforeEach
-  void writeABlob() throws Exception {
+  void writeAStream() throws Exception {
     awaitFullMargin();
-    blob = retry(() -> storage.blobs().write(CONTENT, 1));
+    written = StorageTestCluster.writeStream(ledgers, CONTENT).getLedgerMetadata();
+    stream = written.getLedgerId();
+    retry(() -> ledgers.closed(written));
     holders = retry(this::holders);
   }
 
@@ -92,7 +97,7 @@ class BookieFaultsTest {
   void deleteIt() throws Exception {
     retry(
         () -> {
-          storage.blobs().delete(blob);
+          ledgers.delete(List.of(stream));
           return null;
         });
   }
@@ -118,16 +123,16 @@ class BookieFaultsTest {
                   delete(foreign),
                   delete(marks.get(1)),
                   create(marks.get(2) + "/0"),
-                  delete(LedgerZnodes.znodeOf(blob))));
+                  delete(LedgerZnodes.znodeOf(stream))));
         });
 
     List<String> doubting = holders.stream().map(node -> node.address().toString()).toList();
     await("their doubt", () -> storage.health().refilling().containsAll(doubting));
     Thread.sleep(6_000); // For a second look.
-    assertThat(holders).allMatch(this::hasTheBlob);
+    assertThat(holders).allMatch(this::hasTheStream);
 
     commit(undo);
-    await("the deletion", () -> holders.stream().noneMatch(this::hasTheBlob));
+    await("the deletion", () -> holders.stream().noneMatch(this::hasTheStream));
   }
 
   private List<String> marksOfHolders() throws Exception {
@@ -144,14 +149,14 @@ class BookieFaultsTest {
   @Test
   void aBookieChecksItsCopiesAgainWhenTheRightTreeIsBack() throws Exception {
     List<String> gaps = marksOfHolders().stream().map(mark -> mark + "/0").toList();
-    String znode = LedgerZnodes.znodeOf(blob);
+    String znode = LedgerZnodes.znodeOf(stream);
     byte[] metadata =
         retry(() -> ZooKeeperClients.call(() -> ledgers.zooKeeper().getData(znode, false, null)));
     NodeConfig node = holders.get(0);
     Path log = node.path("logs/bookie.log");
     List<Long> bookie = pause(List.of(node));
     int before = Files.readString(log).length();
-    for (String name : List.of("journal", "ledgers", "blobs")) {
+    for (String name : List.of("journal", "ledgers")) {
       DurableFiles.deleteTree(Bookies.folder(node).resolve(name));
     }
     commit(
@@ -164,7 +169,7 @@ class BookieFaultsTest {
     Op back = Op.create(znode, metadata, OPEN_ACL_UNSAFE, PERSISTENT);
     commit(Stream.concat(gaps.stream().map(BookieFaultsTest::delete), Stream.of(back)).toList());
     await("its check", () -> Files.readString(log).indexOf("has every entry", before) > 0);
-    assertThat(hasTheBlob(node)).isTrue();
+    assertThat(hasTheStream(node)).isTrue();
   }
 
   /** One runs out of memory on a length in its journal, and the other cannot find its journal. */
@@ -188,7 +193,7 @@ class BookieFaultsTest {
     }
     awaitFullMargin();
     assertThat(holders).noneMatch(it -> Files.exists(Bookies.folder(it).resolve("unloadable")));
-    assertThat(retry(() -> storage.blobs().read(blob))).isEqualTo(CONTENT);
+    assertThat(retry(() -> read())).isEqualTo(CONTENT);
   }
 
   /** Its journal may be the one copy that outlasts two other disks. */
@@ -208,18 +213,14 @@ class BookieFaultsTest {
   @Test
   void aCopyThatHasMovedAwayIsFoundWhenTheOthersAreLost() throws Exception {
     drain(holders.get(0), () -> {});
-    for (NodeConfig node : holders()) {
-      Files.delete(fileOn(node));
-    }
-
-    assertThatThrownBy(() -> storage.blobs().read(blob)).isInstanceOf(IOException.class);
+    loseAllCopies();
     await(
         "three copies again",
         () -> {
-          assertThat(storage.findUnreadable(Set.of(blob), Cut.EMPTY, Cut.EMPTY)).isEmpty();
-          return holders().stream().allMatch(this::hasTheBlob);
+          assertThat(unreadable()).isEmpty();
+          return holders().stream().allMatch(this::hasTheStream);
         });
-    assertThat(retry(() -> storage.blobs().read(blob))).isEqualTo(CONTENT);
+    assertThat(retry(() -> read())).isEqualTo(CONTENT);
   }
 
   @Test
@@ -238,12 +239,12 @@ class BookieFaultsTest {
     // A bookie may change the ledger between the read and the write.
     retry(
         () -> {
-          Versioned<LedgerMetadata> moved = metadata.readLedgerMetadata(blob).get();
+          Versioned<LedgerMetadata> moved = metadata.readLedgerMetadata(stream).get();
           Map<String, byte[]> custom = new HashMap<>(moved.getValue().getCustomMetadata());
           custom.keySet().removeAll(Set.of("held-by", "noted"));
           LedgerMetadata old =
               LedgerMetadataBuilder.from(moved.getValue()).withCustomMetadata(custom).build();
-          return metadata.writeLedgerMetadata(blob, old, moved.getVersion()).get();
+          return metadata.writeLedgerMetadata(stream, old, moved.getVersion()).get();
         });
 
     assertIsNamedOnceTheOtherCopiesAreLost(former, former.id());
@@ -256,98 +257,17 @@ class BookieFaultsTest {
       await(
           "it to be down",
           () -> !new LedgerInventory(ledgers).bookiesUp().contains(Bookies.id(former.address())));
-      for (NodeConfig node : holders()) {
-        Files.delete(fileOn(node));
-      }
-
-      assertThatThrownBy(() -> storage.blobs().read(blob)).isInstanceOf(IOException.class);
-      await(
-          "the loss", () -> !storage.findUnreadable(Set.of(blob), Cut.EMPTY, Cut.EMPTY).isEmpty());
-      assertThat(
-              retry(() -> storage.findUnreadable(Set.of(blob), Cut.EMPTY, Cut.EMPTY))
-                  .get(0)
-                  .downNodes())
-          .contains(name);
-      assertThatThrownBy(
-              () -> storage.blobs().readSurvivors(blob, node -> false, (at, bytes) -> {}))
+      loseAllCopies();
+      await("the loss", () -> !unreadable().isEmpty());
+      assertThat(retry(() -> unreadable()).get(0).downNodes()).contains(name);
+      assertThatThrownBy(() -> storage.log().readSurvivors(stream, 0, 1, List.of(), entry -> {}))
           .isInstanceOf(IOException.class);
     } finally {
       kill(bookie);
     }
   }
 
-  @Test
-  void damagedCopiesReachOnlyASalvageThatAsksForThemAndOnlyIfNoneIsSound() throws Exception {
-    Files.write(fileOn(holders.get(0)), new byte[] {0, 2, 3});
-    Files.write(fileOn(holders.get(1)), new byte[] {1, 0, 3});
-    assertThat(retry(this::survivors)).containsExactly("sound [1, 2, 3]");
-
-    // While they run, one may mend its copy from another's.
-    await(
-        "three damaged copies, which no reader gets",
-        () -> {
-          Files.write(fileOn(holders.get(0)), new byte[] {0, 2, 3});
-          Files.write(fileOn(holders.get(1)), new byte[] {1, 0, 3});
-          Files.write(fileOn(holders.get(2)), new byte[] {1, 2});
-          return Set.copyOf(survivors()).equals(Set.of("[0, 2, 3]", "[1, 0, 3]", "[1, 2]"))
-              && catchThrowable(() -> storage.blobs().read(blob)) instanceof IOException;
-        });
-  }
-
-  @Test
-  void aSalvageSeesThatADamagedCopyIsTooLongButASoundOneServes() throws Exception {
-    await(
-        "the sound copy",
-        () -> writeCopies(new byte[] {1, 2, 3, 4, 5}).equals(Set.of("sound [1, 2, 3]")));
-    await(
-        "the damaged copies",
-        () -> writeCopies(new byte[] {1, 0, 3, 4, 5}).equals(Set.of("[1, 0, 3, 0]")));
-  }
-
-  @Test
-  void aSalvageSeesWhereADamagedCopyEndsAlthoughThatEntryIsSoundElsewhere() throws Exception {
-    byte[] bytes = new byte[BlobFiles.ENTRY_BYTES + 3];
-    Arrays.fill(bytes, BlobFiles.ENTRY_BYTES, bytes.length, (byte) 7);
-    deleteIt();
-    blob = retry(() -> storage.blobs().write(bytes, 1));
-    holders = retry(this::holders);
-    bytes[0] = 1;
-    await(
-        "the end of the short copy",
-        () -> {
-          Files.write(fileOn(holders.get(0)), bytes);
-          Files.write(fileOn(holders.get(1)), bytes);
-          Files.write(fileOn(holders.get(2)), Arrays.copyOf(bytes, bytes.length - 1));
-          return survivors().containsAll(List.of("sound [7, 7, 7]", "[7, 7]"));
-        });
-  }
-
-  private Set<String> writeCopies(byte[] bytes) throws IOException {
-    for (var holder : holders) {
-      Files.write(fileOn(holder), bytes);
-    }
-    return Set.copyOf(survivors());
-  }
-
-  private List<String> survivors() throws IOException {
-    List<String> parts = new ArrayList<>();
-    BlobStore.PartConsumer consumer =
-        new BlobStore.PartConsumer() {
-          @Override
-          public void accept(long offset, byte[] bytes) {
-            parts.add("sound " + Arrays.toString(bytes));
-          }
-
-          @Override
-          public void acceptDamaged(String copy, long offset, byte[] bytes) {
-            parts.add(Arrays.toString(Arrays.copyOf(bytes, Math.min(bytes.length, 9))));
-          }
-        };
-    storage.blobs().readSurvivors(blob, node -> true, consumer);
-    return parts;
-  }
-
-  /** It is the blob's first bookie, and no longer knows of the blob. */
+  /** It is the stream's first bookie, and no longer knows of the stream. */
   @Test
   void aDrainEndsAlthoughTheBookieHasLostItsFiles() throws Exception {
     NodeConfig drained = holders.get(0);
@@ -367,7 +287,7 @@ class BookieFaultsTest {
           }
         });
 
-    assertThat(holders()).doesNotContain(drained).allMatch(this::hasTheBlob);
+    assertThat(holders()).doesNotContain(drained).allMatch(this::hasTheStream);
   }
 
   @Test
@@ -375,7 +295,7 @@ class BookieFaultsTest {
     LedgerMetadata ledger = metadata();
     List<BookieId> doubled =
         Stream.of(0, 1, 0).<BookieId>map(ledger.getEnsembleAt(0)::get).toList();
-    assertThatThrownBy(() -> ledgers.changeEnsembles(blob, (first, ensemble) -> doubled))
+    assertThatThrownBy(() -> ledgers.changeEnsembles(stream, (first, ensemble) -> doubled))
         .isInstanceOf(IOException.class);
 
     byte[] ofAnOlderVersion =
@@ -383,11 +303,11 @@ class BookieFaultsTest {
             .serialize(LedgerMetadataBuilder.from(ledger).replaceEnsembleEntry(0, doubled).build());
     LedgerInventory inventory = new LedgerInventory(ledgers);
     Set<BookieId> up = inventory.bookiesUp();
-    commit(List.of(Op.setData(LedgerZnodes.znodeOf(blob), ofAnOlderVersion, -1)));
+    commit(List.of(Op.setData(LedgerZnodes.znodeOf(stream), ofAnOlderVersion, -1)));
     assertThat(inventory.count(up, new BookieZones(Map.of())).underReplicated()).isPositive();
     kill(pause(List.of(holders.get(0)))); // Or else its next audit finds it.
     await("three bookies", () -> Set.copyOf(holders()).size() == 3);
-    assertThat(holders()).allMatch(this::hasTheBlob);
+    assertThat(holders()).allMatch(this::hasTheStream);
   }
 
   /** Few ledgers of many ensembles fill a heap as those of a large cluster do. */
@@ -398,7 +318,7 @@ class BookieFaultsTest {
     large.replaceEnsembleEntry(0, elsewhere);
     LongStream.range(1, 100).forEach(first -> large.newEnsembleEntry(first, elsewhere));
     byte[] bytes = new LedgerMetadataSerDe().serialize(large.build());
-    long first = LedgerIds.newBlob(2, 0) & ~0xffffffL;
+    long first = LedgerIds.newStream() & ~0xffffffL;
     List<String> znodes =
         LongStream.range(first, first + 10_000).mapToObj(LedgerZnodes::znodeOf).toList();
     for (List<String> some : Lists.partition(znodes, 200)) {
@@ -452,7 +372,7 @@ class BookieFaultsTest {
     void strike() throws Exception;
   }
 
-  /** Until the blob has moved. */
+  /** Until the stream has moved. */
   private void drain(NodeConfig node, Fault meanwhile) throws Exception {
     try (MembershipCache members = new MembershipCache(fixture.curator(0))) {
       await("the members", () -> members.get().get(node.id()).isPresent());
@@ -493,7 +413,7 @@ class BookieFaultsTest {
 
   private LedgerMetadata metadata() throws IOException {
     LedgerZnodes.sync(ledgers.zooKeeper());
-    return new LedgerInventory(ledgers).describe(List.of(blob)).get(0);
+    return new LedgerInventory(ledgers).describe(List.of(stream)).get(0);
   }
 
   private List<NodeConfig> holders() throws IOException {
@@ -503,12 +423,33 @@ class BookieFaultsTest {
         .toList();
   }
 
-  private Path fileOn(NodeConfig node) {
-    return BlobFiles.folder(node).resolve(Long.toString(blob));
+  private void loseAllCopies() throws Exception {
+    List<NodeConfig> nodes = retry(this::holders);
+    List<Long> bookies = pause(nodes);
+    for (NodeConfig node : nodes) {
+      DurableFiles.deleteTree(Bookies.folder(node).resolve("journal"));
+      DurableFiles.deleteTree(Bookies.folder(node).resolve("ledgers"));
+    }
+    kill(bookies);
+    List<BookieId> ids = nodes.stream().map(it -> Bookies.id(it.address())).toList();
+    await("their return", () -> new LedgerInventory(ledgers).respondingBookies().containsAll(ids));
   }
 
-  private boolean hasTheBlob(NodeConfig node) {
-    return Files.exists(fileOn(node));
+  private List<Storage.UnreadableData> unreadable() throws IOException {
+    Cut cut = new Cut(new TreeMap<>(Map.of(stream, new StreamPosition(1, 1))));
+    return storage.findUnreadable(Set.of(), Cut.EMPTY, cut);
+  }
+
+  private byte[] read() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    ledgers.read(ledgers.open(stream), 0, 1, bytes::write);
+    return bytes.toByteArray();
+  }
+
+  private boolean hasTheStream(NodeConfig node) {
+    RawEntryReader entries = new RawEntryReader(ledgers.client(), written);
+    return assertDoesNotThrow(
+        () -> retry(() -> entries.read(Bookies.id(node.address()), 0).get().isPresent()));
   }
 
   private static String onlyChildOf(String znode) throws IOException {

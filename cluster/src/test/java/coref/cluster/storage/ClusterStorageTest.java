@@ -7,17 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import coref.cluster.bookkeeper.LedgerClient;
-import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.LedgerIds;
-import coref.cluster.bookkeeper.naming.LedgerZnodes;
-import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.manifests.PageIndex;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
-import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
 import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ZooKeeperClients;
@@ -27,7 +23,6 @@ import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.BlobStore;
 import coref.store.Storage;
-import coref.store.Storage.UnreadableData;
 import coref.store.StorageContract;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
@@ -51,18 +46,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
-import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.net.BookieId;
@@ -88,6 +80,7 @@ class ClusterStorageTest extends StorageContract {
   static void startCluster() throws Exception {
     fixture = new StorageTestCluster(dir, 600);
     fixture.up(3);
+    var unused = fixture.leadingReplicas();
     curator = fixture.curator(0);
     curator.blockUntilConnected();
   }
@@ -575,26 +568,6 @@ class ClusterStorageTest extends StorageContract {
   }
 
   @Test
-  void aBlobIsAFileOnItsNodesThatIsRepairedWhenSuspectedAndGoesWithIt() throws Exception {
-    byte[] noise = new byte[600_000];
-    new Random(1).nextBytes(noise);
-    Path original = Files.write(dir.resolve("noise"), noise);
-    BlobStore blobs = fixture.storage(1).blobs();
-    long blob = StorageTestCluster.retry(() -> blobs.put(original, 1, 0));
-    Path file = blobs.folderOnThisNode().orElseThrow().resolve(Long.toString(blob));
-    assertThat(file).hasSameBinaryContentAs(original);
-
-    Files.write(file, new byte[300_000]);
-    blobs.fetch(blob, dir.resolve("fetched"));
-    assertThat(dir.resolve("fetched")).hasSameBinaryContentAs(original);
-    blobs.reportCorrupt(blob, it -> false);
-    StorageTestCluster.await("the repair", () -> Files.mismatch(file, original) < 0);
-
-    blobs.delete(blob);
-    StorageTestCluster.await("the file to go", () -> !Files.exists(file));
-  }
-
-  @Test
   void aBookieDropsAndThenRefusesTheBlobsOfAPurgedEpoch() throws Exception {
     try (Storage storage = open()) {
       long late = storage.blobs().write(new byte[1], 0);
@@ -608,8 +581,7 @@ class ClusterStorageTest extends StorageContract {
       PurgeTracker tracker = storage.pointer().purges();
       Path cache = Files.createDirectories(fixture.node(0).segments());
       Path ofAnAbortedRestore =
-          Files.createFile(cache.resolve(LedgerIds.newBlob(9_000, 0) + "-1.segment"));
-      Path ofKept = Files.createFile(cache.resolve(kept + "-1.segment"));
+          Files.createFile(cache.resolve(LedgerIds.blob(9_000, 0) + "-1.segment"));
 
       tracker.markCollected(purged);
       while (tracker.pending(purged).erasures() > 0) {
@@ -619,107 +591,16 @@ class ClusterStorageTest extends StorageContract {
       assertThat(BlobFiles.folder(fixture.node(0)).resolve(Long.toString(late))).doesNotExist();
       assertThat(storage.blobs().read(kept)).containsExactly(7);
       assertThat(ofAnAbortedRestore).doesNotExist();
-      assertThat(ofKept).exists();
+
       assertThatThrownBy(() -> storage.blobs().write(new byte[1], 0))
           .isInstanceOf(IOException.class);
     }
     // The first entry of a stream that was deleted while its gateway was paused.
     try (LedgerClient ledgers = LedgerClient.connect(fixture.node(0))) {
-      WriteAdvHandle late = ledgers.create(LedgerIds.newStream(), Map.of(), WriteFlag.NONE).get();
+      WriteAdvHandle late = ledgers.create(LedgerIds.newStream()).get();
       ledgers.delete(List.of(late.getId()));
       assertThatThrownBy(late.writeAsync(0, new byte[1])::get)
           .isInstanceOf(ExecutionException.class);
-    }
-  }
-
-  @Test
-  void theUploadsOfARestoreAreSpreadOverTheFolders() throws Exception {
-    BlobStore blobs = fixture.storage(1).blobs();
-    List<Long> ids = new ArrayList<>();
-    for (int i = 0; i < 6; i++) {
-      ids.add(StorageTestCluster.retry(() -> blobs.write(new byte[1], BlobStore.STAGED)));
-    }
-    blobs.deleteAll(ids);
-    assertThat(ids.stream().map(id -> Path.of(LedgerZnodes.znodeOf(id)).getParent()).distinct())
-        .hasSizeGreaterThan(1);
-  }
-
-  @Test
-  void aBlobIsUnreadableOnlyWhileNoBookieHasItIntact() throws Exception {
-    ClusterStorage storage = fixture.storage(1);
-    Path original = Files.write(dir.resolve("text"), "all three copies".getBytes(US_ASCII));
-    long read = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
-    long unread = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
-    long whole = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
-    List<Path> folders = fixture.cluster.nodes().stream().map(BlobFiles::folder).toList();
-    for (long blob : List.of(read, unread)) {
-      Files.delete(folders.get(0).resolve(Long.toString(blob)));
-      Files.writeString(folders.get(1).resolve(Long.toString(blob)), "all three broken");
-      Files.writeString(folders.get(2).resolve(Long.toString(blob)), "cut short");
-    }
-    Callable<List<UnreadableData>> find =
-        () -> storage.findUnreadable(Set.of(read, unread, whole), Cut.EMPTY, Cut.EMPTY);
-
-    assertThatThrownBy(() -> storage.blobs().fetch(read, dir.resolve("fetched")))
-        .isInstanceOf(IOException.class);
-    StorageTestCluster.await("the report", storage::suspectsDamage);
-    assertThat(StorageTestCluster.retry(find))
-        .containsExactlyInAnyOrder(
-            new UnreadableData(read, false, List.of()),
-            new UnreadableData(unread, false, List.of()));
-
-    Files.copy(original, folders.get(0).resolve(Long.toString(read)));
-    StorageTestCluster.await(
-        "one to be left",
-        () -> find.call().equals(List.of(new UnreadableData(unread, false, List.of()))));
-    storage.blobs().deleteAll(List.of(read, unread, whole));
-  }
-
-  @Test
-  void aBookieWhoseDiskFailsAReadMayStillHaveItsCopy() throws Exception {
-    ClusterStorage storage = fixture.storage(1);
-    Path original = Files.write(dir.resolve("text"), "one copy is left".getBytes(US_ASCII));
-    long blob = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
-    for (NodeConfig node : fixture.cluster.nodes()) {
-      Files.delete(BlobFiles.folder(node).resolve(Long.toString(blob)));
-    }
-    // Reading a directory is an I/O error, even for root.
-    Files.createDirectory(BlobFiles.folder(fixture.node(2)).resolve(Long.toString(blob)));
-
-    assertThatThrownBy(() -> storage.blobs().fetch(blob, dir.resolve("fetched")))
-        .isInstanceOf(IOException.class);
-    List<String> failing = List.of(fixture.node(2).address().toString());
-    Callable<List<UnreadableData>> find =
-        () -> storage.findUnreadable(Set.of(blob), Cut.EMPTY, Cut.EMPTY);
-    StorageTestCluster.await("the report", () -> !find.call().isEmpty());
-    assertThat(StorageTestCluster.retry(find))
-        .containsExactly(new UnreadableData(blob, false, failing));
-    storage.blobs().delete(blob);
-  }
-
-  @Test
-  void bookKeeperPlacesASegmentOnTheServersOfItsShard() throws Exception {
-    List<NodeAddress> servers = List.of(fixture.node(2).address(), fixture.node(0).address());
-    try (LedgerClient ledgers =
-        StorageTestCluster.retry(() -> LedgerClient.connect(fixture.node(0)))) {
-      ledgers.setPreferredNodes(shard -> servers);
-      for (int i = 0; i < 5; i++) {
-        WriteAdvHandle blob =
-            StorageTestCluster.retry(
-                () ->
-                    ledgers
-                        .create(
-                            LedgerIds.newBlob(1, 0),
-                            ShardAwareEnsemblePolicy.forShard(0),
-                            WriteFlag.NONE)
-                        .get());
-        assertThat(
-                blob.getLedgerMetadata().getEnsembleAt(0).stream()
-                    .map(LedgerInventory::nodeOf)
-                    .limit(2))
-            .isEqualTo(servers);
-        ledgers.delete(List.of(blob.getId()));
-      }
     }
   }
 
@@ -761,12 +642,15 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void aStrangerCanUseNeitherZooKeeperNorABookie() throws Exception {
-    try (Storage storage = open()) {
-      long blob = storage.blobs().put(Files.writeString(dir.resolve("blob"), "confidential"), 1);
-      assertThat(StockClientMain.attempts(fixture.node(0), blob, StockClientMain.Password.RIGHT))
+    try (LedgerClient ledgers =
+        StorageTestCluster.retry(() -> LedgerClient.connect(fixture.node(0)))) {
+      long stream =
+          StorageTestCluster.writeStream(ledgers, LedgerIngestLog.encode(batch("confidential")))
+              .getId();
+      assertThat(StockClientMain.attempts(fixture.node(0), stream, StockClientMain.Password.RIGHT))
           .containsExactly("zookeeper admits", "bookie admits");
       for (var password : EnumSet.complementOf(EnumSet.of(StockClientMain.Password.RIGHT))) {
-        assertThat(StockClientMain.attempts(fixture.node(0), blob, password))
+        assertThat(StockClientMain.attempts(fixture.node(0), stream, password))
             .containsExactly("zookeeper refuses", "bookie refuses");
       }
     }

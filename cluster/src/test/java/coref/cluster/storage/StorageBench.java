@@ -37,7 +37,7 @@ final class StorageBench {
 
   public static void main(String[] args) throws Exception {
     Path dir = Files.createTempDirectory("coref-timings");
-    try (StorageTestCluster fixture = new StorageTestCluster(dir, 600)) {
+    try (StorageTestCluster fixture = StorageTestCluster.withReplicaLeader(dir, 600)) {
       fixture.up(NODES);
       StorageBench timings = new StorageBench(fixture);
       for (String part : args) {

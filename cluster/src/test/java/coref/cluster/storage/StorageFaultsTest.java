@@ -8,16 +8,16 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Maps;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
-import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BlobFiles;
-import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
 import coref.cluster.placement.ShardPlacement;
 import coref.cluster.placement.ZoneWarnings;
 import coref.cluster.rpc.StatusClient;
@@ -45,7 +45,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -58,7 +57,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
-import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -83,7 +81,8 @@ class StorageFaultsTest {
    */
   @Test
   void anOldDiskMakesNoQuorumAndIsRefilled() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 600)) {
       fixture.up(5);
       fixture.awaitVoters(5); // So that 3 and 4 return with disks that are behind, and not empty.
       ClusterStorage client = fixture.storage(0);
@@ -131,7 +130,8 @@ class StorageFaultsTest {
 
   @Test
   void threeNodesConfirmOnlyWhatOutlastsTwoOfTheirDisks() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 600)) {
       fixture.up(3);
       fixture.awaitVoters(3);
       ClusterStorage client = fixture.storage(0);
@@ -235,7 +235,8 @@ class StorageFaultsTest {
    */
   @Test
   void aWriteThatIsLostBeforeItsThirdDiskIsNotConfirmed() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 600)) {
       fixture.up(3);
       fixture.awaitVoters(3);
       ClusterStorage client = fixture.storage(0);
@@ -359,7 +360,8 @@ class StorageFaultsTest {
 
   @Test
   void nodesLostOneAfterAnotherLoseNothing() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 5)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 5)) {
       fixture.up(3);
       ClusterStorage client = fixture.storage(0);
       IngestLog.Appender appender = client.log().appender();
@@ -402,7 +404,8 @@ class StorageFaultsTest {
   /** Nodes that are started by hand do not wait for their votes, as `cluster up` does. */
   @Test
   void twoFoundersLostWhileAFourthVoterJoinsLoseNothing() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 600)) {
       fixture.up(3);
       ClusterStorage client = fixture.storage(0);
       IngestLog.Appender appender = client.log().appender();
@@ -432,7 +435,8 @@ class StorageFaultsTest {
   /** The founding voters, and a quorum of them, are in the zone that is lost. */
   @Test
   void losingAZoneDuringWritesLosesNothingAndCopiesSpreadAgainWhenItReturns() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 5)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 5)) {
       fixture.up(6, "a", "a", "a", "b", "b", "c");
       ClusterStorage storage = fixture.storage(5);
       MembershipCache members = new MembershipCache(fixture.curator(5));
@@ -482,9 +486,10 @@ class StorageFaultsTest {
           () ->
               storage.health().bookies().size() == 4
                   && !warnings.call().matches(".*(ledgers|Only).*"));
-      try (Stream<Path> files = Files.list(BlobFiles.folder(fixture.node(0)))) {
-        assertThat(files).hasSizeGreaterThanOrEqualTo(blobs.size());
-      }
+      Path folder = BlobFiles.folder(fixture.node(0));
+      StorageTestCluster.await(
+          "a copy of every blob in a",
+          () -> blobs.keySet().stream().allMatch(id -> Files.exists(folder.resolve("" + id))));
       assertAllThere(storage);
     }
   }
@@ -492,7 +497,8 @@ class StorageFaultsTest {
   /** A bookie that has found nothing to move can be sent a copy that it has to move on. */
   @Test
   void copiesSpreadOverTwoNewZonesWithoutWaitingForAnAudit() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 5)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 5)) {
       fixture.up(3, "a", "a", "a");
       ClusterStorage storage = fixture.storage(0);
       write(storage, storage.log().appender());
@@ -513,7 +519,8 @@ class StorageFaultsTest {
   /** As when writers avoid a bookie that was slow, and has stayed registered. */
   @Test
   void whatMissesAZoneThatIsUpIsSpreadWithoutWaitingForAnAudit() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 2)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 2)) {
       fixture.up(4, "a", "a", "b", "c");
       try (LedgerClient ledgers =
           StorageTestCluster.retry(() -> LedgerClient.connect(fixture.node(0)))) {
@@ -529,7 +536,8 @@ class StorageFaultsTest {
   /** The bookie that comes and goes is only a registration, and is never away for long. */
   @Test
   void aBookieThatKeepsLosingItsRegistrationStopsNoMove() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 15)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 15)) {
       fixture.up(4, "a", "a", "b", "c");
       CuratorFramework curator = fixture.curator(0);
       String registration = LedgerZnodes.BOOKIES + "/127.0.0.1:1";
@@ -555,26 +563,19 @@ class StorageFaultsTest {
     }
   }
 
+  /** The writer believes that the last two nodes share a zone, so every second try misses c. */
   private static long writeWithoutC(StorageTestCluster fixture, LedgerClient ledgers)
       throws Exception {
-    List<NodeAddress> withoutC =
-        fixture.cluster.nodes().subList(0, 3).stream().map(NodeConfig::address).toList();
-    ledgers.policy().setZones(null);
-    ledgers.policy().setPreferredNodes(shard -> withoutC);
-    return StorageTestCluster.retry(
-        () -> {
-          WriteAdvHandle blob =
-              ledgers
-                  .create(
-                      LedgerIds.newBlob(1, 0),
-                      ShardAwareEnsemblePolicy.forShard(0),
-                      EnumSet.noneOf(WriteFlag.class))
-                  .get();
-          blob.writeAsync(0, new byte[BlobFiles.ENTRY_BYTES]).get();
-          Thread.sleep(5_000);
-          blob.closeAsync().get();
-          return blob.getId();
-        });
+    List<NodeAddress> nodes = fixture.cluster.nodes().stream().map(NodeConfig::address).toList();
+    BookieZones wrong =
+        BookieZones.of(Maps.toMap(nodes, it -> "z" + Math.min(2, nodes.indexOf(it))));
+    ledgers.policy().setZones(() -> wrong);
+    while (true) {
+      WriteAdvHandle stream = StorageTestCluster.writeStream(ledgers, new byte[1]);
+      if (!stream.getLedgerMetadata().getEnsembleAt(0).contains(Bookies.id(nodes.get(3)))) {
+        return stream.getId();
+      }
+    }
   }
 
   private static boolean hasACopyInC(StorageTestCluster fixture, LedgerClient ledgers, long id)
@@ -586,7 +587,8 @@ class StorageFaultsTest {
   /** One bookie returns with a disk that has the stream's first entry, and two with empty ones. */
   @Test
   void aLogEntryThatNoBookieHasIsFoundAndTheOthersAreRead() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 600)) {
       fixture.up(3);
       ClusterStorage storage = fixture.storage(0);
       IngestLog.Appender appender = storage.log().appender();
@@ -638,7 +640,8 @@ class StorageFaultsTest {
   /** The new node's voter cannot start until a founder is lost: its port is taken. */
   @Test
   void aNodeCanBeLostBeforeANewVoterHasCaughtUp() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 600)) {
       fixture.up(3);
       fixture.plan(4);
       ClusterStorage storage = fixture.storage(1);
@@ -661,7 +664,8 @@ class StorageFaultsTest {
 
   @Test
   void ingestGoesOnPastASilentBookieAndADrainedNodeCanGo() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 600)) {
       fixture.up(3);
       ClusterStorage storage = fixture.storage(0);
       IngestLog.Appender appender = storage.log().appender();
@@ -691,37 +695,11 @@ class StorageFaultsTest {
     }
   }
 
-  /** Had the power failed, the bookie would have lost the entry that it had not synced. */
-  @Test
-  void aBlobIsNotConfirmedByABookieThatRestartedHalfWay() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
-      fixture.up(3);
-      try (LedgerClient ledgers =
-          StorageTestCluster.retry(() -> LedgerClient.connect(fixture.node(0)))) {
-        Callable<WriteAdvHandle> begin =
-            () -> {
-              WriteAdvHandle blob =
-                  ledgers
-                      .create(
-                          LedgerIds.newBlob(1, 0), Map.of(), EnumSet.of(WriteFlag.DEFERRED_SYNC))
-                      .get();
-              blob.writeAsync(0, new byte[BlobFiles.ENTRY_BYTES]).get();
-              return blob;
-            };
-        WriteAdvHandle interrupted = StorageTestCluster.retry(begin);
-        long bookie = fixture.pid(1, "bookie");
-        StorageTestCluster.signal("KILL", bookie);
-        StorageTestCluster.await("the bookie to die", () -> ProcessHandle.of(bookie).isEmpty());
-        StorageTestCluster.retry(() -> begin.call().force().get());
-        assertThatThrownBy(interrupted.force()::get).isInstanceOf(ExecutionException.class);
-      }
-    }
-  }
-
   /** A leader that leaves names its successor, so there is no election. */
   @Test
   void aSpareJoinsTheVotersWhenTheirLeaderIsDrained() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 600)) {
       fixture.up(6);
       ClusterStorage storage = fixture.storage(5);
       String leader =
@@ -747,7 +725,8 @@ class StorageFaultsTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void aFullDiskSpoilsNoEntry() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 600)) {
       fixture.up(3);
       ClusterStorage storage = fixture.storage(0);
       IngestLog.Appender appender = storage.log().appender();
@@ -778,7 +757,8 @@ class StorageFaultsTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void aVoterThatCannotWriteItsLogStartsAgainFromItsDisk() throws Exception {
-    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+    try (StorageTestCluster fixture =
+        StorageTestCluster.withReplicaLeader(dir.resolve("cluster"), 600)) {
       fixture.up(3);
       ClusterStorage storage = fixture.storage(0);
       long voter = fixture.pid(1, "voter");

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.NodeSupervisor;
 import coref.cluster.rpc.StatusClient;
+import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.Storage;
+import coref.store.log.Cut.StreamPosition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.curator.framework.CuratorFramework;
 
 /** A cluster of real processes that only stores: supervisors, voters and bookies. */
@@ -45,6 +49,23 @@ public final class StorageTestCluster implements AutoCloseable {
     this.main = List.of(main.getName());
     this.cluster = new LocalCluster(dir);
     this.lostAfterSeconds = lostAfterSeconds;
+  }
+
+  /** With a leader for the replica store, without which no blob is stored or repaired. */
+  static StorageTestCluster withReplicaLeader(Path dir, int lostAfterSeconds) {
+    return new StorageTestCluster(dir, lostAfterSeconds, ReplicaLeaderMain.Node.class);
+  }
+
+  /** Leaves a stream of one entry open, as a gateway that has acknowledged it does. */
+  static WriteAdvHandle writeStream(LedgerClient ledgers, byte[] entry) throws Exception {
+    return retry(
+        () -> {
+          var stream = ledgers.streams().create(LedgerIds.newStream()).get();
+          WriteAdvHandle ledger = ledgers.create(stream.id()).get();
+          ledger.writeAsync(0, entry).get();
+          ledgers.streams().advance(stream, new StreamPosition(1, 1)).get();
+          return ledger;
+        });
   }
 
   /** A node's process. */
@@ -140,6 +161,17 @@ public final class StorageTestCluster implements AutoCloseable {
           return storage.pointer().latest();
         });
     return storage.fencedBy(LEADER);
+  }
+
+  /** The storage of the first node, which leads the replica store for good. Call it once. */
+  ClusterStorage leadingReplicas() throws Exception {
+    ClusterStorage storage = storage(0);
+    var unused = leading(storage);
+    MembershipCache members = new MembershipCache(curator(0));
+    retry(() -> storage.leadReplicas(LEADER, () -> ReplicaLeaderMain.servingPlan(members.get())));
+    ReplicaLeaderMain.nameNoSegments(storage.blobs());
+    await("the first orders", () -> storage.health().fullyReplicated());
+    return storage;
   }
 
   /** Repeats a call that may fail while the cluster mends itself. */

@@ -2,7 +2,6 @@ package coref.cluster.bookkeeper.bookie;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
@@ -10,27 +9,23 @@ import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
-import coref.cluster.placement.PlacementCache;
-import coref.cluster.placement.PreferredBookies;
 import coref.cluster.process.ChildSpec;
 import coref.cluster.process.JvmOptions;
 import coref.cluster.replicas.folder.LocalReplica;
 import coref.cluster.replicas.folder.ReplicaService;
-import coref.cluster.replicas.store.PlanZnode;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The bookie's process: it stores entries, and looks after the {@link ReplicaMaintainer} of its
- * ledgers.
+ * The bookie's process: it stores the log's entries, and runs the {@link ReplicaMaintainer} of its
+ * ledgers and the {@link ReplicaService} of the node's files.
  */
 public final class BookieMain {
   private static final Logger LOG = LoggerFactory.getLogger(BookieMain.class);
@@ -52,45 +47,36 @@ public final class BookieMain {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
     LedgerClient ledgers = connect(node);
     checkCluster(node, ledgers);
-    PlanZnode.requireSameStore(node, ledgers.zooKeeper());
     new LedgerInventory(ledgers).setRepairing(node.address(), true);
     new ZooKeeperPurgeTracker(() -> ledgers).claim(node.id(), node.address());
     DiskPurger.register(node, ledgers);
     HistoryMark mark = new HistoryMark(node, ledgers);
     UnloadableFiles unloadable = new UnloadableFiles(node);
-    Optional<ReplicaService> service = listenForReplicas(node, ledgers);
-    Optional<LocalReplica> replica = service.map(ReplicaService::replica);
+    ReplicaService service =
+        ReplicaService.listen(
+            node, new ZooKeeperPurgeTracker(() -> ledgers).lastCollected().epoch());
+    LocalReplica replica = service.replica();
     unloadable.beforeStart(ledgers, mark);
     LocalBookie bookie = LocalBookie.start(node, ledgers);
     unloadable.afterStart();
     LOG.info("The bookie is up");
     CuratorFramework curator = ZooKeeperClients.connect(node);
     MembershipCache membership = new MembershipCache(curator);
-    ledgers.setPreferredNodes(new PreferredBookies(new PlacementCache(curator), membership));
     if (!node.zone().isEmpty()) {
       ledgers.spreadOverZones(membership);
     }
     List<Thread> threads =
-        Lists.newArrayList(
+        List.of(
             new Thread(
                 new ReplicaMaintainer(node, ledgers, bookie, membership, mark, replica), "repair"),
             new Thread(new LedgerCollector(node, ledgers, bookie, mark), "collector"),
-            new Thread(new DiskPurger(node, ledgers, bookie, mark, replica), "purger"));
-    service.ifPresent(it -> threads.add(new Thread(() -> it.run(mark::check), "replicas")));
+            new Thread(new DiskPurger(node, ledgers, bookie, mark, replica), "purger"),
+            new Thread(() -> service.run(mark::check), "replicas"));
     threads.forEach(Thread::start);
     while (bookie.server().isRunning() && threads.stream().allMatch(Thread::isAlive)) {
       Thread.sleep(CHECK_INTERVAL_MILLIS);
     }
     Runtime.getRuntime().halt(1);
-  }
-
-  private static Optional<ReplicaService> listenForReplicas(NodeConfig node, LedgerClient ledgers)
-      throws IOException {
-    return node.usesReplicaStore()
-        ? Optional.of(
-            ReplicaService.listen(
-                node, new ZooKeeperPurgeTracker(() -> ledgers).lastCollected().epoch()))
-        : Optional.empty();
   }
 
   /** A bookie exits if it cannot register, so its requests wait for ZooKeeper however long. */
@@ -108,13 +94,17 @@ public final class BookieMain {
   private static void checkCluster(NodeConfig node, LedgerClient ledgers) throws Exception {
     byte[] proposed = NodeIdentity.clusterOf(node).getBytes(UTF_8);
     LedgerClient.createIfAbsent(ledgers.zooKeeper(), CLUSTER_ID, proposed);
-    String id = new String(ledgers.zooKeeper().getData(CLUSTER_ID, false, null), UTF_8) + "\n";
+    String id = new String(ledgers.zooKeeper().getData(CLUSTER_ID, false, null), UTF_8);
     Path file = Bookies.folder(node).resolve("cluster-id");
-    if (!DurableFiles.readChecked(file).orElse(id).equals(id)) {
+    if (!DurableFiles.readChecked(file)
+        .flatMap(text -> text.lines().findFirst())
+        .orElse(id)
+        .equals(id)) {
       throw new IOException(
           "%s holds another cluster's data. Check --seeds, or move the folder away."
               .formatted(file.getParent()));
     }
-    DurableFiles.replaceChecked(file, id);
+    // The second line stops the bookie of any release that would delete each file without a ledger.
+    DurableFiles.replaceChecked(file, id + "\nreplicas\n");
   }
 }

@@ -8,8 +8,8 @@ import coref.cluster.bookkeeper.ZooKeeperPurgeTracker.Collected;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.patches.bookkeeper.BlobBookie;
 import coref.cluster.patches.bookkeeper.BlobFiles;
+import coref.cluster.patches.bookkeeper.LogBookie;
 import coref.cluster.replicas.folder.LocalReplica;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DiskReserve;
@@ -27,8 +27,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -64,14 +62,14 @@ final class DiskPurger implements Runnable {
   private final ZooKeeperPurgeTracker tracker;
   private final LocalBookie bookie;
   private final HistoryMark mark;
-  private final Optional<LocalReplica> replica;
+  private final LocalReplica replica;
 
   DiskPurger(
       NodeConfig node,
       LedgerClient ledgers,
       LocalBookie bookie,
       HistoryMark mark,
-      Optional<LocalReplica> replica) {
+      LocalReplica replica) {
     this.replica = replica;
     this.mark = mark;
     this.node = node;
@@ -109,13 +107,13 @@ final class DiskPurger implements Runnable {
 
   private void catchUp() throws IOException, InterruptedException {
     Collected collected = tracker.lastCollected();
-    ((BlobBookie) bookie.server().getBookie()).refuseWhatWasPurged(collected.epoch());
-    replica.ifPresent(it -> it.refuseBefore(collected.epoch()));
+    ((LogBookie) bookie.server().getBookie()).refuseWhatWasPurged(collected.epoch());
+    replica.refuseBefore(collected.epoch());
     tracker.confirm(node.id(), purged(node));
     if (purged(node) >= collected.erasures()) {
       return;
     }
-    if (replica.isPresent() && !replica.get().isCleanOf(collected.erasures())) {
+    if (!replica.isCleanOf(collected.erasures())) {
       return;
     }
     mark.advance();
@@ -126,7 +124,7 @@ final class DiskPurger implements Runnable {
       throw new IOException("it keeps files that could not be loaded, until it has been refilled");
     }
     LOG.info("Removing what is left of epochs before {}", collected.epoch());
-    dropDeletedLedgers(collected.epoch());
+    dropDeletedLedgers();
     replaceJournalsAndEntryLogs();
     deleteTemporaryFiles();
     for (Path folder : List.of(BlobFiles.folder(node), node.segments())) {
@@ -135,7 +133,9 @@ final class DiskPurger implements Runnable {
               .filter(it -> isBlobBefore(collected.epoch(), it))
               .toList());
     }
-    deleteCopiesOfDeletedBlobs();
+    // A cached copy may be an aborted restore's, whose epoch is far ahead. Those that are in use
+    // stay open, or are fetched again.
+    deleteAll(filesIn(node.segments(), ".*\\.segment"));
     for (Path folder : List.of(journals(node), entryLogs(node), BlobFiles.folder(node))) {
       DurableFiles.sync(folder);
     }
@@ -145,10 +145,8 @@ final class DiskPurger implements Runnable {
   }
 
   /** Until the bookie knows a ledger to be deleted, compaction would copy its entries. */
-  private void dropDeletedLedgers(long firstEpoch) throws IOException, InterruptedException {
+  private void dropDeletedLedgers() throws IOException, InterruptedException {
     Set<Long> deleted = new HashSet<>(bookie.ledgers());
-    // A task that was paused may have begun one after the collector had looked.
-    ledgers.delete(deleted.stream().filter(id -> isBlobBefore(firstEpoch, id)).toList());
     new LedgerInventory(ledgers)
         .forEach(List.copyOf(deleted), ledger -> deleted.remove(ledger.getLedgerId()));
     collectGarbageUntil(
@@ -230,28 +228,10 @@ final class DiskPurger implements Runnable {
     return true;
   }
 
-  /** Such as an aborted restore's, whose epoch may be far ahead. */
-  private void deleteCopiesOfDeletedBlobs() throws IOException {
-    List<Path> copies = filesIn(node.segments(), ".*\\.segment");
-    List<Long> blobs = copies.stream().map(DiskPurger::blobOf).filter(Objects::nonNull).toList();
-    Set<Long> deleted = new HashSet<>(mark.deletedAmong(blobs));
-    // Under the replica store that is all of them. Those that are in use stay open, or are fetched
-    // again.
-    deleteAll(copies.stream().filter(it -> deleted.contains(blobOf(it))).toList());
-  }
-
-  /** The name of a blob's file, and of a copy of it, begins with its id. Null for any other. */
-  private static Long blobOf(Path file) {
-    return Longs.tryParse(file.getFileName().toString().split("[-.]", -1)[0]);
-  }
-
+  /** The name of a blob's file, and of a copy of it, begins with its id. */
   private static boolean isBlobBefore(long epoch, Path file) {
-    Long id = blobOf(file);
-    return id != null && isBlobBefore(epoch, id);
-  }
-
-  private static boolean isBlobBefore(long epoch, long ledger) {
-    return !LedgerIds.isStream(ledger) && LedgerIds.epochOf(ledger) < epoch;
+    Long id = Longs.tryParse(file.getFileName().toString().split("[-.]", -1)[0]);
+    return id != null && LedgerIds.epochOf(id) < epoch;
   }
 
   private static void deleteAll(List<Path> files) throws IOException {

@@ -3,7 +3,6 @@ package coref.cluster.bookkeeper.bookie;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.replicas.store.PlanZnode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -76,9 +75,7 @@ final class LedgerCollector implements Runnable {
 
   private void look() throws IOException {
     if (!absentAtLastLook.isEmpty()) {
-      List<Long> deleted = mark.deletedAmong(absentAtLastLook);
-      PlanZnode.requireSameStore(node, ledgers.zooKeeper());
-      for (long id : deleted) {
+      for (long id : mark.deletedAmong(absentAtLastLook)) {
         bookie.storage().deleteLedger(id);
       }
     }

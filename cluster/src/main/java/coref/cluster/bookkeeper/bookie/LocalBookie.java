@@ -5,10 +5,10 @@ import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
-import coref.cluster.patches.bookkeeper.BlobBookie;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.BookieSecurity;
 import coref.cluster.patches.bookkeeper.BookieStorage;
+import coref.cluster.patches.bookkeeper.LogBookie;
 import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DurableFiles;
@@ -64,15 +64,14 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
           DiskChecker disk = BookieResources.createDiskChecker(settings);
           LedgerDirsManager dirs =
               BookieResources.createLedgerDirsManager(settings, disk, NO_STATS);
-          BookieStorage storage =
-              new BookieStorage(new BlobFiles(BlobFiles.folder(node)), !node.usesReplicaStore());
+          BookieStorage storage = new BookieStorage(new BlobFiles(BlobFiles.folder(node)));
           // Without a manager of ledgers it deletes none: that is left to the LedgerCollector.
           storage.initialize(settings, null, dirs, dirs, NO_STATS, allocator);
           storage.recoverIndex();
           storage.setCheckpointSource(CheckpointSource.DEFAULT);
           var registration = new TakeoverRegistrationManager(settings, ledgers.zooKeeper());
           var bookie =
-              new BlobBookie(
+              new LogBookie(
                   settings, registration, storage, disk, dirs, allocator, ledgers.zooKeeper());
           bookie.refuseWhatWasPurged(
               new ZooKeeperPurgeTracker(() -> ledgers).lastCollected().epoch());

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -36,11 +35,11 @@ import org.slf4j.LoggerFactory;
 final class ReReplicator {
   private static final Logger LOG = LoggerFactory.getLogger(ReReplicator.class);
 
-  /** So many blobs in a row end a step: the others have no room, or are down. */
+  /** So many failed moves end a step: the others have no room, or are down. */
   private static final int MAX_FAILURES = 8;
 
   /**
-   * A refused blob has already been sent in full, so this many steps are skipped after a refusal.
+   * A refused copy has already been sent in full, so this many steps are skipped after a refusal.
    */
   private static final int BACKOFF_STEPS = 7;
 
@@ -67,7 +66,7 @@ final class ReReplicator {
   /** The leaving bookies that none of its ledgers named when last checked; null to check again. */
   private Set<BookieId> clearOf;
 
-  /** Whether a finished ledger named a leaving bookie when last checked. */
+  /** Whether a ledger named a leaving bookie when last checked. */
   private boolean rebuilding = true;
 
   /** Times how long it has only waited for others to rebuild what was on these bookies. */
@@ -144,7 +143,7 @@ final class ReReplicator {
       return;
     }
     Set<BookieId> up = bookiesUp.get();
-    Set<Long> own = new HashSet<>(bookie.ledgers());
+    Set<Long> own = new HashSet<>(streams());
     wellSpread.retainAll(own);
     List<Long> poorlySpread = new ArrayList<>();
     inventory.forEach(
@@ -152,9 +151,7 @@ final class ReReplicator {
         ledger -> {
           if (zones.poorlySpread(ledger, available).findAny().isPresent()
               && LedgerInventory.bookiesOf(ledger).contains(bookie.id())) {
-            if (isFinished(ledger)) {
-              poorlySpread.add(ledger.getLedgerId());
-            }
+            poorlySpread.add(ledger.getLedgerId());
           } else if (ledger.isClosed()) {
             wellSpread.add(ledger.getLedgerId());
           }
@@ -167,7 +164,7 @@ final class ReReplicator {
         if (ensemble.isPresent()
             && up.containsAll(LedgerInventory.bookiesOf(ledger))
             && isResponsibleFor(ledger, up)) {
-          if (reReplicate(ledger, Set.of(surplusCopy(ledger, ensemble.get(), zones)))) {
+          if (reReplicate(ledger, Set.of(surplusCopy(ensemble.get(), zones)))) {
             moved++;
           } else {
             failures++;
@@ -187,28 +184,24 @@ final class ReReplicator {
     restingStepsLeft = poorlySpread.isEmpty() ? RESTING_STEPS : 0;
   }
 
-  /** A stream can be ended at any time. A blob is left to its writer, which may be dead. */
-  private static boolean isFinished(LedgerMetadata ledger) {
-    return ledger.isClosed() || LedgerIds.isStream(ledger.getLedgerId());
+  /** The other ledgers are an earlier release's blobs, whose files the replica store repairs. */
+  private List<Long> streams() throws IOException {
+    return bookie.ledgers().stream().filter(LedgerIds::isStream).toList();
   }
 
-  /** One of two in a zone, and if possible not the one that a shard's server reads. */
-  private BookieId surplusCopy(LedgerMetadata ledger, List<BookieId> ensemble, BookieZones zones) {
-    List<BookieId> servers = ledgers.policy().serversOf(ledger.getCustomMetadata());
-    return ensemble.stream()
-        .filter(copy -> zones.isDoubled(copy, ensemble))
-        .min(Comparator.comparing(servers::contains))
-        .orElseThrow();
+  /** One of two in a zone. */
+  private static BookieId surplusCopy(List<BookieId> ensemble, BookieZones zones) {
+    return ensemble.stream().filter(it -> zones.isDoubled(it, ensemble)).findFirst().orElseThrow();
   }
 
-  /** The log first, and blobs in any order. Returns whether no ledger named a leaving bookie. */
+  /** Returns whether no ledger named a leaving bookie. */
   private boolean reReplicate(Set<BookieId> up, Set<BookieId> leaving) throws IOException {
     Set<BookieId> staying = Sets.difference(up, leaving);
     List<Long> own = new ArrayList<>();
     List<Long> ofOthers = new ArrayList<>();
     List<Long> later = new ArrayList<>();
     inventory.forEach(
-        bookie.ledgers(),
+        streams(),
         ledger -> {
           Set<BookieId> holders = LedgerInventory.bookiesOf(ledger);
           known.addAll(holders);
@@ -221,7 +214,7 @@ final class ReReplicator {
           } else if (!Collections.disjoint(holders, leaving)) {
             boolean responsible =
                 isResponsibleFor(ledger, Collections.disjoint(holders, staying) ? up : staying);
-            (!isFinished(ledger) ? later : responsible ? own : ofOthers).add(ledger.getLedgerId());
+            (responsible ? own : ofOthers).add(ledger.getLedgerId());
           }
         });
     rebuilding = !own.isEmpty() || !ofOthers.isEmpty();
@@ -232,21 +225,16 @@ final class ReReplicator {
 
   private void rebuild(List<Long> ids, Set<BookieId> leaving) throws IOException {
     Collections.shuffle(ids);
-    ids.sort(Comparator.comparing(id -> !LedgerIds.isStream(id)));
     int rebuilt = 0;
-    int failures = 0;
-    for (int i = 0; i < ids.size() && failures < MAX_FAILURES; i++) {
-      for (LedgerMetadata ledger : inventory.describe(List.of(ids.get(i)))) {
+    for (long id : ids) {
+      for (LedgerMetadata ledger : inventory.describe(List.of(id))) {
         Set<BookieId> replaced = LedgerInventory.bookiesOf(ledger);
         replaced.retainAll(leaving);
-        if (!replaced.isEmpty()) {
-          boolean done = reReplicate(ledger, replaced);
-          rebuilt += done ? 1 : 0;
-          failures = done || LedgerIds.isStream(ledger.getLedgerId()) ? 0 : failures + 1;
+        if (!replaced.isEmpty() && reReplicate(ledger, replaced)) {
+          rebuilt++;
         }
       }
     }
-    backoffStepsLeft = failures == MAX_FAILURES ? BACKOFF_STEPS : 0;
     if (rebuilt > 0) {
       LOG.info("Rebuilt the copies of {} ledgers that were on {}", rebuilt, leaving);
     }

@@ -7,13 +7,12 @@ import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.patches.bookkeeper.BlobBookie;
+import coref.cluster.patches.bookkeeper.LogBookie;
 import coref.cluster.replicas.folder.LocalReplica;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.MembershipCache;
 import java.io.IOException;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.bookie.StateManager;
@@ -39,7 +38,7 @@ final class ReplicaMaintainer implements Runnable {
 
   private final NodeConfig node;
   private final HistoryMark mark;
-  private final Optional<LocalReplica> replica;
+  private final LocalReplica replica;
   private final LedgerInventory inventory;
   private final LocalBookie bookie;
   private final MembershipCache membership;
@@ -63,7 +62,7 @@ final class ReplicaMaintainer implements Runnable {
       LocalBookie bookie,
       MembershipCache membership,
       HistoryMark mark,
-      Optional<LocalReplica> replica) {
+      LocalReplica replica) {
     this.replica = replica;
     this.mark = mark;
     this.node = node;
@@ -96,7 +95,7 @@ final class ReplicaMaintainer implements Runnable {
     setDraining(members.get(node.id()).filter(ClusterMember::draining).isPresent());
     long doubts = mark.doubts();
     if (doubts > doubtsBeforeAudit && !mark.inDoubt()) {
-      repair.checkAllAnew();
+      repair.checkAllAgain(/* scrub= */ true);
       reReplicator.checkAllAgain();
       doubtsBeforeAudit = doubts;
     }
@@ -110,7 +109,7 @@ final class ReplicaMaintainer implements Runnable {
               + AUDIT_INTERVAL_NANOS / 2
               + ThreadLocalRandom.current().nextLong(AUDIT_INTERVAL_NANOS);
     }
-    long sent = ((BlobBookie) bookie.server().getBookie()).rebuiltEntries();
+    long sent = ((LogBookie) bookie.server().getBookie()).rebuiltEntries();
     rechecksLeft = sent > rebuiltEntries ? RECHECKS_AFTER_A_COPY : Math.max(0, rechecksLeft - 1);
     rebuiltEntries = sent;
     if (repair.step() > 0 || rechecksLeft > 0) {
@@ -122,7 +121,7 @@ final class ReplicaMaintainer implements Runnable {
     }
     // After a start it waits even for what seems lost: the others may be starting too.
     boolean whole = wasWhole ? repair.hasAllThatIsLeft() : repair.complete();
-    if (!replica.map(LocalReplica::hasCaughtUp).orElse(true)) {
+    if (!replica.hasCaughtUp()) {
       setRefilling(true);
     } else if (refilling && whole && !repair.hasCorruptCache()) {
       mark.check();

@@ -3,7 +3,6 @@ package coref.cluster.bookkeeper.bookie;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.UnreadableLedgerDetector;
-import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.patches.bookkeeper.RawEntryReader;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import io.netty.buffer.ByteBuf;
@@ -52,7 +51,6 @@ final class ReplicaRepair {
   /** Those of the unchecked with an entry that all of its bookies have said they lack. */
   private final Set<Long> lost = new HashSet<>();
 
-  private boolean listedAll;
   private boolean lacksWhatOthersMayHave;
   private boolean failed;
   private long copied;
@@ -67,26 +65,17 @@ final class ReplicaRepair {
 
   /** With {@code scrub} every entry is read, and else only each ledger's first and last. */
   void checkAllAgain(boolean scrub) throws IOException {
-    // Only while it was not running can a bookie have lost every trace of a shard.
     inventory.forEach(
-        listedAll
-            ? LedgerZnodes.listSameFolders(ledgers.zooKeeper(), bookie.ledgers())
-            : ledgers.list(),
+        ledgers.listStreams(),
         ledger -> {
           if (isHeld(ledger)) {
             unchecked.add(ledger.getLedgerId());
           }
         });
-    listedAll = true;
+
     if (scrub) {
       toScrub.addAll(unchecked);
     }
-  }
-
-  /** The same as after a start, for when the tree that was last listed was a wrong one. */
-  void checkAllAnew() throws IOException {
-    listedAll = false;
-    checkAllAgain(/* scrub= */ true);
   }
 
   private boolean isHeld(LedgerMetadata ledger) {

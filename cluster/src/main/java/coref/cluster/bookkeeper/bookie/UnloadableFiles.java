@@ -4,7 +4,6 @@ import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.process.ChildProcess;
 import coref.store.DurableFiles;
 import java.io.IOException;
@@ -85,9 +84,6 @@ final class UnloadableFiles {
       LOG.error("The bookie still cannot start, and no ledger needs its files. Deleting them");
       for (String name : List.of("ledgers", "journal")) {
         DurableFiles.deleteTree(Bookies.folder(node).resolve(name));
-      }
-      if (!node.usesReplicaStore()) {
-        DurableFiles.deleteTree(BlobFiles.folder(node));
       }
       return true;
     }

@@ -3,9 +3,8 @@ package coref.cluster.bookkeeper.naming;
 import java.security.SecureRandom;
 
 /**
- * A ledger's id says what it holds, so one listing tells every blob's epoch, and making an id takes
- * no request. A stream has bit 62 set. A blob has its epoch, then 10 bits of its shard, then 24
- * random bits. BookKeeper refuses to create a ledger whose id is taken.
+ * An id says what it names. A stream has bit 62 set, and random bits. A blob has its epoch, and a
+ * number of 34 bits. In a blob that was written as a ledger, the first 10 of those tell its folder.
  */
 public final class LedgerIds {
   private static final long STREAM = 1L << 62;
@@ -23,12 +22,6 @@ public final class LedgerIds {
     return STREAM | (RANDOM.nextLong() >>> 3);
   }
 
-  public static long newBlob(long epoch, int shard) {
-    return (epoch << FOLDER_BITS | shard % STREAMS) << RANDOM_BITS
-        | RANDOM.nextInt(1 << RANDOM_BITS);
-  }
-
-  /** The blob with this number in place of the shard and the random bits. */
   public static long blob(long epoch, long number) {
     return epoch << (FOLDER_BITS + RANDOM_BITS)
         | (number & ((1L << (FOLDER_BITS + RANDOM_BITS)) - 1));

@@ -26,9 +26,8 @@ import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
- * Where ledgers' metadata lies in ZooKeeper: at {@code /ledgers/F<folder>/<id>}, with a shard's
- * blobs in one {@linkplain LedgerIds#folderOf folder}. So a bookie, which has ledgers of few
- * shards, lists few folders.
+ * Where ledgers' metadata lies in ZooKeeper: at {@code /ledgers/F<folder>/<id>}, with all streams
+ * in one {@linkplain LedgerIds#folderOf folder}. The others have the blobs of earlier releases.
  */
 public final class LedgerZnodes {
   public static final String ROOT = "/ledgers";

@@ -6,7 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.config.NodeConfig;
-import coref.store.DiskReserve;
 import coref.store.DurableFiles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -17,24 +16,20 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.apache.bookkeeper.bookie.Bookie.NoEntryException;
 
 /**
- * A bookie's blobs, each a plain file named by its id, which the node's other processes read in
- * place. So a node that serves a shard needs no second copy of it, and a deleted blob leaves no
- * hole in an entry log.
+ * A node's blobs, each a plain file named by its id. Earlier releases wrote them as ledgers, and a
+ * bookie has to replay and read those until they have been migrated.
  *
  * <p>An entry is split. Its payload goes to its place in the file. Its <i>stub</i> is stored as any
  * entry is: BookKeeper's header with the digest, and the payload's length unless that is {@link
- * #ENTRY_BYTES}. The journal keeps the whole entry until {@link #sync()} has made the file durable,
- * unless the writer takes care of that: see {@link BlobBookie}.
+ * #ENTRY_BYTES}. The journal keeps the whole entry until {@link #sync()} has made the file durable.
  */
 public final class BlobFiles {
   /** The payload of each entry of a blob but the last. */
@@ -85,10 +80,6 @@ public final class BlobFiles {
     return isOfBlob(entry) && entry.readableBytes() > HEADER_BYTES;
   }
 
-  static boolean isFull(ByteBuf entry) {
-    return isOfBlob(entry) && entry.readableBytes() == HEADER_BYTES + ENTRY_BYTES;
-  }
-
   /** Writes the entry's payload, and returns its stub. */
   ByteBuf split(ByteBuf entry) throws IOException {
     int length = entry.readableBytes() - HEADER_BYTES;
@@ -108,11 +99,9 @@ public final class BlobFiles {
   /**
    * The whole entry. Whoever reads it checks its digest.
    *
-   * @param onCutShort runs if the file ends within the entry. What is left fails the digest, but a
-   *     salvage can use it
    * @throws NoEntryException if it is certainly gone. Any other failure may pass
    */
-  ByteBuf join(ByteBuf stub, Runnable onCutShort) throws IOException {
+  ByteBuf join(ByteBuf stub) throws IOException {
     int length = hasPayload(stub) ? stub.getInt(stub.writerIndex() - Integer.BYTES) : ENTRY_BYTES;
     if (length < 0 || length > ENTRY_BYTES) {
       throw gone("is damaged", stub);
@@ -123,29 +112,13 @@ public final class BlobFiles {
       file.position(numberOf(stub) * ENTRY_BYTES);
       while (entry.hasRemaining()) {
         if (file.read(entry) < 0) {
-          if (entry.position() == HEADER_BYTES) {
-            throw gone("was cut short", stub);
-          }
-          onCutShort.run();
-          break;
+          throw gone("was cut short", stub);
         }
-      }
-      if (length < ENTRY_BYTES && file.size() > file.position() && !isIntact(entry.array())) {
-        // One more byte tells a salvage that the file is too long, and may be another blob's.
-        return Unpooled.wrappedBuffer(Arrays.copyOf(entry.array(), entry.capacity() + 1));
       }
     } catch (NoSuchFileException e) {
       throw gone("has no file", stub);
     }
-    return Unpooled.wrappedBuffer(entry.array(), 0, entry.position());
-  }
-
-  private static boolean isIntact(byte[] entry) {
-    int digestAt = HEADER_BYTES - Integer.BYTES;
-    CRC32C crc = new CRC32C();
-    crc.update(entry, 0, digestAt);
-    crc.update(entry, HEADER_BYTES, entry.length - HEADER_BYTES);
-    return (int) crc.getValue() == ByteBuffer.wrap(entry).getInt(digestAt);
+    return Unpooled.wrappedBuffer(entry.array());
   }
 
   private static NoEntryException gone(String how, ByteBuf stub) {
@@ -169,29 +142,8 @@ public final class BlobFiles {
     }
   }
 
-  void sync(long blob) throws IOException {
-    DurableFiles.sync(fileOf(blob));
-    DurableFiles.sync(folder);
-  }
-
   boolean isSynced(long blob) {
     return !unsynced.contains(blob);
-  }
-
-  boolean holds(long blob) {
-    return Files.exists(fileOf(blob));
-  }
-
-  long freeBytes() {
-    return DiskReserve.usableBytes(folder);
-  }
-
-  List<Long> list() throws IOException {
-    return names("[0-9]+").stream().map(Long::parseLong).toList();
-  }
-
-  void delete(long blob) throws IOException {
-    Files.deleteIfExists(fileOf(blob));
   }
 
   private List<String> names(String pattern) throws IOException {

@@ -9,48 +9,25 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.proto.BookieProtocol;
 
-/** A bookie's storage: BookKeeper's own, but for the payloads of blobs, which go to their files. */
+/**
+ * A bookie's storage: BookKeeper's own, but for the payloads of an earlier release's blobs. Those
+ * are in files of the replica store, which outlast their ledgers.
+ */
 public final class BookieStorage extends FailStopStorage {
   private final BlobFiles blobs;
   private final Set<Long> suspects = ConcurrentHashMap.newKeySet();
 
-  /** False under the replica store, to which the files belong whether they have ledgers or not. */
-  private final boolean ownsFiles;
-
-  public BookieStorage(BlobFiles blobs, boolean ownsFiles) {
+  public BookieStorage(BlobFiles blobs) {
     this.blobs = blobs;
-    this.ownsFiles = ownsFiles;
-  }
-
-  boolean ownsFiles() {
-    return ownsFiles;
   }
 
   public BlobFiles blobs() {
     return blobs;
   }
 
-  @Override
-  public void recoverIndex() throws IOException {
-    super.recoverIndex();
-    for (long blob : blobs.list()) {
-      if (ownsFiles && !ledgerExists(blob)) {
-        setMasterKey(blob, RawEntryReader.masterKey());
-      }
-    }
-  }
-
-  @Override
-  public void deleteLedger(long ledger) throws IOException {
-    super.deleteLedger(ledger);
-    if (ownsFiles) {
-      blobs.delete(ledger);
-    }
-  }
-
-  /** The ledgers that have failed a read since the last call, here or in the node's servers. */
+  /** The ledgers that have failed a read since the last call. */
   public List<Long> takeSuspects() throws IOException {
-    List<Long> taken = ownsFiles ? blobs.takeCheckRequests() : new ArrayList<>();
+    List<Long> taken = new ArrayList<>();
     for (long ledger : suspects) {
       suspects.remove(ledger);
       taken.add(ledger);
@@ -71,7 +48,7 @@ public final class BookieStorage extends FailStopStorage {
   @Override
   public ByteBuf getEntry(long ledger, long entry) throws IOException, BookieException {
     try {
-      return read(ledger, entry, () -> suspect(ledger));
+      return read(ledger, entry);
     } catch (IOException e) {
       if (entry != BookieProtocol.LAST_ADD_CONFIRMED) {
         suspect(ledger);
@@ -95,17 +72,12 @@ public final class BookieStorage extends FailStopStorage {
 
   /** Like {@link #getEntry}, for a check: a failure asks for no other. */
   public ByteBuf read(long ledger, long entry) throws IOException, BookieException {
-    return read(ledger, entry, () -> {});
-  }
-
-  private ByteBuf read(long ledger, long entry, Runnable onCutShort)
-      throws IOException, BookieException {
     ByteBuf stored = super.getEntry(ledger, entry);
     if (!BlobFiles.isOfBlob(stored)) {
       return stored;
     }
     try {
-      return blobs.join(stored, onCutShort);
+      return blobs.join(stored);
     } finally {
       stored.release();
     }

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BKException.Code;
@@ -35,21 +34,8 @@ public final class RawEntryReader {
   private final BookKeeper client;
   private final LedgerMetadata ledger;
   private final DigestManager digests;
-  private final BiConsumer<BookieId, byte[]> onDamaged;
 
   public RawEntryReader(BookKeeper client, LedgerMetadata ledger) {
-    this(client, ledger, (bookie, payload) -> {});
-  }
-
-  /**
-   * As the other, but shows what a read refuses.
-   *
-   * @param onDamaged takes the payload of each copy that fails its digest, on any thread, before
-   *     that read ends
-   */
-  public RawEntryReader(
-      BookKeeper client, LedgerMetadata ledger, BiConsumer<BookieId, byte[]> onDamaged) {
-    this.onDamaged = onDamaged;
     this.client = client;
     this.ledger = ledger;
     try {
@@ -113,9 +99,6 @@ public final class RawEntryReader {
               if (code == Code.OK) {
                 byte[] stored = ByteBufUtil.getBytes(bytes);
                 boolean intact = isIntact(entry, Unpooled.wrappedBuffer(stored));
-                if (!intact && stored.length > BlobFiles.HEADER_BYTES) {
-                  onDamaged.accept(bookie, payloadOf(stored));
-                }
                 result.complete(intact ? Optional.of(stored) : Optional.empty());
               } else if (LACKING.contains(code)) {
                 result.complete(Optional.empty());

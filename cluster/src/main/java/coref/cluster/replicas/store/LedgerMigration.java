@@ -27,31 +27,27 @@ final class LedgerMigration {
 
   private static final int MAX_OTHERS = 200;
 
-  private final BlobStore ledgers;
+  private final LedgerBlobs ledgers;
   private final BlobRegistry registry;
   private final Set<Long> unreadable = new HashSet<>();
 
-  LedgerMigration(BlobStore ledgers, BlobRegistry registry) {
+  LedgerMigration(LedgerBlobs ledgers, BlobRegistry registry) {
     this.ledgers = ledgers;
     this.registry = registry;
   }
 
   /** Returns whether no ledger of a blob was left. */
   boolean step(LongPredicate isSegment) throws IOException {
-    List<BlobStore.ListedBlob> left = ledgers.list();
+    List<Long> left = ledgers.list();
     int others = 0;
-    for (BlobStore.ListedBlob blob : left) {
+    for (long blob : left) {
       // The collector deletes the segments that no snapshot names.
-      if (others < MAX_OTHERS && !isSegment.test(blob.id()) && mayBeUnsharded(blob.id())) {
-        others += register(blob.id()) ? 1 : 0;
+      if (others < MAX_OTHERS && !isSegment.test(blob) && mayBeUnsharded(blob)) {
+        others += register(blob) ? 1 : 0;
       }
     }
-    List<Long> segments =
-        left.stream()
-            .map(BlobStore.ListedBlob::id)
-            .filter(isSegment::test)
-            .limit(MAX_SEGMENTS)
-            .toList();
+    List<Long> segments = left.stream().filter(isSegment::test).limit(MAX_SEGMENTS).toList();
+
     ledgers.deleteAll(segments);
     if (segments.size() + others > 0) {
       LOG.info(
@@ -83,7 +79,7 @@ final class LedgerMigration {
     } finally {
       Files.deleteIfExists(file);
     }
-    ledgers.delete(id);
+    ledgers.deleteAll(List.of(id));
     return true;
   }
 }

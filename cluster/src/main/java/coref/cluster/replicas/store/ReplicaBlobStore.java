@@ -5,6 +5,8 @@ import static coref.cluster.config.NodeConfig.REPLICATION_FACTOR;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.replicas.BlobFile;
 import coref.cluster.replicas.ReplicaPlan;
 import coref.store.BlobStore;
@@ -18,6 +20,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Each blob is a plain file on three nodes. Segments are known from the manifests alone, and the
@@ -25,11 +29,16 @@ import java.util.function.Predicate;
  * register are read from their ledgers.
  */
 public final class ReplicaBlobStore implements BlobStore {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaBlobStore.class);
+
+  private final NodeConfig node;
   private final ReplicaStore store;
   private final BlobRegistry registry;
-  private final BlobStore ledgers;
+  private final LedgerBlobs ledgers;
 
-  ReplicaBlobStore(ReplicaStore store, BlobRegistry registry, BlobStore ledgers) {
+  ReplicaBlobStore(
+      NodeConfig node, ReplicaStore store, BlobRegistry registry, LedgerBlobs ledgers) {
+    this.node = node;
     this.store = store;
     this.registry = registry;
     this.ledgers = ledgers;
@@ -42,12 +51,16 @@ public final class ReplicaBlobStore implements BlobStore {
 
   @Override
   public Optional<Path> folderOnThisNode() {
-    return ledgers.folderOnThisNode();
+    return Optional.of(BlobFiles.folder(node));
   }
 
   @Override
   public void reportCorrupt(long id, FileCheck check) {
-    ledgers.reportCorrupt(id, check);
+    try {
+      BlobFiles.requestCheck(node, id);
+    } catch (IOException e) {
+      LOG.warn("Blob {} will not be checked until the next scrub: {}", id, e.toString());
+    }
   }
 
   @Override
@@ -146,15 +159,15 @@ public final class ReplicaBlobStore implements BlobStore {
 
   @Override
   public List<ListedBlob> listStaged(long kind) throws IOException {
-    return union(store.mayHaveLedgers() ? ledgers.listStaged(kind) : List.of(), registry.listFew())
+    return union(store.mayHaveLedgers() ? ledgers.listFew() : List.of(), registry.listFew())
         .stream()
         .filter(blob -> blob.epoch() == kind)
         .toList();
   }
 
-  private static List<ListedBlob> union(List<ListedBlob> ledgers, List<Long> registered) {
+  private static List<ListedBlob> union(List<Long> ledgers, List<Long> registered) {
     LongOpenHashSet ids = new LongOpenHashSet(registered);
-    ledgers.forEach(ledger -> ids.add(ledger.id()));
+    ids.addAll(ledgers);
     return Lists.transform(
         Longs.asList(ids.toLongArray()), id -> new ListedBlob(id, LedgerIds.epochOf(id)));
   }

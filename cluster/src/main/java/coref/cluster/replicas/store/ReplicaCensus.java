@@ -26,10 +26,11 @@ public record ReplicaCensus(ReplicaPlan plan, Map<NodeAddress, FolderSummary> an
 
   /**
    * The files that owners lack. An owner that is silent, or has yet to hear of this plan, counts
-   * once for each of its shards: nobody may take the next node down on a guess.
+   * once for each of its shards, and a migration counts until it has ended: nobody may take the
+   * next node down on a guess.
    */
   public long shortOfCopies() {
-    long unknown = 0;
+    long unknown = plan.hasLedgers() ? 1 : 0;
     for (List<NodeAddress> owners : plan.owners()) {
       unknown += REPLICATION_FACTOR - owners.stream().filter(this::followsThePlan).count();
     }

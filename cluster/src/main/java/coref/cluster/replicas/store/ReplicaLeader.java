@@ -11,7 +11,6 @@ import coref.cluster.replicas.coordinator.ReplicaCoordinator;
 import coref.cluster.replicas.coordinator.ReplicaMetadata;
 import coref.cluster.replicas.coordinator.TermHistory;
 import coref.cluster.zookeeper.ZooKeeperClients;
-import coref.store.BlobStore;
 import coref.store.ThreadPools;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -38,7 +37,7 @@ public final class ReplicaLeader {
 
   private final ReplicaStore store;
   private final BlobRegistry registry;
-  private final BlobStore ledgerBlobs;
+  private final LedgerBlobs ledgerBlobs;
   private final String leaderZnode;
   private final Supplier<ServingPlan> serving;
   private final ReplicaCoordinator coordinator;
@@ -57,7 +56,7 @@ public final class ReplicaLeader {
   ReplicaLeader(
       ReplicaStore store,
       BlobRegistry registry,
-      BlobStore ledgerBlobs,
+      LedgerBlobs ledgerBlobs,
       String leaderZnode,
       long epoch,
       Supplier<ServingPlan> serving)
@@ -145,7 +144,7 @@ public final class ReplicaLeader {
     }
   }
 
-  /** A node that still runs the ledger store would delete the file of a ledger that is gone. */
+  /** A node of an earlier release would delete the file of a ledger that is gone. */
   private boolean haveAllSwitched() {
     Set<NodeAddress> following = Set.copyOf(coordinator.following());
     return stored.nodes().stream().allMatch(it -> !it.live() || following.contains(it.address()));
@@ -196,9 +195,9 @@ public final class ReplicaLeader {
 
     @Override
     public Registered registered() throws IOException {
-      List<BlobStore.ListedBlob> ledgers = migrated ? List.of() : ledgerBlobs.list();
+      List<Long> ledgers = migrated ? List.of() : ledgerBlobs.list();
       Registered registered = registry.snapshot();
-      ledgers.forEach(ledger -> registered.pending().add(ledger.id()));
+      registered.pending().addAll(ledgers);
       return registered;
     }
 

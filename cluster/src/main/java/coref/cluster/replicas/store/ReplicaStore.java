@@ -13,6 +13,7 @@ import coref.cluster.rpc.EventLoop;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.BlobStore;
 import coref.store.Storage;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -30,7 +31,7 @@ import org.apache.zookeeper.ZooKeeper;
 public final class ReplicaStore implements AutoCloseable {
   private final NodeConfig node;
   private final Callable<LedgerClient> ledgers;
-  private final BlobStore ledgerBlobs;
+  private final LedgerBlobs ledgerBlobs;
   private final PlanZnode plans;
   private final BlobRegistry registry;
   private final BlobIdAllocator ids;
@@ -46,23 +47,18 @@ public final class ReplicaStore implements AutoCloseable {
    * Returns at once.
    *
    * @param ledgers for their session with ZooKeeper
-   * @param ledgerBlobs the store from which the cluster migrates
    */
-  public ReplicaStore(
-      NodeConfig node,
-      CuratorFramework curator,
-      Callable<LedgerClient> ledgers,
-      BlobStore ledgerBlobs) {
+  public ReplicaStore(NodeConfig node, CuratorFramework curator, Callable<LedgerClient> ledgers) {
     this.node = node;
     this.ledgers = ledgers;
-    this.ledgerBlobs = ledgerBlobs;
+    this.ledgerBlobs = new LedgerBlobs(ledgers);
     this.plans = new PlanZnode(curator);
     this.registry = new BlobRegistry(ledgers);
     this.ids = new BlobIdAllocator(node, ledgers);
   }
 
   public BlobStore blobs() {
-    return new ReplicaBlobStore(this, registry, ledgerBlobs);
+    return new ReplicaBlobStore(node, this, registry, ledgerBlobs);
   }
 
   /**
@@ -108,7 +104,7 @@ public final class ReplicaStore implements AutoCloseable {
     if (!mayHaveLedgers()) {
       return Set.of();
     }
-    LongPredicate isLedger = BlobStore.isAmong(ledgerBlobs.list().stream());
+    LongPredicate isLedger = new LongOpenHashSet(ledgerBlobs.list())::contains;
     LongPredicate isSegment = leader.flatMap(it -> it.coordinator().segments()).orElse(id -> false);
     return blobs.stream().filter(isLedger.and(isSegment.negate())::test).collect(toSet());
   }

@@ -14,6 +14,9 @@ import java.util.Optional;
  * Makes an intact file of copies that are damaged in different places. Each block is taken from two
  * copies that agree on it. For each range on which none agree, every copy is tried in turn, until
  * the file's checksum is right.
+ *
+ * <p>If that fails, blocks of zeros are taken for holes, and get no vote. A file that was written
+ * as a ledger has those on each bookie that joined it half way, and may be whole on none.
  */
 final class CopyMerger {
   private static final int BLOCK_BYTES = 4 << 10;
@@ -29,6 +32,7 @@ final class CopyMerger {
   private final BlobFile file;
   private final List<RandomAccessFile> copies;
   private final RandomAccessFile merged;
+  private boolean zerosAreHoles;
 
   private CopyMerger(BlobFile file, List<RandomAccessFile> copies, RandomAccessFile merged) {
     this.file = file;
@@ -43,12 +47,20 @@ final class CopyMerger {
       for (Path copy : damaged) {
         copies.add(new RandomAccessFile(copy.toFile(), "r"));
       }
-      return new CopyMerger(file, copies, merged).tryChoices(target);
+      return new CopyMerger(file, copies, merged).mergeInto(target);
     } finally {
       for (RandomAccessFile copy : copies) {
         copy.close();
       }
     }
+  }
+
+  private boolean mergeInto(Path target) throws IOException {
+    if (tryChoices(target)) {
+      return true;
+    }
+    zerosAreHoles = true;
+    return tryChoices(target);
   }
 
   private boolean tryChoices(Path target) throws IOException {
@@ -77,6 +89,9 @@ final class CopyMerger {
       for (RandomAccessFile copy : copies) {
         blockOf(copy, at).ifPresent(blocks::add);
       }
+      if (zerosAreHoles && !blocks.stream().allMatch(CopyMerger::isZeros)) {
+        blocks.removeIf(CopyMerger::isZeros);
+      }
       Optional<ByteBuffer> agreed =
           blocks.stream()
               .filter(it -> 2 * Collections.frequency(blocks, it) > blocks.size())
@@ -89,6 +104,10 @@ final class CopyMerger {
       }
     }
     return disputed;
+  }
+
+  private static boolean isZeros(ByteBuffer block) {
+    return block.equals(ByteBuffer.allocate(block.remaining()));
   }
 
   /** Absent if the copy ends before the block does. */

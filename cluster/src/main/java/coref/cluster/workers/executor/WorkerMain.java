@@ -3,8 +3,6 @@ package coref.cluster.workers.executor;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.config.Release;
-import coref.cluster.placement.PlacementCache;
-import coref.cluster.placement.PreferredBookies;
 import coref.cluster.process.ChildSpec;
 import coref.cluster.process.JvmOptions;
 import coref.cluster.process.WorkerPriority;
@@ -74,7 +72,6 @@ public final class WorkerMain {
     curator.blockUntilConnected();
     ClusterStorage storage = ClusterStorage.open(node, curator);
     MembershipCache members = new MembershipCache(curator);
-    storage.setPreferredNodes(new PreferredBookies(new PlacementCache(curator), members));
     EventLoop loop = new EventLoop();
     Transport transport = Transport.of(loop, node);
     ModelRelay models =

@@ -57,7 +57,7 @@ class BookieStorageTest {
     settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 1);
     LedgerDirsManager dirs =
         new LedgerDirsManager(settings, settings.getLedgerDirs(), new DiskChecker(.999f, .999f));
-    storage = new BookieStorage(new BlobFiles(Files.createDirectories(dir.resolve("blobs"))), true);
+    storage = new BookieStorage(new BlobFiles(Files.createDirectories(dir.resolve("blobs"))));
     storage.initialize(
         settings, null, dirs, dirs, NullStatsLogger.INSTANCE, UnpooledByteBufAllocator.DEFAULT);
     storage.setCheckpointSource(
@@ -113,7 +113,8 @@ class BookieStorageTest {
     compactTheFirstLog();
 
     assertThat(storage.getActiveLedgersInRange(0, Long.MAX_VALUE))
-        .containsExactlyInAnyOrder(BLOB, 8L, STREAM);
+        .containsExactlyInAnyOrder(BLOB, STREAM);
+    assertThat(dir.resolve("blobs/8")).exists();
     assertThat(lengthOf(BLOB, 0)).isEqualTo(1_016);
     assertThat(lengthOf(STREAM, 0)).isEqualTo(116);
   }
@@ -134,6 +135,7 @@ class BookieStorageTest {
     add(STREAM, 0, 100);
     damageTheFirstLength();
     storage.deleteLedger(BLOB);
+    assertThat(dir.resolve("blobs/" + BLOB)).as("a file outlasts its ledger").exists();
 
     compactTheFirstLog();
 

@@ -7,8 +7,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,33 +25,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A bookie that writes a large blob to its disk once, not twice.
- *
- * <p>BookKeeper lets a writer defer the sync of its entries until it <i>forces</i> the ledger. Of
- * such an entry only the stub goes through the journal, and the force syncs the blob's file first.
+ * A bookie that refuses the streams that were deleted for a purge, and counts the entries that it
+ * is sent for rebuilt copies.
  */
-public final class BlobBookie extends BookieImpl {
-  private static final Logger LOG = LoggerFactory.getLogger(BlobBookie.class);
-  private static final int MAX_CONCURRENT_SYNCS = 4;
+public final class LogBookie extends BookieImpl {
+  private static final Logger LOG = LoggerFactory.getLogger(LogBookie.class);
 
-  private final BlobFiles blobs;
-  private final boolean takesBlobs;
   private final ZooKeeper zooKeeper;
   private final Executor lookups = Executors.newSingleThreadExecutor();
-  private final ReReplicationThrottle throttle;
   private final AtomicLong rebuiltEntries = new AtomicLong();
-  private final Executor syncs = Executors.newFixedThreadPool(MAX_CONCURRENT_SYNCS);
-
-  /** The blobs whose first entry this process wrote. An earlier one's writes may have been lost. */
-  private final Set<Long> begun = ConcurrentHashMap.newKeySet();
-
-  private volatile long firstEpoch;
+  private volatile boolean hasBeenPurged;
 
   private interface Write {
     void store(ByteBuf entry) throws IOException, BookieException, InterruptedException;
   }
 
-  public BlobBookie(
+  public LogBookie(
       ServerConfiguration settings,
       RegistrationManager registration,
       BookieStorage storage,
@@ -73,39 +60,22 @@ public final class BlobBookie extends BookieImpl {
         allocator,
         BookieServiceInfo.NO_INFO);
     this.zooKeeper = zooKeeper;
-    blobs = storage.blobs();
-    takesBlobs = storage.ownsFiles();
-    throttle = new ReReplicationThrottle(blobs::freeBytes, System::nanoTime);
-    storage.registerLedgerDeletionListener(begun::remove);
   }
 
   @Override
   public void addEntry(
       ByteBuf entry, boolean deferred, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException, InterruptedException {
-    if (isOfRefusedBlob(entry)) {
-      refuse(entry, callback, context);
-      return;
-    }
     storeUnlessDeleted(
-        entry,
-        callback,
-        context,
-        it -> super.addEntry(deferred ? stubOf(it) : it, deferred, callback, context, key));
+        entry, callback, context, it -> super.addEntry(it, deferred, callback, context, key));
   }
 
-  /** Rebuilding comes this way. The log is always taken, and so is a blob that has been begun. */
+  /** Rebuilding comes this way. */
   @Override
   public void recoveryAddEntry(ByteBuf entry, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException, InterruptedException {
-    long ledger = BlobFiles.ledgerOf(entry);
     if (rebuiltEntries.getAndIncrement() == 0) {
-      LOG.info("Taking rebuilt copies, with {} MiB of room", blobs.freeBytes() >> 20);
-    }
-    if (isOfRefusedBlob(entry)
-        || (BlobFiles.isOfBlob(entry) && !blobs.holds(ledger) && !throttle.admitsBlob())) {
-      refuse(entry, callback, context);
-      return;
+      LOG.info("Taking rebuilt copies");
     }
     storeUnlessDeleted(
         entry, callback, context, it -> super.recoveryAddEntry(it, callback, context, key));
@@ -118,7 +88,7 @@ public final class BlobBookie extends BookieImpl {
       ByteBuf entry, WriteCallback callback, Object context, Write write)
       throws IOException, BookieException, InterruptedException {
     long ledger = BlobFiles.ledgerOf(entry);
-    if (firstEpoch == 0 || !LedgerIds.isStream(ledger) || getLedgerStorage().ledgerExists(ledger)) {
+    if (!hasBeenPurged || !LedgerIds.isStream(ledger) || getLedgerStorage().ledgerExists(ledger)) {
       write.store(entry);
       return;
     }
@@ -146,56 +116,11 @@ public final class BlobBookie extends BookieImpl {
   }
 
   /**
-   * Keeps a task or a gateway that wakes from a long pause from storing erased bytes again.
+   * Keeps a gateway that wakes from a long pause from storing erased bytes again.
    *
    * @param epoch that of the last purge, or 0
    */
   public void refuseWhatWasPurged(long epoch) {
-    firstEpoch = epoch;
-  }
-
-  private boolean isOfRefusedBlob(ByteBuf entry) {
-    return BlobFiles.isOfBlob(entry)
-        && (!takesBlobs || LedgerIds.epochOf(BlobFiles.ledgerOf(entry)) < firstEpoch);
-  }
-
-  private static void refuse(ByteBuf entry, WriteCallback callback, Object context) {
-    long ledger = BlobFiles.ledgerOf(entry);
-    long number = BlobFiles.numberOf(entry);
-    entry.release();
-    callback.writeComplete(BookieProtocol.EIO, ledger, number, null, context);
-  }
-
-  private ByteBuf stubOf(ByteBuf entry) throws IOException {
-    if (!BlobFiles.isFull(entry)) {
-      return entry;
-    }
-    try {
-      ByteBuf stub = blobs.split(entry);
-      if (BlobFiles.numberOf(entry) == 0) {
-        begun.add(BlobFiles.ledgerOf(entry));
-      }
-      return stub;
-    } finally {
-      entry.release();
-    }
-  }
-
-  @Override
-  public void forceLedger(long ledger, WriteCallback callback, Object context) {
-    syncs.execute(
-        () -> {
-          try {
-            if (!begun.remove(ledger)) {
-              throw new IOException("the bookie has restarted since the blob was begun");
-            }
-            blobs.sync(ledger);
-            super.forceLedger(ledger, callback, context);
-          } catch (IOException e) {
-            LOG.warn("Could not make blob {} durable: {}", ledger, e.toString());
-            callback.writeComplete(
-                BookieProtocol.EIO, ledger, METAENTRY_ID_FORCE_LEDGER, null, context);
-          }
-        });
+    hasBeenPurged = epoch > 0;
   }
 }

@@ -22,13 +22,12 @@ import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ShardAwareEnsemblePolicyTest {
-  private static final Map<String, byte[]> SEGMENT = ShardAwareEnsemblePolicy.forShard(4);
+class ZoneAwareEnsemblePolicyTest {
 
   private final List<NodeAddress> nodes =
       IntStream.range(0, 8).mapToObj(i -> new NodeAddress("127.0.0.1", 1000 + 100 * i)).toList();
   private final List<BookieId> bookies = nodes.stream().map(Bookies::id).toList();
-  private final ShardAwareEnsemblePolicy ensembles = new ShardAwareEnsemblePolicy();
+  private final ZoneAwareEnsemblePolicy ensembles = new ZoneAwareEnsemblePolicy();
 
   @BeforeEach
   void start() {
@@ -40,34 +39,14 @@ class ShardAwareEnsemblePolicyTest {
         NullStatsLogger.INSTANCE,
         BookieSocketAddress.LEGACY_BOOKIEID_RESOLVER);
     ensembles.onClusterChanged(Set.copyOf(bookies), Set.of());
-    ensembles.setPreferredNodes(shard -> nodes.subList(shard, shard + 2));
   }
 
   private List<BookieId> ensemble(Set<BookieId> excluded) throws BKException {
-    return ensembles.newEnsemble(3, 3, 3, SEGMENT, new HashSet<>(excluded)).getResult();
+    return ensembles.newEnsemble(3, 3, 3, Map.of(), new HashSet<>(excluded)).getResult();
   }
 
   @Test
-  void aSegmentGoesToItsServersAndAThirdBookie() throws BKException {
-    for (int i = 0; i < 100; i++) {
-      assertThat(ensemble(Set.of()))
-          .hasSize(3)
-          .doesNotHaveDuplicates()
-          .containsAll(bookies.subList(4, 6));
-    }
-  }
-
-  @Test
-  void theThirdCopiesOfAShardAreSpreadOverItsNeighboursAlone() throws BKException {
-    Set<BookieId> thirds = new HashSet<>();
-    for (int i = 0; i < 200; i++) {
-      thirds.add(ensemble(Set.of()).get(2));
-    }
-    assertThat(thirds).containsExactlyInAnyOrder(bookies.get(6), bookies.get(7), bookies.get(0));
-  }
-
-  @Test
-  void aServerThatIsDownOrSlowIsPassedOver() throws BKException {
+  void aBookieThatIsDownOrSlowIsPassedOver() throws BKException {
     ensembles.onClusterChanged(Set.copyOf(bookies.subList(0, 5)), Set.of());
     assertThat(ensemble(Set.of(bookies.get(4)))).hasSize(3).isSubsetOf(bookies.subList(0, 4));
   }
@@ -80,15 +59,12 @@ class ShardAwareEnsemblePolicyTest {
   }
 
   @Test
-  void zonesGoBeforeAShardsServersForSegmentsForTheLogAndForRebuiltCopies() throws BKException {
+  void newAndRebuiltCopiesGoToDifferentZones() throws BKException {
     BookieZones zones = inZones();
     List<BookieId> old = List.of(bookies.get(0), bookies.get(4), bookies.get(7));
     for (int i = 0; i < 100; i++) {
       assertThat(zones.zonesOf(ensemble(Set.of()))).hasSize(3);
-      assertThat(ensemble(Set.of())).contains(bookies.get(4));
-      assertThat(zones.zonesOf(ensembles.newEnsemble(3, 3, 3, Map.of(), Set.of()).getResult()))
-          .hasSize(3);
-      assertThat(ensembles.replaceBookie(3, 3, 3, SEGMENT, old, old.get(0), Set.of()).getResult())
+      assertThat(ensembles.replaceBookie(3, 3, 3, Map.of(), old, old.get(0), Set.of()).getResult())
           .isIn(bookies.subList(1, 3));
     }
   }
@@ -106,14 +82,5 @@ class ShardAwareEnsemblePolicyTest {
   void aNodeInAZoneWritesNothingUntilItKnowsThoseOfTheOthers() {
     ensembles.setZones(() -> BookieZones.of(Map.of()));
     assertThatThrownBy(() -> ensemble(Set.of())).isInstanceOf(BKException.class);
-  }
-
-  @Test
-  void aLostCopyIsRebuiltOnTheServerThatLacksIt() throws BKException {
-    List<BookieId> old = List.of(bookies.get(0), bookies.get(4), bookies.get(7));
-    for (int i = 0; i < 100; i++) {
-      var next = ensembles.replaceBookie(3, 3, 3, SEGMENT, old, old.get(0), new HashSet<>());
-      assertThat(next.getResult()).isEqualTo(bookies.get(5));
-    }
   }
 }
