@@ -285,7 +285,8 @@ class MainJobTest {
       Files.readString(file).strip(),
       cluster.token(),
       secret.derive(
-          "sasl/" + NodeIdentity.clusterOf(new LocalCluster(dir.resolve("cluster")).nodes().get(0)))
+          "sasl-2/"
+              + NodeIdentity.clusterOf(new LocalCluster(dir.resolve("cluster")).nodes().get(0)))
     };
     for (ProcessHandle process : cluster.processes()) {
       assertThat(process.info().commandLine().orElse("")).doesNotContain(secrets);

@@ -22,7 +22,8 @@ public final class SaslConfiguration extends Configuration {
   private final String password;
 
   private SaslConfiguration(ClusterSecret secret, String cluster) {
-    this.password = secret.derive("sasl/" + cluster);
+    // The number keeps out the releases that delete every segment which has no ledger.
+    this.password = secret.derive("sasl-2/" + cluster);
   }
 
   /** Sets them for this JVM, with the settings that ZooKeeper reads from system properties. */

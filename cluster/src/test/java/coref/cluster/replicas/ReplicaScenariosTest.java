@@ -10,6 +10,8 @@ import coref.cluster.config.NodeAddress;
 import coref.cluster.replicas.coordinator.LostFileFinder;
 import coref.cluster.replicas.transfer.ReplicaReader;
 import coref.cluster.replicas.transfer.ReplicaWriter;
+import coref.cluster.replicas.transfer.UnpublishedCopies;
+import coref.store.BlobStore;
 import coref.store.DiskReserve;
 import coref.store.Storage;
 import coref.store.snapshot.Segment;
@@ -205,6 +207,32 @@ final class ReplicaScenariosTest {
 
     cluster.passes(cluster.leader, 1);
     assertThat(emptied.replica.hasCaughtUp()).isTrue();
+  }
+
+  @Test
+  void anEpochsNewFilesGetTheirCopiesBackBeforeItIsPublishedOrElseItFails() throws IOException {
+    List<List<Segment>> next = List.of(List.of(cluster.writeSegment(cluster.leader, 2, 0, 9)));
+    file = BlobFile.of(next.get(0).get(0));
+    cluster.allowLosses();
+    for (SimulatedNode owner : owners.subList(0, 2)) {
+      owner.restore(SimulatedNode.Image.EMPTY);
+    }
+    unpublishedCopies().complete(next, 1);
+    assertThat(intactCopies()).isEqualTo(owners);
+
+    owners.get(0).reachable = false;
+    unpublishedCopies().complete(next, 1);
+    assertThat(intactCopies()).as("with an owner that is only silent").isEqualTo(owners);
+
+    for (SimulatedNode owner : owners) {
+      owner.restore(SimulatedNode.Image.EMPTY);
+    }
+    assertThatThrownBy(() -> unpublishedCopies().complete(next, 1))
+        .isInstanceOf(BlobStore.UnreadableBlobException.class);
+  }
+
+  private UnpublishedCopies unpublishedCopies() {
+    return new UnpublishedCopies(cluster.network, owners.get(0).address, cluster.tree.plan);
   }
 
   @Test

@@ -1,11 +1,11 @@
 package coref.cluster.storage;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static coref.cluster.storage.StorageTestCluster.await;
 import static coref.cluster.storage.StorageTestCluster.retry;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;

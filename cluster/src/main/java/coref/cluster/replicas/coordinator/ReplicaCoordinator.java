@@ -100,6 +100,11 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
     published.accumulateAndGet(epoch, Math::max);
   }
 
+  /** The newest epoch that is known to be published. */
+  public long published() {
+    return published.get();
+  }
+
   @Override
   public boolean isReadyForUpdate() {
     return network.now() - nextUpdateAt >= 0;

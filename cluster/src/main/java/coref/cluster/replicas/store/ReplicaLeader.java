@@ -10,10 +10,13 @@ import coref.cluster.replicas.ReplicaPlan;
 import coref.cluster.replicas.coordinator.ReplicaCoordinator;
 import coref.cluster.replicas.coordinator.ReplicaMetadata;
 import coref.cluster.replicas.coordinator.TermHistory;
+import coref.cluster.replicas.transfer.UnpublishedCopies;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.ThreadPools;
+import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +38,9 @@ public final class ReplicaLeader {
   /** A round calls every node, so a large cluster has fewer. */
   private static final long MILLIS_PER_NODE = 4;
 
+  /** No disk is replaced, and called whole again, in less time. */
+  private static final Duration SHORT_EPOCH = Duration.ofSeconds(5);
+
   private final ReplicaStore store;
   private final BlobRegistry registry;
   private final LedgerBlobs ledgerBlobs;
@@ -51,6 +57,7 @@ public final class ReplicaLeader {
   private long version;
 
   private boolean migrated;
+  private long lastPublishAt = System.nanoTime();
 
   /** Stores a first plan, so that tasks can write as soon as it returns. */
   ReplicaLeader(
@@ -102,6 +109,15 @@ public final class ReplicaLeader {
   /** The plan in force. */
   public ReplicaPlan plan() {
     return stored;
+  }
+
+  /** Fails if a new file of the snapshot is lost, so that the epoch is built again. */
+  public void beforePublishing(Manifest next) throws IOException {
+    if (System.nanoTime() - lastPublishAt > SHORT_EPOCH.toNanos()) {
+      new UnpublishedCopies(store.client().network(), store.self(), store.plan())
+          .complete(next.segments(), coordinator.published());
+    }
+    lastPublishAt = System.nanoTime();
   }
 
   void stop() {

@@ -109,6 +109,10 @@ public final class ReplicaStore implements AutoCloseable {
     return blobs.stream().filter(isLedger.and(isSegment.negate())::test).collect(toSet());
   }
 
+  NodeAddress self() {
+    return node.address();
+  }
+
   Duration lostAfter() {
     return node.lostAfter();
   }

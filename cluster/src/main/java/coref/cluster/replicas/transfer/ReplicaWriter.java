@@ -67,7 +67,15 @@ public final class ReplicaWriter {
   /** Returns the three different nodes that have checked and synced the file. */
   public List<NodeAddress> store(BlobFile file, Path path, ReplicaPlan plan, int shard)
       throws IOException {
+    return store(file, path, plan, shard, List.of());
+  }
+
+  /** The same for a file that some nodes have already. */
+  List<NodeAddress> store(
+      BlobFile file, Path path, ReplicaPlan plan, int shard, List<NodeAddress> holders)
+      throws IOException {
     Upload upload = new Upload(file, path, plan, shard);
+    upload.stored.addAll(holders);
     try {
       return upload.run();
     } catch (InterruptedException e) {
