@@ -126,6 +126,13 @@ public interface AccessStore {
   /** Returns once the record is durable. */
   void appendAudit(byte[] auditRecord) throws IOException;
 
+  /** The same for several, of up to a megabyte in all. A cluster stores them in one write. */
+  default void appendAllToAudit(List<byte[]> auditRecords) throws IOException {
+    for (byte[] auditRecord : auditRecords) {
+      appendAudit(auditRecord);
+    }
+  }
+
   /**
    * The next few MiB of records at most, in order, from this number on. Only durable ones are
    * given, and the list is empty only if no such record was confirmed or given before this call

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -32,18 +33,26 @@ record AuditRecordFolders(CuratorFramework curator, String first, long recordsPe
 
   private static final int COUNTER_BITS = 31;
 
-  /** Stores the record in one transaction with the other changes, and returns its number. */
-  long append(byte[] auditRecord, List<Op> together) throws IOException {
+  /** The number of the first of some consecutive records, and the transaction that stored them. */
+  record Appended(long number, OptionalLong barrier) {}
+
+  /** Stores the records in one transaction with the other changes and a barrier. */
+  Appended append(List<byte[]> auditRecords, List<Op> together) throws IOException {
     while (true) {
       int folder = folderWithRoom();
       List<Op> ops = new ArrayList<>();
       ops.add(Op.check(first, folder));
-      ops.add(Op.create(path(folder) + "/", auditRecord, OPEN_ACL_UNSAFE, PERSISTENT_SEQUENTIAL));
+      for (byte[] auditRecord : auditRecords) {
+        ops.add(Op.create(path(folder) + "/", auditRecord, OPEN_ACL_UNSAFE, PERSISTENT_SEQUENTIAL));
+      }
       ops.addAll(together);
+      ops.add(ThreeDisks.barrier());
+
       List<OpResult> results = commitUnlessSuperseded(ops);
       if (!results.isEmpty()) {
         String znode = ((OpResult.CreateResult) results.get(1)).getPath();
-        return number(folder, znode.substring(znode.lastIndexOf('/') + 1));
+        long number = number(folder, znode.substring(znode.lastIndexOf('/') + 1));
+        return new Appended(number, ThreeDisks.barrierIn(results));
       }
     }
   }

@@ -5,7 +5,9 @@ import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 
@@ -36,25 +38,36 @@ record DurableMark(ZooKeeper session, String znode) {
     return zxid.length == 0 ? stat.getCzxid() : Longs.fromByteArray(zxid);
   }
 
-  /** Returns once it has reached this committed transaction, and is on three disks itself. */
-  void raiseTo(long zxid, ThreeDisks disks) throws IOException {
-    long durable = disks.await(session);
+  /**
+   * Returns once it has reached this committed transaction, and is on three disks itself.
+   *
+   * @param barrier that of the transaction, if it had one
+   */
+  void raiseTo(long zxid, OptionalLong barrier, ThreeDisks disks) throws IOException {
+    long durable = disks.await(session, barrier);
     if (durable < zxid) {
       throw ThreeDisks.lost();
     }
+
+    OptionalLong raised = OptionalLong.empty();
     for (Stat stat = new Stat(); read(stat) < zxid; ) {
-      ZooKeeperClients.call(
-          () -> {
-            try {
-              return session.setData(znode, Longs.toByteArray(durable), stat.getVersion());
-            } catch (KeeperException.BadVersionException anotherWasQuicker) {
-              return null;
-            }
-          });
+      raised = tryWrite(Op.setData(znode, Longs.toByteArray(durable), stat.getVersion()));
     }
-    disks.await(session);
+    disks.await(session, raised);
     if (zxid() < zxid) {
       throw ThreeDisks.lost();
     }
+  }
+
+  /** Returns the barrier that went with the write, unless another write came first. */
+  private OptionalLong tryWrite(Op write) throws IOException {
+    return ZooKeeperClients.call(
+        () -> {
+          try {
+            return ThreeDisks.barrierIn(session.multi(List.of(write, ThreeDisks.barrier())));
+          } catch (KeeperException.BadVersionException anotherWasQuicker) {
+            return OptionalLong.empty();
+          }
+        });
   }
 }

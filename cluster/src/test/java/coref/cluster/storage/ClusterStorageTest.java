@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.primitives.Bytes;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
@@ -421,6 +422,21 @@ class ClusterStorageTest extends StorageContract {
   }
 
   @Test
+  void recordsThatAreAppendedTogetherShareATransactionAndKeepTheirOrder() throws Exception {
+    AccessStore store = fixture.storage(0).access();
+    List<byte[]> records = List.of(new byte[] {1}, new byte[] {2}, new byte[] {3});
+    long first = StorageTestCluster.retry(store::auditEnd);
+    store.appendAllToAudit(records);
+
+    List<AuditRecord> stored = fixture.storage(1).access().readAudit(first);
+    assertThat(stored).map(AuditRecord::bytes).containsExactlyElementsOf(records);
+    LedgerZnodes.sync(curator.getZookeeperClient().getZooKeeper());
+    Stat one = curator.checkExists().forPath(auditFolders().znode(stored.get(0).number()));
+    Stat other = curator.checkExists().forPath(auditFolders().znode(stored.get(2).number()));
+    assertThat(one.getCzxid()).isEqualTo(other.getCzxid());
+  }
+
+  @Test
   void auditRecordsGoOnInANewFolderBeforeTheCounterEndsAndStayInOrder() throws Exception {
     curator.create().forPath("/folders-test");
     AuditRecordFolders folders = new AuditRecordFolders(curator, "/folders-test", 5);
@@ -428,7 +444,8 @@ class ClusterStorageTest extends StorageContract {
     for (int round = 0; round < 6; round++) {
       List<FutureTask<Long>> writers = new ArrayList<>();
       for (int i = 0; i < 8; i++) {
-        writers.add(new FutureTask<>(() -> folders.append(new byte[1], List.of())));
+        writers.add(
+            new FutureTask<>(() -> folders.append(List.of(new byte[1]), List.of()).number()));
         new Thread(writers.get(i)).start();
       }
       List<Long> numbers = new ArrayList<>();
@@ -455,7 +472,7 @@ class ClusterStorageTest extends StorageContract {
     store.appendAudit(new byte[] {1});
     List<byte[]> expected = auditTrail(store);
     new AuditRecordFolders(curator, ClusterAccessStore.RECORDS, 1)
-        .append(new byte[] {2}, List.of());
+        .append(List.of(new byte[] {2}), List.of());
     expected.add(new byte[] {2});
     assertThat(auditTrail(store)).containsExactlyElementsOf(expected);
     for (int i = 0; i < 5; i++) {
@@ -490,7 +507,8 @@ class ClusterStorageTest extends StorageContract {
   void theAuditTrailRefusesRecordsWhileTooManyWaitInZooKeeperAndThenRecovers() throws Exception {
     AccessStore store = fixture.storage(0).access();
     int before = auditTrail(store).size();
-    String next = auditFolders().znode(auditFolders().append(new byte[1], List.of()));
+    String next =
+        auditFolders().znode(auditFolders().append(List.of(new byte[1]), List.of()).number());
     Op create =
         Op.create(
             next.substring(0, next.lastIndexOf('/') + 1),

@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.MentionJson;
 import coref.server.BoundedThreadPool;
@@ -52,6 +53,7 @@ public final class AuditTrail implements AutoCloseable {
   private static final Pattern REFERENCE = Pattern.compile("[A-Za-z0-9._/:#-]{1,64}");
 
   private static final int RECORD_BYTES = 16 << 10;
+  private static final int RECORDS_PER_WRITE = 16;
   private static final int TIMEOUT_SECONDS = 8;
   private static final int MAX_WAITING_READS = 10_000;
 
@@ -198,8 +200,8 @@ public final class AuditTrail implements AutoCloseable {
   }
 
   private void store(List<byte[]> entries) throws IOException {
-    for (List<byte[]> some : inRecords(entries)) {
-      store.appendAudit(join(some));
+    for (List<List<byte[]>> records : Lists.partition(inRecords(entries), RECORDS_PER_WRITE)) {
+      store.appendAllToAudit(records.stream().map(AuditTrail::join).toList());
     }
   }
 
