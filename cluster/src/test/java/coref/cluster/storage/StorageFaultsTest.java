@@ -29,6 +29,7 @@ import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.inference.schema.ResolutionState;
 import coref.store.AccessStore;
 import coref.store.DurableFiles;
 import coref.store.Storage;
@@ -36,8 +37,6 @@ import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
-import coref.store.snapshot.Segment;
-import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -248,9 +247,9 @@ class StorageFaultsTest {
       long lost = StorageTestCluster.retry(() -> storage.blobs().write(new byte[1], 1));
       storage.blobs().delete(lost);
       Manifest empty = storage.pointer().latest();
-      List<List<Segment>> stacks = new ArrayList<>(empty.segments());
-      stacks.set(0, List.of(new Segment(TableFamily.RECORD, lost, 1, 0, 0, 1)));
-      Manifest next = ClusterStorageTest.after(empty.withSegments(stacks));
+      var model = new ResolutionState.ModelRef("v", lost + ":v", 1, 0, 1);
+      Manifest next =
+          new Manifest(1, 0, empty.cut(), empty.resolution().with(model, null), empty.segments(), empty.report());
       Callable<Void> publish =
           () -> {
             storage.pointer().publish(next);

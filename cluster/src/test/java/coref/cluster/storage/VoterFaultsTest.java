@@ -310,12 +310,12 @@ class VoterFaultsTest {
       int leader = voters.awaitAny(VoterStatus::leads);
       ZooKeeper session = voters.session(leader);
       create(session, "/ledgers", 0);
-      assertThat(LedgerZnodes.listSameFolders(session, List.of(1L))).isEmpty();
+      assertThat(LedgerZnodes.list(session, List.of(0))).isEmpty();
 
       for (int follower : voters.others(leader)) {
         voters.pause(follower);
       }
-      assertThatThrownBy(() -> LedgerZnodes.listSameFolders(session, List.of(1L)))
+      assertThatThrownBy(() -> LedgerZnodes.list(session, List.of(0)))
           .isInstanceOf(IOException.class);
     }
   }

@@ -63,11 +63,6 @@ public final class LedgerZnodes {
             .toList());
   }
 
-  /** The ledgers that share a folder with any of these. */
-  public static List<Long> listSameFolders(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
-    return list(zooKeeper, ids.stream().map(LedgerIds::folderOf).distinct().toList());
-  }
-
   /** Leaves out those of the ledgers that a cheap listing shows to exist. */
   public static List<Long> perhapsDeleted(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
     List<Integer> folders =
@@ -118,13 +113,6 @@ public final class LedgerZnodes {
         consumer.accept(ledger);
       }
     }
-  }
-
-  /** Whether each of these different blobs exists, and is complete. */
-  public static boolean areClosed(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
-    int[] closed = {0};
-    forEach(zooKeeper, ids, ledger -> closed[0] += ledger.isClosed() ? 1 : 0);
-    return closed[0] == ids.size();
   }
 
   /** False only if it is certain. */
