@@ -210,6 +210,21 @@ final class ReplicaScenariosTest {
   }
 
   @Test
+  void aFileOfAnOlderSnapshotCountsAsLackingUntilItsFormerOwnersHaveHadTimeToReportIt()
+      throws IOException {
+    cluster.publish(cluster.leader, List.of());
+    cluster.planFor(cluster.nodes.subList(3, 6));
+    cluster.passes(cluster.leader, 1);
+    SimulatedNode owner = cluster.nodes.get(3);
+    assertThat(owner.held()).isEmpty();
+    assertThat(owner.replica.summary().lacking()).isOne();
+
+    owners.forEach(node -> node.reachable = false);
+    cluster.passes(cluster.leader, 4);
+    assertThat(owner.replica.summary().lacking()).as("once nobody has it").isZero();
+  }
+
+  @Test
   void anEpochsNewFilesGetTheirCopiesBackBeforeItIsPublishedOrElseItFails() throws IOException {
     List<List<Segment>> next = List.of(List.of(cluster.writeSegment(cluster.leader, 2, 0, 9)));
     file = BlobFile.of(next.get(0).get(0));

@@ -117,7 +117,7 @@ class BlobFaultsTest {
 
     assertThatThrownBy(() -> storage.blobs().fetch(read, dir.resolve("fetched")))
         .isInstanceOf(IOException.class);
-    StorageTestCluster.await("the report", storage::suspectsDamage);
+    StorageTestCluster.await("both reports", () -> storage.suspectsDamage() && find.call().size() >= 2);
     assertThat(StorageTestCluster.retry(find))
         .containsExactlyInAnyOrder(
             new UnreadableData(read, false, List.of()),

@@ -242,7 +242,7 @@ public final class LocalReplica implements ReplicaPeer {
     return new FolderSummary(
         last.stamp().version(),
         last.wanted().epoch(),
-        unverified(wanted).filter(it -> it.current() || !fetcher.isUnobtainable(it.id())).count(),
+        unverified(wanted).filter(it -> it.current() || !fetcher.isGivenUp(it.id())).count(),
         last.draining() ? unwanted(wanted).filter(id -> !spared.contains(id)).count() : 0);
   }
 }

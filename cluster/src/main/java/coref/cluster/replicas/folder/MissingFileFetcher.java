@@ -35,8 +35,15 @@ final class MissingFileFetcher {
   /** A try that took long, such as one that read three damaged copies, is repeated less often. */
   private static final int RETRY_TIME_FACTOR = 5;
 
-  /** The last try at a file. It is unobtainable if the sources were at fault, and not this disk. */
-  private record FailedTry(long retryAt, boolean unobtainable) {}
+  /** Long enough for every node that has a file to have reported it, and so become a source. */
+  private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(15);
+
+  /**
+   * The last try at a file. It is unobtainable if the sources were at fault, and not this disk.
+   *
+   * @param firstAt when the first try of this series began
+   */
+  private record FailedTry(long firstAt, long lastAt, long retryAt, boolean unobtainable) {}
 
   private final ReplicaFolder folder;
   private final ReplicaNetwork network;
@@ -56,6 +63,14 @@ final class MissingFileFetcher {
   boolean isUnobtainable(long id) {
     FailedTry last = failed.get(id);
     return last != null && last.unobtainable;
+  }
+
+  /** Whether that has been so for a while. It is still tried now and then. */
+  boolean isGivenUp(long id) {
+    FailedTry last = failed.get(id);
+    return last != null
+        && last.unobtainable
+        && last.lastAt - last.firstAt >= GIVE_UP_AFTER.toNanos();
   }
 
   /** Works for about this long. Returns whether any file has been verified or fetched. */
@@ -106,7 +121,8 @@ final class MissingFileFetcher {
       }
       long pause = RETRY_INTERVAL.toNanos() + RETRY_TIME_FACTOR * (network.now() - start);
       boolean unobtainable = e instanceof ReplicaReader.NoIntactCopyException || isNowhere(wanted);
-      failed.put(wanted.id(), new FailedTry(network.now() + pause, unobtainable));
+      long firstAt = failed.containsKey(wanted.id()) ? failed.get(wanted.id()).firstAt : start;
+      failed.put(wanted.id(), new FailedTry(firstAt, start, network.now() + pause, unobtainable));
       return false;
     }
   }
