@@ -249,7 +249,13 @@ class StorageFaultsTest {
       Manifest empty = storage.pointer().latest();
       var model = new ResolutionState.ModelRef("v", lost + ":v", 1, 0, 1);
       Manifest next =
-          new Manifest(1, 0, empty.cut(), empty.resolution().with(model, null), empty.segments(), empty.report());
+          new Manifest(
+              1,
+              0,
+              empty.cut(),
+              empty.resolution().with(model, null),
+              empty.segments(),
+              empty.report());
       Callable<Void> publish =
           () -> {
             storage.pointer().publish(next);

@@ -1,9 +1,11 @@
 package coref.cluster.replicas.coordinator;
 
+import com.google.common.collect.Lists;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.replicas.BlobFile;
 import coref.cluster.replicas.ReplicaOrders;
 import coref.cluster.replicas.ReplicaPlan;
+import coref.cluster.replicas.coordinator.RetainedFiles.OfShard;
 import coref.cluster.replicas.coordinator.RetainedFiles.ShardSpan;
 import coref.model.codec.Hashes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -18,13 +20,13 @@ import java.util.stream.Stream;
 
 /** Which files belong on which nodes, in one round of the {@link ReplicaCoordinator}. */
 final class FileAssignment {
-  private static final RetainedFiles.OfShard NO_FILES = new RetainedFiles.OfShard();
+  private static final OfShard<BlobFile> NO_FILES = new OfShard<>();
 
   private final ReplicaPlan plan;
   private final RetainedFiles segments;
   private final ReplicaMetadata.Registered registered;
   private final long purged;
-  private final Map<Integer, RetainedFiles.OfShard> blobsByHome = new HashMap<>();
+  private final Map<Integer, OfShard<BlobFile>> blobsByHome = new HashMap<>();
   private final Map<NodeAddress, List<Integer>> shardsByOwner = new HashMap<>();
 
   /** For each shard, the nodes other than its owners that hold any of its files. */
@@ -41,8 +43,8 @@ final class FileAssignment {
     this.purged = purged;
     for (BlobFile blob : registered.complete().values()) {
       blobsByHome
-          .computeIfAbsent(plan.homeOf(blob.id()), any -> new RetainedFiles.OfShard())
-          .add(blob, segments.isCurrent(blob.id()));
+          .computeIfAbsent(plan.homeOf(blob.id()), any -> new OfShard<>())
+          .add(blob.id(), blob, segments.isCurrent(blob.id()));
     }
     for (int shard = 0; shard < plan.shards(); shard++) {
       for (NodeAddress owner : plan.owners().get(shard)) {
@@ -119,11 +121,11 @@ final class FileAssignment {
   ReplicaOrders.ShardFiles filesOf(int shard) {
     return new ReplicaOrders.ShardFiles(
         sourcesOf(shard),
-        concat(segments.of(shard).current, blobsOf(shard).current),
-        concat(segments.of(shard).older, blobsOf(shard).older));
+        concat(Lists.transform(segments.of(shard).current, BlobFile::of), blobsOf(shard).current),
+        concat(Lists.transform(segments.of(shard).older, BlobFile::of), blobsOf(shard).older));
   }
 
-  private RetainedFiles.OfShard blobsOf(int shard) {
+  private OfShard<BlobFile> blobsOf(int shard) {
     return blobsByHome.getOrDefault(shard, NO_FILES);
   }
 

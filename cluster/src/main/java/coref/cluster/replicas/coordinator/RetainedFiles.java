@@ -8,7 +8,7 @@ import coref.inference.dataflow.Sharding;
 import coref.model.codec.Hashes;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +25,17 @@ import java.util.stream.Stream;
 final class RetainedFiles {
   /** The consecutive shards that a file belongs to. */
   record ShardSpan(int first, int last) {
+    /** No span is {@link #packed} as this. */
+    static final int NONE = -1;
+
+    static ShardSpan unpack(int packed) {
+      return new ShardSpan(packed >>> 16, (packed >>> 16) + (packed & 0xffff));
+    }
+
+    int packed() {
+      return first << 16 | (last - first);
+    }
+
     ShardSpan union(ShardSpan other) {
       return new ShardSpan(Math.min(first, other.first), Math.max(last, other.last));
     }
@@ -38,23 +49,26 @@ final class RetainedFiles {
     }
   }
 
-  /** The files of one shard, and a hash of them that does not depend on their order. */
-  static final class OfShard {
-    final List<BlobFile> current = new ArrayList<>();
-    final List<BlobFile> older = new ArrayList<>();
+  /**
+   * The files of one shard, and a hash of them that does not depend on their order. It refers to
+   * the caller's own entries, since a large cluster has too many to copy.
+   */
+  static final class OfShard<T> {
+    final List<T> current = new ArrayList<>();
+    final List<T> older = new ArrayList<>();
     long digest;
 
-    void add(BlobFile file, boolean isCurrent) {
+    void add(long id, T file, boolean isCurrent) {
       (isCurrent ? current : older).add(file);
-      digest += Hashes.of(file.id(), isCurrent ? 1 : 0);
+      digest += Hashes.of(id, isCurrent ? 1 : 0);
     }
   }
 
   private final long epoch;
   private final long unknownThrough;
   private final Set<Long> models;
-  private final List<OfShard> shards;
-  private final Long2ObjectOpenHashMap<ShardSpan> spanById = new Long2ObjectOpenHashMap<>();
+  private final List<OfShard<Segment>> shards;
+  private final Long2IntOpenHashMap spanById = new Long2IntOpenHashMap();
   private final Map<Integer, ShardSpan> sharers = new HashMap<>();
 
   /** The arguments are those of {@link SegmentCatalogue#update}. */
@@ -64,20 +78,23 @@ final class RetainedFiles {
     this.unknownThrough = unknownThrough;
     this.models =
         newest.resolution().modelAddresses().stream().map(Manifest::blobOfModel).collect(toSet());
-    this.shards = Stream.generate(OfShard::new).limit(sharding.shards()).toList();
+    this.shards = Stream.generate(OfShard<Segment>::new).limit(sharding.shards()).toList();
+    spanById.defaultReturnValue(ShardSpan.NONE);
     newest.segments().forEach(stack -> stack.forEach(it -> add(it, sharding, true)));
     retained.forEach(it -> add(it, sharding, false));
   }
 
   private void add(Segment segment, Sharding sharding, boolean isCurrent) {
-    ShardSpan named =
+    ShardSpan span =
         new ShardSpan(sharding.shardOf(segment.firstKey()), sharding.shardOf(segment.lastKey()));
-    ShardSpan before = spanById.get(segment.blob());
-    ShardSpan span = before == null ? named : before.union(named);
-    spanById.put(segment.blob(), span);
+    int before = spanById.putIfAbsent(segment.blob(), span.packed());
+    if (before != ShardSpan.NONE) {
+      span = span.union(ShardSpan.unpack(before));
+      spanById.put(segment.blob(), span.packed());
+    }
     for (int shard = span.first; shard <= span.last; shard++) {
-      if (before == null || !before.contains(shard)) {
-        shards.get(shard).add(BlobFile.of(segment), isCurrent);
+      if (before == ShardSpan.NONE || !ShardSpan.unpack(before).contains(shard)) {
+        shards.get(shard).add(segment.blob(), segment, isCurrent);
       }
       if (span.first < span.last) {
         sharers.merge(shard, span, ShardSpan::union);
@@ -98,13 +115,14 @@ final class RetainedFiles {
     return shards.size();
   }
 
-  OfShard of(int shard) {
+  OfShard<Segment> of(int shard) {
     return shards.get(shard);
   }
 
   /** It is absent if no snapshot that has been read names the file as a segment. */
   Optional<ShardSpan> spanOf(long id) {
-    return Optional.ofNullable(spanById.get(id));
+    int span = spanById.get(id);
+    return span == ShardSpan.NONE ? Optional.empty() : Optional.of(ShardSpan.unpack(span));
   }
 
   /** The shard, and those with which it shares a file. */
