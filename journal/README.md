@@ -109,6 +109,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Where a node's disk goes](disk.md)
 - [Three copies in place of five](three-copies.md)
 - [Segments that belong to their shard](replica-store.md)
+- [The replica store becomes the only one](only-the-replica-store.md)
 - [Room: mentions first](room.md), and [room for a rebuild](room-for-a-rebuild.md)
 - [Patches: write what changed in a row](patches.md)
 - [Fewer bytes a day, and no cache](fewer-bytes-a-day.md), and why there are still three copies

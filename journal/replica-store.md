@@ -1,6 +1,6 @@
 # Segments that belong to their shard
 
-[The manual](../docs/replica-store.md) says how the replica store works. This entry says why, what has been tested, and what remains before it can be the default.
+[The manual](../docs/replica-store.md) says how the replica store works. This entry says why, and how it was first tested. [The next](only-the-replica-store.md) makes it the only store.
 
 ## The problem
 
@@ -70,13 +70,3 @@ The two `replicas-` cases ran on two seeds, and the rest once, on four cores of 
 - After `lose-all-segments` they waited 176 s, and five erasures were then refused for the backlog. A Maven build shared the cores. It took 106 s until there was a distributor, and 65 s for its first epoch, of which writing segments took 5.
 
 So the machine is the likely cause, but the ledger store was not run beside it to show that.
-
-## What remains before it is the default
-
-1. Repeat both long runs of the checker on the final code and a quiet machine. Run its other faults of disks, power and purges, above all `foreign-disk`, `damaged-files`, `corrupt-bookie`, `slow-disk`, `gone-from-nearly-full-disks`, `salvage-three-bookies` and `upgrade-under-kills`. Run the rest of `cases/run loss`, and `acceptance/test`.
-2. Have someone who did not write it try to lose data with it.
-3. Migrate a cluster of an older release, and a large one. Only a small one of this version was tried. Make `FolderFormat` keep every build without this store off a switched folder, whose bookie would delete all its files.
-4. Try more than 32 nodes, where models are relayed. That has only run in the simulation.
-5. Before shards can be split: a file that two shards share belongs only to the first of them. The other would find it by asking every node.
-6. Two things still grow with the cluster's files. The distributor holds them all in memory, as it does for the manifests. And a node's lists are sent whole when they change, at most once a second and less often as they grow.
-7. Then delete the writing half of `LedgerBlobStore`, the deferred syncs of `BlobBookie`, `PreferredBookies` and `UnderReplicatedCount`. The migration still reads ledgers.
