@@ -20,16 +20,23 @@ record KeyBloomFilter(long[] words, long firstKey, long keysPerLine) {
 
   private static final int ENTRIES_PER_LINE = 24;
 
+  /**
+   * For the mentions' text, which is seldom in the page cache. Each new mention is looked for in every layer, so
+   * a false positive in a hundred had a day read most of it. This gives one in a thousand.
+   */
+  private static final int ENTRIES_PER_LINE_OF_TEXT = 14;
+
   /** About twice the rate of a hashed filter. */
   private static final double MAX_FALSE_POSITIVES = 0.03;
 
   /** For keys that ascend, and for their groups too if the table is grouped. */
-  static KeyBloomFilter of(LongList keys, boolean grouped) {
+  static KeyBloomFilter of(LongList keys, Table.Kind kind) {
+    boolean grouped = kind.isGrouped();
     int entries = keys.size();
     for (int i = 0; grouped && i < keys.size(); i++) {
       entries += beginsGroup(keys, i) ? 1 : 0;
     }
-    int lines = entries / ENTRIES_PER_LINE + 1;
+    int lines = entries / (kind == Table.Kind.TEXT ? ENTRIES_PER_LINE_OF_TEXT : ENTRIES_PER_LINE) + 1;
     long first = keys.getLong(0);
     long span = keys.getLong(keys.size() - 1) - first;
     if (lines > 1) {

@@ -88,7 +88,7 @@ final class TableWriter implements AutoCloseable {
   TableHeader finish() throws IOException {
     seal();
     writeWaiting();
-    KeyBloomFilter filter = KeyBloomFilter.of(keys, table.kind().isGrouped());
+    KeyBloomFilter filter = KeyBloomFilter.of(keys, table.kind());
     for (long word : filter.words()) {
       index.fixed64(word);
     }

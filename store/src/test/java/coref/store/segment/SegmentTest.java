@@ -158,7 +158,7 @@ public final class SegmentTest {
     LongSupplier clustered = () -> uniform() >>> random.nextInt(30);
     for (LongSupplier keys : List.of(this::uniform, clustered)) {
       long[] held = LongStream.generate(keys).limit(20_000).sorted().toArray();
-      KeyBloomFilter filter = KeyBloomFilter.of(LongList.of(held), false);
+      KeyBloomFilter filter = KeyBloomFilter.of(LongList.of(held), Table.Kind.PACKED);
       assertThat(filter.keysPerLine() == KeyBloomFilter.HASHED).isEqualTo(keys == clustered);
       assertThat(LongStream.of(held).mapToObj(HashedKey::new).allMatch(filter::mightContain))
           .isTrue();
@@ -169,6 +169,17 @@ public final class SegmentTest {
                   .count())
           .isLessThan(held.length / 25);
     }
+  }
+
+  @Test
+  void theFilterOfTextLetsHardlyAnyAbsentKeyPass() {
+    long[] held = LongStream.generate(this::uniform).limit(100_000).sorted().toArray();
+    KeyBloomFilter filter = KeyBloomFilter.of(LongList.of(held), Table.Kind.TEXT);
+
+    LongStream absent = LongStream.of(held).skip(1).map(key -> key - 1);
+
+    assertThat(absent.mapToObj(HashedKey::new).filter(filter::mightContain).count())
+        .isLessThan(held.length / 300);
   }
 
   @Test
