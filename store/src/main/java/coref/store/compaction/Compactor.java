@@ -243,12 +243,14 @@ public final class Compactor {
       files.add(() -> merge(merge, segments, layers, joining));
     }
     List<Layer> beneath = layers.subList(0, kept);
+    // A small epoch makes its patches anew, or a busy row would get a step from each.
+    List<Layer> stored = large ? delta.stream().map(Layer::asPatches).toList() : delta;
     List<KeySlice> slices = whole.splitAlong(segments.subList(0, old), SLICES);
     for (KeySlice slice : files(delta, without(slices, large ? merges : List.of()))) {
       // Only the last file trains a dictionary, since later files reuse that of the newest.
       boolean trains = seededRandom < NEW_DICTIONARY && slice.last() == whole.last();
       List<Layer> lenders = trains ? List.of() : layers;
-      files.add(() -> write(slice, contentsOf(delta, slice, beneath, lenders)));
+      files.add(() -> write(slice, contentsOf(stored, slice, beneath, lenders, !large)));
     }
     List<Optional<Segment>> written = ThreadPools.runAll(writers, files);
     List<Segment> merged = written.stream().limit(merges.size()).flatMap(Optional::stream).toList();
@@ -415,14 +417,18 @@ public final class Compactor {
       MergePlan merge, List<Layer> layers, List<Layer> joining) {
     List<Layer> inputs =
         Stream.concat(merge.inputsAmong(layers).stream(), joining.stream()).toList();
-    return contentsOf(inputs, merge.slice(), merge.beneathAmong(layers), inputs);
+    return contentsOf(inputs, merge.slice(), merge.beneathAmong(layers), inputs, true);
   }
 
   private static SegmentCache.SegmentContents contentsOf(
-      List<Layer> inputs, KeySlice slice, List<Layer> beneath, List<Layer> lenders) {
+      List<Layer> inputs,
+      KeySlice slice,
+      List<Layer> beneath,
+      List<Layer> lenders,
+      boolean makesPatches) {
     return writer -> {
       lenders.forEach(writer::reuseDictionaries);
-      new LayerStack(inputs).mergeInto(writer, slice.first(), slice.last(), beneath);
+      new LayerStack(inputs).mergeInto(writer, slice.first(), slice.last(), beneath, makesPatches);
     };
   }
 

@@ -25,6 +25,11 @@ record FamilyLayer(Layer writes, List<Table> tables, long cleared) implements La
     return writes.cursor(table, first, last);
   }
 
+  @Override
+  public Layer asPatches() {
+    return new FamilyLayer(writes.asPatches(), tables, cleared);
+  }
+
   /** As it will be in a segment, where text takes about half. */
   @Override
   public long bytes(int table, long first, long last) {

@@ -237,6 +237,13 @@ public final class LayerStack implements RowReader {
    */
   public void mergeInto(SegmentWriter writer, long first, long last, List<Layer> beneath)
       throws IOException {
+    mergeInto(writer, first, last, beneath, /* makesPatches= */ true);
+  }
+
+  /** The same, which need not read the layers beneath if these have their patches already. */
+  public void mergeInto(
+      SegmentWriter writer, long first, long last, List<Layer> beneath, boolean makesPatches)
+      throws IOException {
     boolean bottom = beneath.isEmpty();
     long cleared = 0;
     for (Layer layer : layers) {
@@ -248,10 +255,20 @@ public final class LayerStack implements RowReader {
       if (table.kind() != Table.Kind.SCRATCH) {
         boolean hidesOlder = !bottom && (cleared & 1L << table.id()) == 0;
         RowCursor rows = cursor(table, first, last, hidesOlder);
-        boolean patched = hidesOlder && !table.kind().isText();
-        writer.write(table, patched ? new PatchingCursor(rows, older.reader(table)) : rows);
+        boolean patched = makesPatches && hidesOlder && isPatched(table);
+        writer.write(table, patched ? new PatchingCursor(rows, older.reader(table), false) : rows);
       }
     }
+  }
+
+  /** Whether the table's rows may be stored as patches. */
+  public static boolean isPatched(Table table) {
+    return !table.kind().isText() && table.kind() != Table.Kind.SCRATCH;
+  }
+
+  /** The patches on these layers, for those of the new rows where one pays. */
+  public RowCursor patchesFor(Table table, RowCursor rows) {
+    return new PatchingCursor(rows, reader(table), /* skipsWholeRows= */ true);
   }
 
   private int intervalOf(long key) {

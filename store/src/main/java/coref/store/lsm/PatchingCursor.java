@@ -17,25 +17,29 @@ final class PatchingCursor implements RowCursor {
 
   private final RowCursor rows;
   private final LayerStack.PointReader beneath;
+  private final boolean skipsWholeRows;
   private byte[] row;
   private boolean patch;
 
-  PatchingCursor(RowCursor rows, LayerStack.PointReader beneath) {
+  PatchingCursor(RowCursor rows, LayerStack.PointReader beneath, boolean skipsWholeRows) {
+    this.skipsWholeRows = skipsWholeRows;
     this.rows = rows;
     this.beneath = beneath;
   }
 
   @Override
   public boolean next() {
-    if (!rows.next()) {
-      return false;
+    while (rows.next()) {
+      row = rows.row();
+      patch = rows.isPatch();
+      if (!patch && row.length > MIN_SAVING && row.length < LargeRowReader.MIN_BYTES) {
+        tryPatch(beneath.assemble(rows.key()));
+      }
+      if (patch || !skipsWholeRows) {
+        return true;
+      }
     }
-    row = rows.row();
-    patch = rows.isPatch();
-    if (!patch && row.length > MIN_SAVING && row.length < LargeRowReader.MIN_BYTES) {
-      tryPatch(beneath.assemble(rows.key()));
-    }
-    return true;
+    return false;
   }
 
   private void tryPatch(LayerStack.AssembledRow old) {

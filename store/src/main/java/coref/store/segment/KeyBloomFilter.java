@@ -21,8 +21,9 @@ record KeyBloomFilter(long[] words, long firstKey, long keysPerLine) {
   private static final int ENTRIES_PER_LINE = 24;
 
   /**
-   * For the mentions' text, which is seldom in the page cache. Each new mention is looked for in every layer, so
-   * a false positive in a hundred had a day read most of it. This gives one in a thousand.
+   * For the mentions' text, which is seldom in the page cache. Each new mention is looked for in
+   * every layer, so a false positive in a hundred had a day read most of it. This gives one in a
+   * thousand.
    */
   private static final int ENTRIES_PER_LINE_OF_TEXT = 14;
 
@@ -36,7 +37,8 @@ record KeyBloomFilter(long[] words, long firstKey, long keysPerLine) {
     for (int i = 0; grouped && i < keys.size(); i++) {
       entries += beginsGroup(keys, i) ? 1 : 0;
     }
-    int lines = entries / (kind == Table.Kind.TEXT ? ENTRIES_PER_LINE_OF_TEXT : ENTRIES_PER_LINE) + 1;
+    int lines =
+        entries / (kind == Table.Kind.TEXT ? ENTRIES_PER_LINE_OF_TEXT : ENTRIES_PER_LINE) + 1;
     long first = keys.getLong(0);
     long span = keys.getLong(keys.size() - 1) - first;
     if (lines > 1) {

@@ -65,6 +65,11 @@ public interface Layer {
 
   RowCursor cursor(int table, long first, long last);
 
+  /** The same changes, with the patches that a stage has made in place of their rows. */
+  default Layer asPatches() {
+    return this;
+  }
+
   /** The dictionary of the table's text, if it was trained and so suits other such text too. */
   default Optional<byte[]> trainedDictionary(int table) {
     return Optional.empty();

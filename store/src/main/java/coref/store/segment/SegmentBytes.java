@@ -89,22 +89,27 @@ public interface SegmentBytes {
   }
 
   static SegmentBytes wrap(byte[] bytes) {
+    return wrap(bytes, 0, bytes.length);
+  }
+
+  /** The part of the array from {@code start} up to {@code end}. */
+  static SegmentBytes wrap(byte[] bytes, int start, int end) {
     return new SegmentBytes() {
       @Override
       public long length() {
-        return bytes.length;
+        return end - start;
       }
 
       @Override
       public void read(long from, int count, byte[] target) {
         requireWithin(from, count);
-        System.arraycopy(bytes, (int) from, target, 0, count);
+        System.arraycopy(bytes, start + (int) from, target, 0, count);
       }
 
       @Override
       public Window window(long from, int count, Window unused) {
         requireWithin(from, count);
-        return new Window(bytes, 0, bytes.length);
+        return new Window(bytes, -start, end - start);
       }
     };
   }

@@ -8,14 +8,14 @@ import coref.store.lsm.LayerStack;
 import coref.store.segment.Layer;
 import coref.store.segment.MergedCursor;
 import coref.store.segment.RowCursor;
-import coref.store.segment.SegmentReader;
 import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Segment;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 
@@ -42,10 +42,7 @@ final class EpochShard implements Shard {
     this.lastKey = task.sharding().lastKey(task.shard());
     this.published = published;
     this.written =
-        earlier.stream()
-            .filter(writes -> !writes.isEmpty())
-            .<Layer>map(writes -> SegmentReader.of(writes.bytes()))
-            .toList();
+        earlier.stream().filter(writes -> !writes.isEmpty()).map(StageWrites::layer).toList();
     this.beneath = new LayerStack(Stream.concat(published.stream(), written.stream()).toList());
   }
 
@@ -80,7 +77,7 @@ final class EpochShard implements Shard {
     StageWrites own = pack();
     return own.isEmpty()
         ? written
-        : Stream.concat(written.stream(), Stream.of(SegmentReader.of(own.bytes()))).toList();
+        : Stream.concat(written.stream(), Stream.of(own.layer())).toList();
   }
 
   @Override
@@ -171,16 +168,29 @@ final class EpochShard implements Shard {
 
   /** Ends the stage. Each table's rows are let go as soon as they are packed. */
   StageWrites pack() {
+    if (cleared == 0 && Arrays.stream(buffers).allMatch(Objects::isNull)) {
+      return StageWrites.NONE;
+    }
     try {
-      return packRows();
+      return StageWrites.of(this::writePatches, this::writeRows);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private StageWrites packRows() throws IOException {
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    SegmentWriter writer = new SegmentWriter(out, false);
+  private void writePatches(SegmentWriter writer) throws IOException {
+    for (MemTable buffer : buffers) {
+      if (buffer != null
+          && !published.isEmpty()
+          && LayerStack.isPatched(buffer.table())
+          && !isCleared(buffer.table())) {
+        tablesRead |= 1L << buffer.table().id();
+        writer.write(buffer.table(), beneath.patchesFor(buffer.table(), buffer.all()));
+      }
+    }
+  }
+
+  private void writeRows(SegmentWriter writer) throws IOException {
     writer.clear(cleared);
     cleared = 0;
     for (int id = 0; id < buffers.length; id++) {
@@ -189,10 +199,5 @@ final class EpochShard implements Shard {
         buffers[id] = null;
       }
     }
-    if (writer.isEmpty()) {
-      return StageWrites.NONE;
-    }
-    writer.finish();
-    return new StageWrites(out.toByteArray());
   }
 }
