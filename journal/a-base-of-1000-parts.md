@@ -26,7 +26,7 @@ Common first words now make the order uneven. So a client paces itself by the sh
 
 A tenth of them come in each epoch, and all go to the one shard that has the name's list. With 512,000 in an epoch, that shard's task was charged 440 MB, and the others 192 to 201.
 At a real node's share of other mentions we calculate 320 to 400 MB, against a limit of 377 to 396. Past that limit, the epoch is thrown away near its end and done in halves.
-Most of the charge was 40 bytes for each empty row of the index of terms. Rows that come in order are now written out with no copy and charged 24, which by calculation takes 75 MB off.
+Most of the charge was 40 bytes for each empty row of the index of terms. Rows that come in order are now written out with no copy and charged 24. The same task then had 369 MB, which would be about 280 on a real node.
 
 ## Fewer unlikely pairs
 
