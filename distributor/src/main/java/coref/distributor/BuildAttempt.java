@@ -182,6 +182,21 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     }
   }
 
+  /** An epoch that changes no entity, and only merges segments. It yields in any stage. */
+  Manifest buildMerges(PreemptionSignal signal) throws IOException {
+    long start = System.nanoTime();
+    try (EpochWorkers workers = factory.begin(built, 0)) {
+      FusingWorkers pipeline = beginPass(new PreemptibleWorkers(workers, signal));
+      Compactor.CompactionLimits limits = limits(allowance().mergedBytes());
+      PassResult same =
+          new PassResult(base.resolution().afterMoves(0, 0), new Counters(), List.of());
+      EpochBuilder.index(
+          pipeline, same, base.epoch() + 1, PassPosition.ONLY, search, /* logged= */ true);
+      commit(same, pipeline, workers, MergeTiming.CATCHING_UP.adapt(limits));
+    }
+    return finish(start);
+  }
+
   Optional<Manifest> buildIdle(
       IdleSearchProgress progress, long sliceBytes, PreemptionSignal signal) throws IOException {
     long start = System.nanoTime();
@@ -345,8 +360,16 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private void commit(
       PassResult outcome, FusingWorkers pipeline, EpochWorkers workers, boolean unhurried) {
     Compactor.CompactionLimits limits = limits(allowance().mergedBytes());
+    commit(outcome, pipeline, workers, unhurried ? limits.forIdleEpoch() : merging().adapt(limits));
+  }
+
+  private void commit(
+      PassResult outcome,
+      FusingWorkers pipeline,
+      EpochWorkers workers,
+      Compactor.CompactionLimits limits) {
     pipeline.defer(TrimChangeLogStage.after(base));
-    Counters written = write(pipeline, unhurried ? limits.forIdleEpoch() : merging().adapt(limits));
+    Counters written = write(pipeline, limits);
     built = assemble(outcome, written, pipeline, workers.reports());
     first = false;
     totals.add(outcome.totals());
@@ -459,8 +482,8 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         && allowance().freeRatio() > 0) {
       return MergeTiming.DEFERRED;
     }
-    return mentions == 0 && diskBudget.isCompactionDue()
-        ? MergeTiming.CATCHING_UP
+    return mentions > 0 && allowance().freeRatio() >= DiskBudget.CRITICAL_SPACE_RATIO
+        ? MergeTiming.HURRIED
         : MergeTiming.ORDINARY;
   }
 

@@ -19,6 +19,7 @@ import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.RebuildReserve;
 import coref.store.Storage;
+import coref.store.ThreadPools;
 import coref.store.local.LocalStorage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
@@ -45,6 +46,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -158,6 +160,34 @@ final class FullDiskTest {
     files.pointer().requests().requestRefit();
     publish();
     assertThat(resolution().refit()).isNotNull();
+  }
+
+  @Test
+  void anIdleServiceMergesWithoutSearchingAndYieldsToMentionsEvenWhileItWrites() throws Exception {
+    while (!resolution().settled()) {
+      publish();
+    }
+    disk.leave(LITTLE);
+    send(DAY);
+    publish();
+    now += DiskBudget.GC_DELAY.toNanos();
+    assertThat(builder.isCompactionDue(snapshot)).isTrue();
+    disk.leave(AMPLE);
+    disk.overstated = 3 * LITTLE - AMPLE;
+
+    disk.stalls = true;
+    assertThat(builder.buildMerges(snapshot, snapshot.cut(), () -> disk.hasStalled)).isEmpty();
+    disk.stalls = false;
+    collector.discardAttempts();
+    Manifest before = snapshot;
+    snapshot = builder.buildMerges(snapshot, snapshot.cut(), () -> false).orElseThrow();
+
+    assertThat(resolution().settled()).isTrue();
+    assertThat(resolution().score()).isEqualTo(before.resolution().score());
+    files.pointer().publish(snapshot);
+    send(DAY);
+    publish();
+    requireWholeAndExact();
   }
 
   /** Each epoch keeps what has been rescored up to date, and so writes much of its day twice. */
@@ -393,6 +423,8 @@ final class FullDiskTest {
     private final Map<Long, Long> sizes = new HashMap<>();
     private long capacity = AMPLE;
     volatile long overstated;
+    volatile boolean stalls;
+    volatile boolean hasStalled;
 
     synchronized long free() {
       return capacity - sizes.values().stream().mapToLong(size -> size).sum();
@@ -408,6 +440,10 @@ final class FullDiskTest {
 
     @Override
     public synchronized long put(Path file, long epoch) throws IOException {
+      if (stalls) {
+        hasStalled = true;
+        ThreadPools.acquire(new Semaphore(0), 1);
+      }
       if (Files.size(file) > free()) {
         throw new IOException("No space left on device");
       }

@@ -34,6 +34,9 @@ public final class DiskBudget {
   /** The time from a publication until what it replaced has been deleted from the disks. */
   public static final Duration GC_DELAY = GarbageCollector.FULL_RETENTION.plusSeconds(20);
 
+  /** With a smaller {@link Allowance#freeRatio}, even mentions wait for merges that make room. */
+  public static final double CRITICAL_SPACE_RATIO = 0.05;
+
   /** A refit that has had no space for so long is given up, which frees its tables. */
   public static final Duration REFIT_SPACE_TIMEOUT = Duration.ofMinutes(3);
 
@@ -197,23 +200,20 @@ public final class DiskBudget {
     failuresWithoutRoom = 0;
     failedSlices = allowance.refit == RefitDiskSpace.NOT_YET ? failedSlices : 0;
     needsCompaction =
-        allowance.freeRatio < Compactor.LOW_SPACE_RATIO && next.report().bytesWritten() > 0;
+        allowance.freeRatio < Compactor.LOW_SPACE_RATIO && merging.mayLeaveGarbage(next);
     owesMerges = merging.leavesMerges(owesMerges, next);
     builtAt = clock.getAsLong();
   }
 
   /**
-   * Whether an epoch without mentions would do any good now. When room is short, it has to wait for
-   * the collector. Such epochs then compact until no garbage is left, since a cluster that refuses
-   * mentions would have no others.
+   * Whether an epoch without mentions would advance the search now. When room is short, it has to
+   * wait for the collector.
    */
   public boolean hasBackgroundWork(Manifest base) {
     boolean collected = hasPassed(GC_DELAY, builtAt);
     RefitProgress refit = base.resolution().refit();
     boolean needsRoom = refit != null && refit.needsDiskSpace();
-    return base.resolution().settled()
-        ? isCompactionDue()
-        : noSpaceSince == null || !needsRoom || collected;
+    return !base.resolution().settled() && (noSpaceSince == null || !needsRoom || collected);
   }
 
   /**
@@ -221,6 +221,12 @@ public final class DiskBudget {
    */
   public boolean isCompactionDue() {
     return (needsCompaction || owesMerges) && hasPassed(GC_DELAY, builtAt);
+  }
+
+  /** An epoch that only merges has failed. The next one waits, and gets half of the room. */
+  public void mergesFailed() {
+    failures++;
+    builtAt = clock.getAsLong();
   }
 
   private boolean hasPassed(Duration time, long since) {

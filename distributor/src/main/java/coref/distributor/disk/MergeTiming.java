@@ -9,8 +9,11 @@ import coref.store.worker.WriteSegmentsStage;
  * mentions make them once the service is idle. See journal/merges-between-days.md.
  */
 public enum MergeTiming {
-  /** The epoch merges in proportion to what it writes. */
+  /** The epoch merges in proportion to what it writes, and on nearly full disks all that it can. */
   ORDINARY,
+
+  /** Mentions wait for it, so it merges only in proportion. */
+  HURRIED,
 
   /** It is a day's, and merges only what cannot wait. */
   DEFERRED,
@@ -21,6 +24,7 @@ public enum MergeTiming {
   public CompactionLimits adapt(CompactionLimits limits) {
     return switch (this) {
       case ORDINARY -> limits;
+      case HURRIED -> limits.inProportion();
       case DEFERRED -> limits.forDay();
       case CATCHING_UP -> limits.betweenDays();
     };
@@ -30,10 +34,18 @@ public enum MergeTiming {
   boolean leavesMerges(boolean owedBefore, Manifest built) {
     long bytesPerShard = built.report().bytesWritten() / built.sharding().shards();
     return switch (this) {
-      case ORDINARY -> owedBefore;
+      case ORDINARY, HURRIED -> owedBefore;
       case DEFERRED -> owedBefore || bytesPerShard >= CompactionLimits.DEFAULT.youngBytes();
-      case CATCHING_UP ->
-          built.report().totals().getOrDefault(WriteSegmentsStage.COMPACTED_BYTES, 0L) > 0;
+      case CATCHING_UP -> hasMerged(built);
     };
+  }
+
+  /** An epoch that only merges writes a few rows too, which are no reason for another. */
+  boolean mayLeaveGarbage(Manifest built) {
+    return this == CATCHING_UP ? hasMerged(built) : built.report().bytesWritten() > 0;
+  }
+
+  private static boolean hasMerged(Manifest built) {
+    return built.report().totals().getOrDefault(WriteSegmentsStage.COMPACTED_BYTES, 0L) > 0;
   }
 }

@@ -47,16 +47,16 @@ class DiskBudgetTest {
     DiskBudget.Allowance ample = budget.allocate(ROOM, day, 0);
 
     budget.built(ample, MergeTiming.DEFERRED, day);
-    assertThat(budget.hasBackgroundWork(day)).as("at once").isFalse();
+    assertThat(budget.isCompactionDue()).as("at once").isFalse();
     budget.built(ample, MergeTiming.ORDINARY, written(1000, 0));
     for (long merged : new long[] {8 << 20, 0}) {
       now.addAndGet(DiskBudget.GC_DELAY.toNanos());
-      assertThat(budget.hasBackgroundWork(day)).isTrue();
+      assertThat(budget.isCompactionDue()).isTrue();
       budget.built(ample, MergeTiming.CATCHING_UP, written(merged, merged));
     }
 
     now.addAndGet(DiskBudget.GC_DELAY.toNanos());
-    assertThat(budget.hasBackgroundWork(day)).isFalse();
+    assertThat(budget.isCompactionDue()).isFalse();
   }
 
   private static Manifest written(long bytes, long merged) {

@@ -64,7 +64,7 @@ public final class Compactor {
   /** Young segments are merged more eagerly than old ones, since that costs little. */
   private static final double YOUNG_RATIO = 2.5;
 
-  /** With this many layers more than a tier has, one merge is made whatever the budget. */
+  /** With this many layers more than a tier has, its merges get the whole budget. */
   private static final int OVERDUE = 5;
 
   /** Merging the record frees nothing, and what it replaces stays for the whole retention. */
@@ -135,7 +135,12 @@ public final class Compactor {
           youngBytes, fileBytes, DAY_RATIO_FACTOR * ratio, garbage, freeBytes, 0);
     }
 
-    /** For an epoch that is only there to merge. It is short, since a day may have to wait. */
+    /** For an epoch that merges only in proportion to what it writes, even on nearly full disks. */
+    public CompactionLimits inProportion() {
+      return new CompactionLimits(youngBytes, fileBytes, ratio, maxGarbage, freeBytes, 0);
+    }
+
+    /** For an epoch that is only there to merge. It takes little room, which a day may need. */
     public CompactionLimits betweenDays() {
       return withMinBudget(fileBytes);
     }
@@ -381,13 +386,13 @@ public final class Compactor {
 
   /**
    * All slices fill their tier at once. Their merges are staggered, so that no single day pays for
-   * them.
+   * them. One is made whatever the budget only in a tier that is deeper than days leave it.
    */
   private long stagger(MergePlan deepest, long budget) {
     double lateness = Math.max(1, deepest.inputs().size() - ratio + 1) / OVERDUE;
-    return lateness > 1
+    return deepest.inputs().size() >= DAY_RATIO_FACTOR * ratio + OVERDUE
         ? Math.max(budget, deepest.bytes())
-        : Math.max(limits.minBudget, (long) (lateness * budget));
+        : Math.max(limits.minBudget, (long) (Math.min(1, lateness) * budget));
   }
 
   private static List<KeySlice> without(List<KeySlice> slices, List<MergePlan> merges) {
