@@ -28,8 +28,10 @@ public record FieldWeights(
     double miss,
     double reliability,
     double[] given) {
+  static final double RARER = Double.parseDouble(System.getProperty("rarer", "0"));
+
   double unlisted(long token) {
-    return TokenizedField.isWhole(token) ? unlistedWhole : unlisted;
+    return TokenizedField.isWhole(token) ? unlistedWhole + RARER : unlisted + RARER / 2;
   }
 
   FieldWeights withUnlisted(double nats) {
