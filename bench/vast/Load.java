@@ -45,8 +45,7 @@ public final class Load {
 
   public static void main(String[] args) throws IOException {
     Path folder = Path.of(args[0]);
-    var persons = coref.model.tuning.Calibration.of(Double.parseDouble(System.getProperty("offset", "0")), 2, kind -> Double.parseDouble(System.getProperty(kind.name(), "1")));
-    Model model = model(folder).with(new coref.model.tuning.Tuning(0, persons, coref.model.tuning.Calibration.WITHOUT_ANSWERS));
+    Model model = model(folder);
     List<byte[]> lines = new ArrayList<>();
     try (var in = Files.lines(folder.resolve("base.ndjson"))) {
       in.forEach(line -> lines.add(line.getBytes(StandardCharsets.UTF_8)));
@@ -184,21 +183,7 @@ public final class Load {
     return thinned(MentionJson.parse(line, 0, line.length));
   }
 
-  static final coref.tools.corpus.SyntheticCorpus CORPUS = new coref.tools.corpus.SyntheticCorpus(coref.tools.corpus.spec.CorpusSpec.of(coref.tools.corpus.spec.CorpusProfile.ORDINARY, 78, 1_000_000_000L).withSkew(0, 0));
-
   private static Mention thinned(Mention mention) {
-    if (Boolean.getBoolean("parties")) {
-      long first = Long.parseLong(mention.doc().substring(2));
-      StringBuilder others = new StringBuilder();
-      CORPUS.forEachId(first, Math.min(first + 6, 1_000_000_000L), any -> true, (id, entity) -> {
-        if (id.startsWith(mention.doc() + "#") && !id.equals(mention.id())) {
-          others.append("p ").append(entity).append(';');
-        }
-      });
-      Map<String, String> more = new HashMap<>(mention.attrs());
-      more.put("parties", others.toString());
-      return new Mention(mention.id(), mention.doc(), mention.type(), mention.name(), more, mention.context());
-    }
     if (WITHOUT.stream().noneMatch(mention.attrs()::containsKey)) {
       return mention;
     }

@@ -28,10 +28,8 @@ public record FieldWeights(
     double miss,
     double reliability,
     double[] given) {
-  static final double RARER = Double.parseDouble(System.getProperty("rarer", "0"));
-
   double unlisted(long token) {
-    return TokenizedField.isWhole(token) ? unlistedWhole + RARER : unlisted + RARER / 2;
+    return TokenizedField.isWhole(token) ? unlistedWhole : unlisted;
   }
 
   FieldWeights withUnlisted(double nats) {
