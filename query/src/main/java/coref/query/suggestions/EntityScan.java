@@ -3,7 +3,7 @@ package coref.query.suggestions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.inference.schema.EntityIds;
-import coref.query.shard.EntitiesBySizeQuery;
+import coref.query.shard.ConfidenceQueries.EntitiesBySizeQuery;
 import coref.query.shard.ShardClient;
 import java.util.ArrayList;
 import java.util.Arrays;
