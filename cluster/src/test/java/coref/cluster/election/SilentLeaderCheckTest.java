@@ -16,15 +16,15 @@ import org.junit.jupiter.api.Test;
 final class SilentLeaderCheckTest {
   private static final NodeAddress SELF = new NodeAddress("self", 7000);
   private static final NodeAddress LEADER = new NodeAddress("leader", 7000);
-  private static final int ROUNDS = 3;
+  private static final List<NodeAddress> VOTERS = List.of(SELF, LEADER, NodeAddress.parse("c"), NodeAddress.parse("d"), NodeAddress.parse("e"));
+private static final int ROUNDS = 3;
   private static final Duration SESSION = Duration.ofSeconds(10);
 
   private enum Fault {
     NONE,
     SUPERVISOR_HANGS,
     VOTER_RESTARTS,
-    OBSERVER_STARVES,
-    NODE_IS_SILENT;
+    OBSERVER_STARVES, OBSERVER_IS_CUT_OFF, NODE_IS_SILENT;
 
     boolean answers(NodeAddress node, NodePort port) {
       return switch (this) {
@@ -32,7 +32,8 @@ final class SilentLeaderCheckTest {
         case SUPERVISOR_HANGS -> node.equals(SELF) || port != NodePort.SUPERVISOR;
         case VOTER_RESTARTS -> port != NodePort.VOTER_STATUS;
         case OBSERVER_STARVES -> false;
-        case NODE_IS_SILENT -> node.equals(SELF);
+        case OBSERVER_IS_CUT_OFF -> node.equals(SELF) || node.equals(VOTERS.get(2));
+case NODE_IS_SILENT -> !node.equals(LEADER) && !node.equals(VOTERS.get(2));
       };
     }
   }
@@ -55,7 +56,7 @@ final class SilentLeaderCheckTest {
           history.add(0, fault);
           boolean silent =
               history.stream().takeWhile(Fault.NODE_IS_SILENT::equals).count() >= ROUNDS;
-          assertThat(check.staysSilent("term-" + term, LEADER))
+          assertThat(check.staysSilent("term-" + term, LEADER, VOTERS))
               .as("seed %d, latest first: %s", seed, history)
               .isEqualTo(silent);
           verdicts += silent ? 1 : 0;
@@ -74,7 +75,7 @@ final class SilentLeaderCheckTest {
     SilentLeaderCheck check = newCheck();
     fault = Fault.NODE_IS_SILENT;
 
-    while (!check.staysSilent("term", LEADER)) {
+    while (!check.staysSilent("term", LEADER, VOTERS)) {
       assertThat(check.withoutSilentNode(members)).isEqualTo(members);
     }
 
