@@ -98,6 +98,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Version 5 of the manifest, and a salt for each segment](manifest-version-5.md)
 - [Manifests in pages of changes](manifests-in-pages.md)
 - [Splitting shards online](splitting-shards.md)
+- [A short outage should move nothing](a-short-outage.md)
 - [Restarting a cluster with one command](restarting-a-cluster.md)
 - [An export holds its epoch by a lease](export-leases.md)
 - [Epoch numbers after a restore](epochs-after-a-restore.md)

@@ -88,9 +88,8 @@ final class SilentLeaderCheck {
     try {
       String owner = CandidateZnodes.owner(leader.getData());
       List<NodeAddress> voters = VoterEnsemble.known(node).voters();
-Optional<NodeAddress> address = voters.stream()
-              .filter(voter -> CandidateZnodes.isOn(voter, owner))
-              .findAny();
+      Optional<NodeAddress> address =
+          voters.stream().filter(voter -> CandidateZnodes.isOn(voter, owner)).findAny();
       if (address.isPresent() && staysSilent(leader.getPath(), address.get(), voters)) {
         LOG.warn("Deposing the distributor, since its node {} is silent", address.get());
         election.depose(leader);
@@ -102,9 +101,11 @@ Optional<NodeAddress> address = voters.stream()
 
   /**
    * One round of pings. It counts rounds and reads no clock, and a round counts only if this node's
-   * own supervisor and those of most voters answer. So a candidate that was paused, starved or cut off blames nobody else.
+   * own supervisor and those of most voters answer. So a candidate that was paused, starved or cut
+   * off blames nobody else.
    */
-  boolean staysSilent(String leaderZnode, NodeAddress leader, List<NodeAddress> voters) { CompletableFuture<Boolean> own = pings.ping(self, NodePort.SUPERVISOR);
+  boolean staysSilent(String leaderZnode, NodeAddress leader, List<NodeAddress> voters) {
+    CompletableFuture<Boolean> own = pings.ping(self, NodePort.SUPERVISOR);
     List<CompletableFuture<Boolean>> answers =
         List.of(pings.ping(leader, NodePort.SUPERVISOR), pings.ping(leader, NodePort.VOTER_STATUS));
     List<CompletableFuture<Boolean>> witnesses =
@@ -112,8 +113,10 @@ Optional<NodeAddress> address = voters.stream()
             .filter(voter -> !voter.equals(leader))
             .map(voter -> voter.equals(self) ? own : pings.ping(voter, NodePort.SUPERVISOR))
             .toList();
-    boolean silent = own.join() && answers.stream().noneMatch(CompletableFuture::join)
-        && 2 * witnesses.stream().filter(CompletableFuture::join).count() > voters.size();
+    boolean silent =
+        own.join()
+            && answers.stream().noneMatch(CompletableFuture::join)
+            && 2 * witnesses.stream().filter(CompletableFuture::join).count() > voters.size();
     int before = leaderZnode.equals(suspect) ? silentRounds : 0;
     suspect = leaderZnode;
     silentRounds = silent ? before + 1 : 0;

@@ -2,6 +2,8 @@ package coref.cluster.placement;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Sets;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.ShardPlacement.Replicas;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
@@ -9,6 +11,7 @@ import coref.cluster.zookeeper.DownServers;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +25,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.curator.framework.api.transaction.TransactionOp;
@@ -51,10 +55,12 @@ public final class PlacementController {
   private final Supplier<ClusterMembers> members;
   private final EpochPointer pointer;
   private final SegmentLoadClient servers;
-  private final Duration grace;
-  private final Map<String, Long> awaySince = new HashMap<>();
+  private final Absences absences;
+  private final FormerLayout<String> formerLayout = new FormerLayout<>();
   private final Map<String, ShardMove> moves = new HashMap<>();
   private Map<String, String> plannedFor = Map.of();
+  private List<ClusterMember> awaited = List.of();
+  private Duration grace;
   private ShardPlacement stored;
 
   /** What this controller is certain to have stored whole last, or no bytes. */
@@ -66,10 +72,14 @@ public final class PlacementController {
   /** The number of shards of the last snapshot that was built, which may not be published yet. */
   private volatile int builtShards;
 
+  /** What one copy of its files takes. */
+  private volatile long builtBytes;
+
   /**
    * Goes on from the stored placement. It can store another while the leader's znode exists.
    *
-   * @param grace a node that returns within this time keeps its shards
+   * @param grace a node that returns within this time keeps its shards. One that holds much gets
+   *     {@linkplain Absences longer}
    */
   public PlacementController(
       CuratorFramework curator,
@@ -85,28 +95,48 @@ public final class PlacementController {
     this.pointer = pointer;
     this.servers = servers;
     this.grace = grace;
+    this.absences = new Absences(grace, System::nanoTime);
     ZooKeeperClients.ensure(curator, PlacementCache.PATH);
     ZooKeeperClients.ensure(curator, PlacementCache.CHANGES);
     byte[] whole = ZooKeeperClients.call(() -> curator.getData().forPath(PlacementCache.PATH));
     byte[] changes = ZooKeeperClients.call(() -> curator.getData().forPath(PlacementCache.CHANGES));
     stored = PlacementChanges.apply(changes, whole).orElseGet(() -> PlacementCache.decode(whole));
-    builtShards = pointer.latest().sharding().shards();
+    noteBuilt(pointer.latest());
     current = stored.forShards(builtShards);
     notePlanned();
+  }
+
+  private void noteBuilt(Manifest snapshot) {
+    builtShards = snapshot.sharding().shards();
+    builtBytes = Stream.of(TableFamily.values()).mapToLong(snapshot.stacks()::bytes).sum();
   }
 
   private void notePlanned() {
     planned =
         new PlannedServers(
-            current.copies().stream().map(Replicas::planned).toList(), plannedFor.keySet());
+            current.copies().stream().map(Replicas::planned).toList(),
+            plannedFor.keySet(),
+            awaited,
+            grace);
   }
 
   public ShardPlacement current() {
     return current;
   }
 
-  /** The nodes that are planned to serve each shard, and all that may be given shards. */
-  public record PlannedServers(List<List<String>> byShard, Set<String> nodes) {}
+  /**
+   * The nodes that are planned to serve each shard, and all that may be given shards.
+   *
+   * @param awaited those of them that are down. They may no longer be members
+   * @param grace for how long one is waited for
+   */
+  public record PlannedServers(
+      List<List<String>> byShard, Set<String> nodes, List<ClusterMember> awaited, Duration grace) {
+    /** With no node to wait for. */
+    public PlannedServers(List<List<String>> byShard, Set<String> nodes) {
+      this(byShard, nodes, List.of(), Duration.ZERO);
+    }
+  }
 
   /** Costs nothing. */
   public PlannedServers planned() {
@@ -115,7 +145,7 @@ public final class PlacementController {
 
   /** Returns once a serving copy of each shard has loaded the segments, or none can. */
   public void loadBeforePublish(Manifest next) throws InterruptedException {
-    builtShards = next.sharding().shards();
+    noteBuilt(next);
     PrePublishLoader.await(servers, current.forShards(builtShards), next, LOAD_TIMEOUT);
   }
 
@@ -123,21 +153,40 @@ public final class PlacementController {
   public synchronized void advance() throws IOException {
     ClusterMembers now = DownServers.asHolders(members.get(), DownServers.read(curator));
     Predicate<String> live = node -> now.get(node).filter(ClusterMember::live).isPresent();
-    Set<String> ids = nodesToPlanFor(now);
-    Map<String, String> nodes = new TreeMap<>();
-    now.all().stream()
-        .filter(member -> ids.contains(member.id()))
-        .forEach(member -> nodes.put(member.id(), member.zone()));
-    boolean split = followSplit();
-    if (!nodes.isEmpty() && (split || !nodes.equals(plannedFor))) {
-      LOG.info("Placing {} shards on {}", current.shards(), ids);
-      current = PlacementPlanner.plan(current, nodes);
-      plannedFor = nodes;
-      notePlanned();
-    }
+    replan(now);
     finishMoves(live);
     store();
     beginMoves(live);
+  }
+
+  private void replan(ClusterMembers now) throws IOException {
+    Set<String> withShards = current.byNode(Replicas::planned).keySet();
+    grace =
+        absences.grace(builtBytes * NodeConfig.REPLICATION_FACTOR / Math.max(1, withShards.size()));
+    List<ClusterMember> awaitedBefore = awaited;
+    boolean split = followSplit();
+    awaited = absences.awaited(now, withShards, grace);
+    Map<String, String> nodes = new TreeMap<>();
+    now.available().forEach(member -> nodes.put(member.id(), member.zone()));
+    Set<String> present = new TreeSet<>(nodes.keySet());
+    awaited.forEach(member -> nodes.put(member.id(), member.zone()));
+    if (!present.isEmpty()
+        && (split || !nodes.equals(plannedFor) || !awaited.equals(awaitedBefore))) {
+      Set<String> away = Sets.difference(nodes.keySet(), present);
+      LOG.info(
+          "Placing {} shards on {}, and waiting up to {} s for {}",
+          current.shards(),
+          present,
+          grace.toSeconds(),
+          away);
+      current =
+          PlacementPlanner.plan(
+              current, formerLayout.preferred(planned.byShard(), present), nodes, away);
+      plannedFor = nodes;
+      notePlanned();
+    } else if (!grace.equals(planned.grace())) {
+      notePlanned();
+    }
   }
 
   /** Takes on the newest snapshot's number of shards. Returns whether that has changed. */
@@ -151,25 +200,6 @@ public final class PlacementController {
     moves.clear();
     notePlanned();
     return true;
-  }
-
-  private Set<String> nodesToPlanFor(ClusterMembers now) {
-    Set<String> available = new TreeSet<>();
-    now.available().forEach(member -> available.add(member.id()));
-    Set<String> expected = new TreeSet<>(available);
-    awaySince.keySet().removeAll(available);
-    for (String node : current.byNode(Replicas::planned).keySet()) {
-      if (now.get(node).filter(member -> !member.live() && !member.draining()).isPresent()) {
-        long away = System.nanoTime() - awaySince.computeIfAbsent(node, any -> System.nanoTime());
-        if (away < grace.toNanos()) {
-          expected.add(node);
-        }
-      }
-    }
-    boolean allServed =
-        current.copies().stream()
-            .allMatch(copies -> copies.planned().stream().anyMatch(available::contains));
-    return allServed ? expected : available;
   }
 
   private void finishMoves(Predicate<String> live) {

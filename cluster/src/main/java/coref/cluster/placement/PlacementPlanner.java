@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 final class PlacementPlanner {
   private final ShardPlacement old;
   private final Map<String, String> zoneByNode;
+  private final Set<String> away;
   private final boolean severalZones;
   private final List<List<String>> planned = new ArrayList<>();
   private final Map<String, Set<Integer>> shardsOf = new LinkedHashMap<>();
@@ -35,7 +36,12 @@ final class PlacementPlanner {
   /** For each node, how many of its shards each other node has too. */
   private final Map<String, Map<String, Integer>> sharedWith = new HashMap<>();
 
-  private PlacementPlanner(ShardPlacement old, Map<String, String> zoneByNode) {
+  private PlacementPlanner(
+      ShardPlacement old,
+      List<List<String>> preferred,
+      Map<String, String> zoneByNode,
+      Set<String> away) {
+    this.away = away;
     this.old = old;
     this.zoneByNode = zoneByNode;
     this.severalZones = Set.copyOf(zoneByNode.values()).size() > 1;
@@ -45,19 +51,47 @@ final class PlacementPlanner {
     }
     for (int shard = 0; shard < old.shards(); shard++) {
       planned.add(new ArrayList<>());
-      for (String node : old.copies().get(shard).planned()) {
-        if (shardsOf.containsKey(node) && fitsBeside(node, planned.get(shard).stream())) {
-          add(shard, node);
+      keep(shard, preferred.get(shard));
+      if (away.containsAll(planned.get(shard))) {
+        // Nobody would answer for it, so it cannot wait.
+        for (String node : List.copyOf(planned.get(shard))) {
+          remove(shard, node);
         }
+        keep(shard, preferred.get(shard).stream().filter(node -> !away.contains(node)).toList());
+      }
+    }
+  }
+
+  private void keep(int shard, List<String> nodes) {
+    for (String node : nodes) {
+      if (planned.get(shard).size() < ShardPlacement.SERVING_REPLICAS
+          && shardsOf.containsKey(node)
+          && fitsBeside(node, planned.get(shard).stream())) {
+        add(shard, node);
       }
     }
   }
 
   /** The placement with a plan for these nodes. Nobody stops holding a shard yet. */
   static ShardPlacement plan(ShardPlacement old, Map<String, String> zoneByNode) {
-    PlacementPlanner planner = new PlacementPlanner(old, zoneByNode);
+    return plan(old, old.copies().stream().map(Replicas::planned).toList(), zoneByNode, Set.of());
+  }
+
+  /**
+   * @param preferred the nodes that each shard keeps if it can, the most wanted first
+   * @param away those of the nodes that are down. Nothing is moved for evenness until they return
+   *     or are given up
+   */
+  static ShardPlacement plan(
+      ShardPlacement old,
+      List<List<String>> preferred,
+      Map<String, String> zoneByNode,
+      Set<String> away) {
+    PlacementPlanner planner = new PlacementPlanner(old, preferred, zoneByNode, away);
     planner.fillMissingReplicas();
-    planner.rebalance();
+    if (away.isEmpty()) {
+      planner.rebalance();
+    }
     List<List<String>> ordered = TaskAssigner.balance(planner.planned, node -> 1);
     List<Replicas> copies = new ArrayList<>();
     for (int shard = 0; shard < old.shards(); shard++) {
@@ -83,7 +117,8 @@ final class PlacementPlanner {
     return shardsOf.keySet().stream()
         .filter(node -> fitsBeside(node, planned.get(shard).stream()))
         .min(
-            comparing((String node) -> !holds(node, shard))
+            comparing((String node) -> away.contains(node))
+                .thenComparing(node -> !holds(node, shard))
                 .thenComparingInt(this::load)
                 .thenComparingInt(node -> shared(node, planned.get(shard))))
         .orElseThrow();

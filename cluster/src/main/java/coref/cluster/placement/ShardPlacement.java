@@ -42,6 +42,11 @@ public record ShardPlacement(List<Replicas> copies) {
           .toList();
     }
 
+    /** Those that are taking it over from others, and may lack its files. */
+    public List<String> fetching() {
+      return holders.isEmpty() ? List.of() : joining();
+    }
+
     /** The planned nodes that have yet to load it. */
     List<String> joining() {
       return planned.stream().filter(node -> !holders.contains(node)).toList();

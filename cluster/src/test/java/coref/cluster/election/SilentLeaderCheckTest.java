@@ -16,15 +16,18 @@ import org.junit.jupiter.api.Test;
 final class SilentLeaderCheckTest {
   private static final NodeAddress SELF = new NodeAddress("self", 7000);
   private static final NodeAddress LEADER = new NodeAddress("leader", 7000);
-  private static final List<NodeAddress> VOTERS = List.of(SELF, LEADER, NodeAddress.parse("c"), NodeAddress.parse("d"), NodeAddress.parse("e"));
-private static final int ROUNDS = 3;
+  private static final List<NodeAddress> VOTERS =
+      List.of(SELF, LEADER, NodeAddress.parse("c"), NodeAddress.parse("d"), NodeAddress.parse("e"));
+  private static final int ROUNDS = 3;
   private static final Duration SESSION = Duration.ofSeconds(10);
 
   private enum Fault {
     NONE,
     SUPERVISOR_HANGS,
     VOTER_RESTARTS,
-    OBSERVER_STARVES, OBSERVER_IS_CUT_OFF, NODE_IS_SILENT;
+    OBSERVER_STARVES,
+    OBSERVER_IS_CUT_OFF,
+    NODE_IS_SILENT;
 
     boolean answers(NodeAddress node, NodePort port) {
       return switch (this) {
@@ -33,7 +36,7 @@ private static final int ROUNDS = 3;
         case VOTER_RESTARTS -> port != NodePort.VOTER_STATUS;
         case OBSERVER_STARVES -> false;
         case OBSERVER_IS_CUT_OFF -> node.equals(SELF) || node.equals(VOTERS.get(2));
-case NODE_IS_SILENT -> !node.equals(LEADER) && !node.equals(VOTERS.get(2));
+        case NODE_IS_SILENT -> !node.equals(LEADER) && !node.equals(VOTERS.get(2));
       };
     }
   }

@@ -29,6 +29,7 @@ public final class OwnerPlanner {
   private static final int THIRD = REPLICATION_FACTOR - 1;
 
   private final Map<NodeAddress, String> zones;
+  private final Set<NodeAddress> away;
   private final int zoneCount;
   private final List<List<NodeAddress>> owners = new ArrayList<>();
   private final Map<NodeAddress, Integer> load = new LinkedHashMap<>();
@@ -37,7 +38,8 @@ public final class OwnerPlanner {
   /** The third copy of this shard could come from that node. */
   private record Step(int shard, NodeAddress from) {}
 
-  private OwnerPlanner(Map<NodeAddress, String> zones) {
+  private OwnerPlanner(Map<NodeAddress, String> zones, Set<NodeAddress> away) {
+    this.away = away;
     this.zones = zones;
     this.zoneCount = Set.copyOf(zones.values()).size();
     for (NodeAddress node :
@@ -56,7 +58,18 @@ public final class OwnerPlanner {
       List<List<NodeAddress>> before,
       List<List<NodeAddress>> serving,
       Map<NodeAddress, String> zones) {
-    OwnerPlanner planner = new OwnerPlanner(zones);
+    return plan(before, serving, zones, Set.of());
+  }
+
+  /**
+   * The same while some of the nodes are down. They keep their shards, and none moves for evenness.
+   */
+  public static List<List<NodeAddress>> plan(
+      List<List<NodeAddress>> before,
+      List<List<NodeAddress>> serving,
+      Map<NodeAddress, String> zones,
+      Set<NodeAddress> away) {
+    OwnerPlanner planner = new OwnerPlanner(zones, away);
     int shards = serving.size();
     IntFunction<List<NodeAddress>> former =
         shard ->
@@ -69,7 +82,9 @@ public final class OwnerPlanner {
       planner.keep(shard, former.apply(shard));
     }
     IntStream.range(0, shards).forEach(planner::fill);
-    planner.rebalance();
+    if (away.isEmpty()) {
+      planner.rebalance();
+    }
     return IntStream.range(0, shards)
         .mapToObj(
             shard ->
@@ -94,7 +109,8 @@ public final class OwnerPlanner {
           load.keySet().stream()
               .filter(node -> fits(node, owners.get(shard)))
               .min(
-                  Comparator.<NodeAddress>comparingInt(load::get)
+                  Comparator.<NodeAddress, Boolean>comparing(away::contains)
+                      .thenComparingInt(load::get)
                       .thenComparingLong(node -> Hashes.of(shard, node.hashCode())))
               .orElseThrow());
     }

@@ -2,10 +2,12 @@ package coref.cluster.replicas.store;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
 import coref.cluster.config.NodeAddress;
+import coref.cluster.placement.FormerLayout;
 import coref.cluster.replicas.ReplicaPlan;
 import coref.cluster.replicas.coordinator.ReplicaCoordinator;
 import coref.cluster.replicas.coordinator.ReplicaMetadata;
@@ -49,9 +51,13 @@ public final class ReplicaLeader {
   private final ReplicaCoordinator coordinator;
   private final LedgerMigration migration;
   private final Thread thread = ThreadPools.background("replicas").newThread(this::repeat);
+  private final FormerLayout<NodeAddress> formerOwners = new FormerLayout<>();
   private ServingPlan plannedFor;
   private Set<NodeAddress> plannedWithout;
   private volatile ReplicaPlan stored;
+
+  /** The last that was worked out, which may have failed to be stored. */
+  private ReplicaPlan latest;
 
   /** The highest version that may have been stored. */
   private long version;
@@ -78,6 +84,7 @@ public final class ReplicaLeader {
     byte[] plan = read(PlanZnode.PATH);
     this.stored = plan.length == 0 ? ReplicaPlan.NONE : ReplicaPlan.fromBytes(plan);
     this.version = stored.version();
+    this.latest = stored;
     this.migrated = !stored.hasLedgers();
     replan(Set.of());
     long term = new SecureRandom().nextLong() | 1;
@@ -149,9 +156,10 @@ public final class ReplicaLeader {
   }
 
   private void round() throws IOException {
+    Duration timeout = Comparators.max(store.lostAfter(), serving.get().planned().grace());
     replan(
         stored.addresses().stream()
-            .filter(it -> coordinator.isSilent(it, store.lostAfter()))
+            .filter(it -> coordinator.isSilent(it, timeout))
             .collect(toSet()));
     coordinator.round(stored);
     Optional<LongPredicate> segments = coordinator.segments();
@@ -173,7 +181,8 @@ public final class ReplicaLeader {
         && migrated != stored.hasLedgers()) {
       return;
     }
-    ReplicaPlan next = now.toReplicaPlan(stored, silent, !migrated);
+    latest = now.toReplicaPlan(latest, formerOwners, silent, !migrated);
+    ReplicaPlan next = latest.withVersion(stored.version());
     if (!next.equals(stored) || version > stored.version()) {
       next = next.withVersion(++version);
       commit(Op.setData(PlanZnode.PATH, next.toBytes(), -1));

@@ -1,6 +1,11 @@
 package coref.cluster.replicas.store;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import coref.cluster.config.NodeAddress;
+import coref.cluster.placement.FormerLayout;
 import coref.cluster.placement.PlacementController;
 import coref.cluster.replicas.ReplicaPlan;
 import coref.cluster.replicas.coordinator.OwnerPlanner;
@@ -20,7 +25,11 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
    *
    * @param silent members whose store stays down. They own nothing, even if they serve shards
    */
-  ReplicaPlan toReplicaPlan(ReplicaPlan before, Set<NodeAddress> silent, boolean hasLedgers) {
+  ReplicaPlan toReplicaPlan(
+      ReplicaPlan before,
+      FormerLayout<NodeAddress> former,
+      Set<NodeAddress> silent,
+      boolean hasLedgers) {
     // If many are silent, the fault may be the distributor's, and the rest have no room anyway.
     long silentCount =
         members.available().stream().filter(it -> silent.contains(it.address())).count();
@@ -28,7 +37,7 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
     Map<String, NodeAddress> addresses = new HashMap<>();
     Map<NodeAddress, String> zones = new HashMap<>();
     Map<NodeAddress, ReplicaPlan.PlannedNode> nodes = new LinkedHashMap<>();
-    for (ClusterMember member : members.all()) {
+    for (ClusterMember member : Iterables.concat(members.all(), planned.awaited())) {
       nodes.merge(
           member.address(),
           new ReplicaPlan.PlannedNode(
@@ -43,7 +52,10 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
         planned.byShard().stream()
             .map(ids -> ids.stream().filter(addresses::containsKey).map(addresses::get).toList())
             .toList();
-    List<List<NodeAddress>> owners = OwnerPlanner.plan(before.owners(), servers, zones);
+    Set<NodeAddress> away = planned.awaited().stream().map(ClusterMember::address).collect(toSet());
+    List<List<NodeAddress>> preferred =
+        former.preferred(before.owners(), Sets.difference(zones.keySet(), away));
+    List<List<NodeAddress>> owners = OwnerPlanner.plan(preferred, servers, zones, away);
     owners.stream()
         .flatMap(List::stream)
         .forEach(
