@@ -31,6 +31,8 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 **The model and the data**
 
 - [Feeds: rejects, filings, and where mentions are read from](feeds.md)
+- [A log of changed mentions](the-log-of-changed-mentions.md)
+- [Handing a data frame to the resolver](frames-as-parquet.md)
 - [Two early models, and why neither shipped](two-early-models.md)
 - [The model: three factors](the-model.md)
 - [Rereading the model](rereading-the-model.md)

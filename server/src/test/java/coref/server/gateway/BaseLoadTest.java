@@ -75,6 +75,11 @@ final class BaseLoadTest {
 
     assertThat(held().entities()).isEqualTo(COMPANIES);
     assertThat(held().generation()).isZero();
+    assertThat(fixture.get("/v1/changes/mentions?from=1").status())
+        .as("a base is not logged")
+        .isEqualTo(410);
+    assertThat(fixture.get("/v1/changes/mentions?from=0").response().body().lines())
+        .hasSameSizeAs(base);
   }
 
   @Test

@@ -352,6 +352,7 @@ class SalvageTest {
     lose(1, segment -> segment.family() != TableFamily.RECORD);
     List<List<String>> list = salvage();
 
+    assertThat(fixture.get("/v1/changes/mentions?from=" + newest.epoch()).status()).isEqualTo(410);
     Map<String, String> after = assignment();
     JsonNode feed =
         fixture.get("/v1/changes?kind=merged,split&limit=1000&from=" + newest.epoch()).json();
