@@ -31,14 +31,16 @@ public final class BookieMain {
   private static final Logger LOG = LoggerFactory.getLogger(BookieMain.class);
   private static final String CLUSTER_ID = "/coref/id";
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
+  private static final int MIN_HEAP_MB = 160;
 
   private BookieMain() {}
 
-  public static ChildSpec child() {
+  /** Its heap grows with the node's files, and stays small unless there are very many. */
+  public static ChildSpec child(NodeConfig node) {
     return ChildSpec.everywhere(
         "bookie",
         BookieMain.class,
-        160,
+        Math.max(MIN_HEAP_MB, node.memoryMb() / 8),
         "-XX:MaxDirectMemorySize=256m",
         JvmOptions.QUICK_COMPILER_ONLY);
   }

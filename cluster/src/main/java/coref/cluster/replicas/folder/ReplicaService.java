@@ -6,7 +6,6 @@ import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BlobFiles;
-import coref.cluster.patches.bookkeeper.ReReplicationThrottle;
 import coref.cluster.replicas.RemoteReplica;
 import coref.cluster.replicas.ReplicaCallHandler;
 import coref.cluster.replicas.ReplicaNetwork;

@@ -1,4 +1,4 @@
-package coref.cluster.patches.bookkeeper;
+package coref.cluster.replicas.folder;
 
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * promise less as it shrinks. So on a nearly full disk re-replication takes a fifth, and then waits
  * until those mentions have had their epoch.
  */
-public final class ReReplicationThrottle {
+final class ReReplicationThrottle {
   /** No backlog needs more. */
   static final long AMPLE_FREE_BYTES = 3L << 30;
 
@@ -30,13 +30,13 @@ public final class ReReplicationThrottle {
   private long markedAt;
 
   /** The room is in bytes. The clock is monotonic, in nanoseconds. */
-  public ReReplicationThrottle(LongSupplier freeBytes, LongSupplier clock) {
+  ReReplicationThrottle(LongSupplier freeBytes, LongSupplier clock) {
     this.freeBytes = freeBytes;
     this.clock = clock;
     this.markedAt = clock.getAsLong();
   }
 
-  public synchronized boolean admitsBlob() {
+  synchronized boolean admitsBlob() {
     long left = freeBytes.getAsLong();
     long now = clock.getAsLong();
     if (left > mark || now - markedAt >= PAUSE.toNanos()) {

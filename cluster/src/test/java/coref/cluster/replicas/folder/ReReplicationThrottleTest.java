@@ -1,4 +1,4 @@
-package coref.cluster.patches.bookkeeper;
+package coref.cluster.replicas.folder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
