@@ -39,7 +39,8 @@ export async function operations({ epoch }) {
 }
 
 /** What an operator should know first. docs/runbook.md says what to do about each. */
-function findings({ snapshot, epochs, lost, nodes, storage, distributor, warnings, purge_waiting_for: unpurged }) {
+function findings(status) {
+  const { snapshot, epochs, lost, nodes, storage, distributor, warnings, backup, purge_waiting_for: unpurged } = status;
   const found = [];
   const note = (applies, tone, words) => applies && found.push([tone, words]);
   note(lost.advice, "danger", lost.advice);
@@ -91,6 +92,12 @@ function findings({ snapshot, epochs, lost, nodes, storage, distributor, warning
   } else {
     note(true, "plain", "This is one process, with one fsynced copy of the data. A cluster keeps three.");
   }
+  note(backup?.failing, "warning", "A backup cannot be brought up to date: see coref backup --list.");
+  note(
+    backup?.age_seconds != null,
+    backup?.overdue_seconds > 3600 ? "warning" : "plain",
+    `The newest backup is ${count(Math.round(backup?.age_seconds / 60), "minute")} old.`,
+  );
   note(
     snapshot.contradicted,
     "warning",
