@@ -148,6 +148,7 @@ def test_prometheus_is_quiet_while_all_is_well_and_notices_a_node_that_dies(
     with ExitStack() as running:
         service = running.enter_context(started(tmp_path / "data", nodes))
         Client(service.url, service.token).ingest([Mention("m", "person", "Ann Lee")], wait=True)
+        service.run("backup", "--to", tmp_path / "backup")
         listed = json.loads((tmp_path / "data/cluster.json").read_text())["nodes"] if nodes else [{"url": service.url}]
         targets = [urlsplit(node["url"]).netloc for node in listed]
         config = {
