@@ -6,10 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.distributor.backup.BackupScheduler;
+import coref.distributor.backup.BackupSource;
+import coref.distributor.disk.GarbageCollector;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import coref.server.client.RestoreClient;
+import coref.server.shards.BackupUploader;
 import coref.store.DurableFiles;
 import coref.store.backup.Backup;
+import coref.store.backup.BackupState;
 import coref.store.export.ExportFile;
+import coref.store.local.LocalStorage;
+import coref.store.log.LogEntry;
+import coref.store.lsm.SegmentCache;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoredAccess;
 import coref.store.snapshot.FormatVersions;
@@ -18,6 +28,7 @@ import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -220,6 +231,30 @@ class BackupRestoreTest {
     old.backUp(Map.of("to", target.toString(), "check", true));
 
     assertThat(fresh.restore(target, null).path("mentions").asLong()).isEqualTo(100);
+  }
+
+  @Test
+  void mentionsThatWaitForAnEpochAreInTheBackup() throws Exception {
+    old.backUp(Map.of("to", target.toString(), "every_seconds", 1));
+    old.close();
+    try (LocalStorage storage = LocalStorage.open(old.folder, 3);
+        SegmentCache segments = new SegmentCache(folder.resolve("cache"), storage.blobs());
+        BackupUploader uploader = new BackupUploader(segments, storage.log());
+        BackupScheduler withoutEpochs =
+            new BackupScheduler(
+                storage, new BackupSource(old.folder.toRealPath().toString(), "", uploader))) {
+      byte[] line = GatewayFixture.mention("waiting", "Ada King").getBytes(UTF_8);
+      Mention waiting = MentionJson.parse(line, 0, line.length);
+      storage.log().appender().append(LogEntry.of(List.of(waiting)).get(0)).join();
+      long acknowledged = System.currentTimeMillis();
+      withoutEpochs.start(new GarbageCollector(storage, Duration.ZERO, System::nanoTime));
+      GatewayFixture.await(
+          () ->
+              BackupState.read(storage.pointer().requests()).targets().get(0).contents().takenAt()
+                  > acknowledged);
+    }
+
+    assertThat(fresh.restore(target, null).path("mentions").asLong()).isEqualTo(101);
   }
 
   private static void loadRow(BackupFixture service, String name) throws Exception {

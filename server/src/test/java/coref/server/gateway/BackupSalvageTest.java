@@ -2,13 +2,18 @@ package coref.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.distributor.backup.BackupRepair;
 import coref.store.DurableFiles;
+import coref.store.Orders;
 import coref.store.export.ExportFile;
+import coref.store.local.LocalStorage;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -69,6 +74,20 @@ class BackupSalvageTest {
     assertThat(service.export().lines(ExportFile.ASSIGNMENTS)).isEqualTo(before);
     GatewayFixture.await(() -> service.client.get("/v1/salvage").at("/lost/ledgers").isEmpty());
     assertThat(service.client.get("/v1/salvage").at("/lost/last_salvage").isNull()).isTrue();
+  }
+
+  @Test
+  void aTrailThatIsLostGetsItsErasuresFromTheBackup() throws Exception {
+    service.client.erase("m1");
+    service.backUp(folder.resolve("backup"));
+    service.close();
+    try (LocalStorage storage = LocalStorage.open(service.folder, 2)) {
+      Orders orders = Orders.read(from -> List.of(), Provenance.NEW);
+
+      new BackupRepair(storage, null, storage.newest()).addOrdersTo(orders);
+
+      assertThat(orders.erasures()).containsExactly("m1");
+    }
   }
 
   @Test

@@ -1,0 +1,53 @@
+package coref.distributor.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.schema.ResolutionState;
+import coref.store.backup.BackupState;
+import coref.store.backup.TargetState;
+import coref.store.local.LocalStorage;
+import coref.store.log.Cut;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.EpochReport;
+import coref.store.snapshot.Manifest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HeldHistoryTest {
+  private static final String TARGET = "/backup";
+
+  @TempDir Path folder;
+
+  private static Manifest snapshot(long epoch, long mentions) {
+    Cut cut = new Cut(new TreeMap<>(Map.of(0L, new Cut.StreamPosition(epoch, mentions))));
+    return new Manifest(epoch, 0, cut, ResolutionState.EMPTY, List.of(List.of()), EpochReport.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 30", "false, 2000000"})
+  void theLogWaitsForTheNextBackupUntilAPurgeOrItsLimitAndASuccessorKnowsThat(
+      boolean purge, long mentions) throws Exception {
+    try (LocalStorage storage = LocalStorage.open(folder, 1)) {
+      EpochPointer pointer = storage.pointer();
+      var unused =
+          BackupState.update(pointer.requests(), it -> it.with(TargetState.unused(TARGET)));
+      pointer.publish(snapshot(1, 10));
+      assertThat(new HeldHistory(pointer).pinNewest(TARGET).logSince()).isEqualTo(1);
+
+      pointer.publish(snapshot(2, 20));
+      assertThat(new HeldHistory(pointer).releaseLog(pointer.latest(), false))
+          .isEqualTo(snapshot(1, 10).cut());
+      assertThat(new HeldHistory(pointer).pinNewest(TARGET).logSince()).isEqualTo(1);
+
+      pointer.publish(snapshot(3, mentions));
+      assertThat(new HeldHistory(pointer).releaseLog(pointer.latest(), purge))
+          .isEqualTo(pointer.latest().cut());
+      assertThat(new HeldHistory(pointer).pinNewest(TARGET).logSince()).isEqualTo(3);
+    }
+  }
+}
