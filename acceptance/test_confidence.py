@@ -167,6 +167,7 @@ def test_resolve_gives_confidences_and_questions_and_learns_from_their_answers(c
     coref(*common, "--confidence", "--questions", tmp_path / "q.csv", "--save-model", tmp_path / "model")
     found = pd.DataFrame(table(tmp_path / "out.tsv").values(), columns=["entity", "confidence"])
     assert ((found.confidence == "") == ~found.entity.duplicated(keep=False)).all()
+    coref("evaluate", tmp_path / "out.tsv", tmp_path / "out.tsv")
     answer_as_excel_saves(tmp_path / "q.csv", corpus, tmp_path / "a.csv")
     again = ["--model", tmp_path / "model", "--labels", tmp_path / "a.csv", "--strictness", 8]
     assert "answers, the model gets" in coref(*common, *again).stderr

@@ -42,6 +42,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Namesakes with serial numbers](serial-numbers.md)
 - [Keys that identify, and dates as a source writes them](keys-that-identify.md)
 - [Recall in a vast corpus](recall-in-a-vast-corpus.md) *(partly overtaken)*
+- [What the model gets wrong in a billion mentions](errors-in-a-billion.md)
 - [Keys that survive crowding](keys-that-survive-crowding.md)
 - [One fact in two forms](one-fact-in-two-forms.md)
 - [Names on real records: long company names, short common names, aliases and dates](names-on-real-records.md)

@@ -61,6 +61,13 @@ A change needs new scores but no new summaries, so a whole refit does more than 
 
 Strictness 4 halves the loss of precision on aminer_authors, historical_50k and ofac_sanctions. On fec_committees and the generated sets it removes only 31 to 40%, and 8 removes about half: their false merges are mostly of records that agree in everything.
 
+## On a cluster
+
+Three nodes on three shared cores held 100,000 mentions of the skewed profile. The explanations of 10,000 random mentions had a gap of .008, with 66% of the wrong ones among the least sure 5%; in collapsed entities .013, and three of five.
+From Python, an explanation took 6 ms (16 in the entity of 10,000 mentions), an entity's suggestions 4 ms, 50 questions 0.65 s, and the whole queue of 10,870 suggestions 37 s, since each page examines its 512 entities again.
+Strictness 4, with a restart of all nodes on the way, gave a precision and recall of .984 / .932, where `resolve` has .985 / .927. Back at 0 it gave .976 / .958, for .975 / .957.
+`resolve --confidence` took 27.2 to 28.6 CPU seconds for 100,000 mentions, and 23.9 to 26.4 without, in three runs each.
+
 ## Answers
 
 A question's id encodes its evidence, without any tuning. So the service stores no questions and no answers, `resolve --labels` needs no second pass, and an erasure leaves nothing to find.

@@ -47,7 +47,7 @@ export async function tuning() {
 }
 
 function question({ id, first, second }) {
-  const side = (mentions) => h("div", { class: "stack" }, mentions.map((mention) => filing(mention)));
+  const side = (mentions) => h("div", {}, mentions.map((mention) => filing(mention)));
   function choice(caption, same) {
     const onchange = () => localStorage.setItem(KEY, JSON.stringify({ ...answers(), [id]: same }));
     return h("label", { class: "check" }, h("input", { type: "radio", name: id, checked: answers()[id] === same, onchange }), caption);
@@ -56,7 +56,7 @@ function question({ id, first, second }) {
     "li",
     {},
     h("div", { class: "columns even" }, side(first), side(second)),
-    h("div", { class: "actions" }, choice("Same", true), choice("Different", false), choice("Cannot tell", undefined)),
+    h("div", { class: "actions inset" }, choice("Same", true), choice("Different", false), choice("Cannot tell", undefined)),
   );
 }
 
@@ -70,7 +70,7 @@ function answerButtons() {
     localStorage.removeItem(KEY);
     refresh();
   }
-  return h("div", { class: "actions" }, h("button", { onclick: download }, "Download"), h("button", { onclick: discard }, "Discard"));
+  return h("div", { class: "actions inset" }, h("button", { onclick: download }, "Download"), h("button", { onclick: discard }, "Discard"));
 }
 
 function describe({ in_force: inForce, wanted }) {
@@ -103,7 +103,7 @@ function controls(status) {
   }
   return [
     form(
-      { class: "narrow" },
+      { class: "narrow inset" },
       ({ strictness }) => change({ strictness: Number(strictness) }),
       field("Strictness", { name: "strictness", type: "number", min: -4, max: 8, step: "any", required: true }),
       h("button", {}, "Set"),
@@ -111,7 +111,7 @@ function controls(status) {
     h("p", { class: "muted small" }, "From −4 to 8. More gives fewer false merges, and misses more true ones."),
     h(
       "div",
-      { class: "actions" },
+      { class: "actions inset" },
       h("button", { onclick: preview }, "See the effect of your answers"),
       h("button", { onclick: () => change({ answers: [] }) }, "Undo what it has learned"),
     ),

@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  */
 public record DoubtFinder(SnapshotReader reader, MentionScorer scorer, Executor executor) {
   /** So many entities are examined at once, each with its candidates' summaries. */
-  private static final int BATCH = 16;
+  private static final int BATCH = 8;
 
   /** The findings of these entities, in their order. One whose row is very long has none. */
   CompletableFuture<List<Finding>> findings(List<Long> entities) {

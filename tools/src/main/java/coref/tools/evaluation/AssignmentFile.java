@@ -1,5 +1,6 @@
 package coref.tools.evaluation;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.model.codec.Hashes;
@@ -14,8 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
 
-/** A file of {@code mention id<TAB>entity id} lines. */
+/** A file of {@code mention id<TAB>entity id} lines, which may end in a confidence. */
 public record AssignmentFile(Path path) {
+  private static final Pattern CONFIDENCE = Pattern.compile("\t(0\\.\\d+)?");
 
   /** Gives each line's mention and entity. Whatever either side refuses gets the file and line. */
   public void forEach(BiConsumer<String, String> consumer) {
@@ -46,7 +48,9 @@ public record AssignmentFile(Path path) {
 
   private static void split(String line, BiConsumer<String, String> consumer) {
     int tab = line.indexOf('\t');
-    if (tab <= 0 || tab == line.length() - 1 || line.indexOf('\t', tab + 1) >= 0) {
+    int second = line.indexOf('\t', tab + 1);
+    int end = second < 0 ? line.length() : second;
+    if (tab <= 0 || tab == end - 1 || (second >= 0 && !CONFIDENCE.matcher(line.substring(end)).matches())) {
       throw new BadInputException("expected a mention id, one tab and an entity id");
     }
     // Nothing tells a byte order mark from an id that begins with one, so it counts on no line.
@@ -54,7 +58,7 @@ public record AssignmentFile(Path path) {
     while (line.charAt(start) == '\uFEFF') {
       start++;
     }
-    consumer.accept(line.substring(start, tab), line.substring(tab + 1));
+    consumer.accept(line.substring(start, tab), line.substring(tab + 1, end));
   }
 
   /** Refuses the file at the given occurrence, counted from 1, of the mention with this hash. */
