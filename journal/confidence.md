@@ -49,7 +49,7 @@ The queue instead sweeps the entities' short profiles once for each class of siz
 
 Our first choice of an entity's cut was that with the highest probability times stake. A test showed that it took a mention of the mother along with the daughter's three: both cuts had a probability near 1, and the wrong one was larger. Odds times size does not saturate.
 
-Three kinds of pair are listed whatever their probability. On the generated sets, 86 to 100% of those with one identifier were truly one, 12 to 13% of the "branches" (22 to 86% on the open sets), and 4% of those with another birth date (under 1% on historical_50k).
+Three kinds of pair are listed whatever their probability. On the generated sets, 86 to 100% of those with one identifier were truly one, 12 to 13% of the "branches" (22 to 86% on the open sets), and 4% of those with another birth date (1 to 16% on the open sets).
 
 ## Strictness and weights
 

@@ -1,6 +1,5 @@
 package coref.tools.evaluation;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.model.codec.Hashes;
@@ -14,6 +13,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 
 /** A file of {@code mention id<TAB>entity id} lines, which may end in a confidence. */
 public record AssignmentFile(Path path) {
@@ -50,7 +50,9 @@ public record AssignmentFile(Path path) {
     int tab = line.indexOf('\t');
     int second = line.indexOf('\t', tab + 1);
     int end = second < 0 ? line.length() : second;
-    if (tab <= 0 || tab == end - 1 || (second >= 0 && !CONFIDENCE.matcher(line.substring(end)).matches())) {
+    if (tab <= 0
+        || tab == end - 1
+        || (second >= 0 && !CONFIDENCE.matcher(line.substring(end)).matches())) {
       throw new BadInputException("expected a mention id, one tab and an entity id");
     }
     // Nothing tells a byte order mark from an id that begins with one, so it counts on no line.
