@@ -135,7 +135,7 @@ public final class IngestCommand implements Callable<Integer> {
       listFiles();
     }
     CorefClient client = service.client(TIMEOUT);
-    IngestClient ingestClient = new IngestClient(client, requests);
+    IngestClient ingestClient = new IngestClient(client, requests, parts());
     PrintWriter out = spec.commandLine().getOut();
     try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
       long conflicts;

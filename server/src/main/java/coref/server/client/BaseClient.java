@@ -38,6 +38,9 @@ public final class BaseClient implements Closeable {
   /** The least time without a further survey after which the missing parts are not waited for. */
   private static final Duration MIN_PART_TIMEOUT = Duration.ofSeconds(30);
 
+  /** One part in so many is not waited for. Its survey hardly matters, and it catches up. */
+  private static final int PARTS_PER_LATE_ONE = 50;
+
   private final CorefClient client;
   private final IngestClient ingest;
   private final int parts;
@@ -168,7 +171,7 @@ public final class BaseClient implements Closeable {
         seen = surveys;
         deadline = System.nanoTime() + timeout;
       }
-      if (!isEmpty(state) || seen >= parts || System.nanoTime() - deadline > 0) {
+      if (!isEmpty(state) || seen >= parts - parts / PARTS_PER_LATE_ONE || System.nanoTime() - deadline > 0) {
         return;
       }
     }
@@ -223,7 +226,7 @@ public final class BaseClient implements Closeable {
   }
 
   /** The request that is being filled. */
-  private static final class Request {
+  private final class Request {
     private final List<InputFile> files;
     private final boolean replacing;
     private final IngestClient.BatchConsumer batches;
@@ -239,7 +242,7 @@ public final class BaseClient implements Closeable {
     void add(Line line) throws IOException, InterruptedException {
       lines.add(line);
       bytes += line.bytes().length;
-      if (bytes >= IngestBatch.BYTES) {
+      if (bytes >= ingest.requestBytes()) {
         flush();
       }
     }

@@ -12,6 +12,9 @@ import java.util.List;
 final class IngestBatch {
   static final int BYTES = 1 << 20;
 
+  private static final int CLIENTS_PER_STEP = 300;
+  private static final int MAX_STEPS = 4;
+
   private final List<Object> files = new ArrayList<>();
   private final List<byte[]> lines = new ArrayList<>();
   private final List<Long> numbers = new ArrayList<>();
@@ -35,8 +38,13 @@ final class IngestBatch {
     bytes += line.length;
   }
 
-  boolean isFull() {
-    return bytes >= BYTES;
+  /** Each request costs a transaction of ZooKeeper, so hundreds of clients send larger ones. */
+  static int bytesAmong(int clients) {
+    return BYTES * Math.max(1, Math.min(clients / CLIENTS_PER_STEP, MAX_STEPS));
+  }
+
+  boolean holds(int wantedBytes) {
+    return bytes >= wantedBytes;
   }
 
   List<byte[]> lines() {

@@ -77,6 +77,7 @@ public final class IngestClient {
 
   private final CorefClient client;
   private final int parallel;
+  private final int requestBytes;
   private final AtomicLong acknowledged = new AtomicLong();
   private final Set<AcknowledgingGateway> acknowledgers = ConcurrentHashMap.newKeySet();
 
@@ -93,6 +94,12 @@ public final class IngestClient {
 
   /** Keeps this many requests under way. */
   public IngestClient(CorefClient client, int parallel) {
+    this(client, parallel, 1);
+  }
+
+  /** One of so many clients that send at the same time. */
+  public IngestClient(CorefClient client, int parallel, int clients) {
+    this.requestBytes = IngestBatch.bytesAmong(clients);
     this.client = client;
     this.parallel = parallel;
   }
@@ -159,8 +166,12 @@ public final class IngestClient {
     }
   }
 
+  int requestBytes() {
+    return requestBytes;
+  }
+
   /** Each batch has lines of one file. */
-  private static BatchSource batchesOf(List<InputFile> files, LineFormat format) {
+  private BatchSource batchesOf(List<InputFile> files, LineFormat format) {
     return batches -> {
       for (InputFile file : files) {
         batchesOf(file, lines -> format.read(file, lines), () -> format.isReplacing(file))
@@ -169,7 +180,7 @@ public final class IngestClient {
     };
   }
 
-  private static BatchSource batchesOf(Object origin, LineSource lines, BooleanSupplier replacing) {
+  private BatchSource batchesOf(Object origin, LineSource lines, BooleanSupplier replacing) {
     return batches -> {
       IngestBatch[] filling = {null};
       lines.read(
@@ -178,7 +189,7 @@ public final class IngestClient {
               filling[0] = new IngestBatch(replacing.getAsBoolean());
             }
             filling[0].add(origin, number, line);
-            if (filling[0].isFull()) {
+            if (filling[0].holds(requestBytes)) {
               batches.accept(filling[0]);
               filling[0] = null;
             }

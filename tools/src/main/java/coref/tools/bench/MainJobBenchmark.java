@@ -37,6 +37,9 @@ import java.util.stream.LongStream;
 public final class MainJobBenchmark {
   private static final int REQUEST_MENTIONS = 5000;
 
+  /** Beyond so many, further requests in flight would only queue at the voters. */
+  private static final int MANY_CLIENTS = 300;
+
   /** Between two looks at the newest snapshot, by any of the clients. */
   private static final long POLL_MILLIS = 25;
 
@@ -91,7 +94,7 @@ public final class MainJobBenchmark {
     this.scratch = scratch;
     this.log = log;
     client = service.shareOf(settings.part).client();
-    parallel = Math.max(4, 2 * service.urls().size() / settings.part.count());
+    parallel = Math.max(settings.part.count() > MANY_CLIENTS ? 2 : 4, 2 * service.urls().size() / settings.part.count());
     snapshot = client.latest();
     CorpusSpec corpusSpec = settings.corpusSpec;
     MentionSequence unbounded = new MentionSequence(new SyntheticCorpus(corpusSpec));
@@ -176,7 +179,7 @@ public final class MainJobBenchmark {
   /** The mentions are made as they are read, so only their sort needs the disk. */
   private void sendAsBase(long from, long to) throws IOException, InterruptedException {
 
-    IngestClient ingest = new IngestClient(client, parallel);
+    IngestClient ingest = new IngestClient(client, parallel, settings.part.count());
     try (BaseClient base =
         new BaseClient(client, ingest, settings.part.index(), settings.part.count(), log)) {
       base.read(
@@ -271,7 +274,7 @@ public final class MainJobBenchmark {
             "day " + day,
             settings.corpusSpec.dayMentions(),
             mentionSequence.through(day),
-            () -> new IngestClient(client, parallel).send(List.of(file)));
+            () -> new IngestClient(client, parallel, settings.part.count()).send(List.of(file)));
     for (long epoch = before + 1; epoch <= figure("epoch"); epoch++) {
       try {
         reports.add(client.get("/v1/snapshots/" + epoch).required("report"));
