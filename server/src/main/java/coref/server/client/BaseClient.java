@@ -171,7 +171,9 @@ public final class BaseClient implements Closeable {
         seen = surveys;
         deadline = System.nanoTime() + timeout;
       }
-      if (!isEmpty(state) || seen >= parts - parts / PARTS_PER_LATE_ONE || System.nanoTime() - deadline > 0) {
+      if (!isEmpty(state)
+          || seen >= parts - parts / PARTS_PER_LATE_ONE
+          || System.nanoTime() - deadline > 0) {
         return;
       }
     }

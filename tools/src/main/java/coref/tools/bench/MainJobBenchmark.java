@@ -94,7 +94,10 @@ public final class MainJobBenchmark {
     this.scratch = scratch;
     this.log = log;
     client = service.shareOf(settings.part).client();
-    parallel = Math.max(settings.part.count() > MANY_CLIENTS ? 2 : 4, 2 * service.urls().size() / settings.part.count());
+    parallel =
+        Math.max(
+            settings.part.count() > MANY_CLIENTS ? 2 : 4,
+            2 * service.urls().size() / settings.part.count());
     snapshot = client.latest();
     CorpusSpec corpusSpec = settings.corpusSpec;
     MentionSequence unbounded = new MentionSequence(new SyntheticCorpus(corpusSpec));

@@ -35,6 +35,9 @@ public record StoppingRule(
   /** For a first load, a batch job or a review, which no other epoch may follow. */
   public static final StoppingRule THOROUGH = new StoppingRule(3, 0.002, 0, FEW, false);
 
+  /** This share of a base's surveyed size completes it, since that size may be an estimate. */
+  public static final double WHOLE_BASE = 0.999;
+
   /** For the pass that completes a base, so that no epochs without mentions have to follow it. */
   public static final StoppingRule END_OF_BASE = new StoppingRule(3, 0.002, 0, FEW, true);
 
