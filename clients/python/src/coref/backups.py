@@ -11,6 +11,7 @@ from .reading import Reader
 from .records import Json, Snapshot, parse
 
 _POLL_SECONDS = 0.25
+_MOST_FAILURES = 20
 
 
 @dataclass(frozen=True)
@@ -93,6 +94,9 @@ class Backups(Reader):
         asked = self._transport.send("POST", "/v1/backups/restore", body=json.dumps(body).encode()).confirm("state")
         began = time.monotonic()
         while (state := self._get("/v1/restore"))["state"] == "restoring":
+            epochs = self._get("/v1/status/epochs")["epochs"]
+            if epochs["failures"] >= _MOST_FAILURES:
+                raise BackupFailed(f"The restore keeps failing, and the service keeps trying: {epochs['error']}")
             _pause(began, timeout)
         if state["state"] != "restored" or state["export"] != asked.get("export"):
             raise BackupFailed(state.get("detail", "The restore was aborted, or other mentions came first."))

@@ -162,8 +162,11 @@ public final class RestoreClient {
    */
   public JsonNode restoreBackup(String target, String time, long above)
       throws IOException, InterruptedException {
-    if (!client.get(PATH, "state").path("state").asText().equals("restoring")) {
-      var unused = isUnderWay("", above);
+    JsonNode before = client.get(PATH, "state");
+    if (before.path("state").asText().equals("restored")) {
+      throw refusal(
+          "The service is not empty: it has restored %s as epoch %s."
+              .formatted(before.path("export").asText(), before.path("epoch")));
     }
     JsonNode request =
         JSON.createObjectNode()
@@ -176,6 +179,8 @@ public final class RestoreClient {
     progress.accept("The service is copying the backup, and finishes also without this command.");
     JsonNode restored = await(state.path("export").asText(), above);
     new RestrictionsClient(client).enforceAfterBackup(keepSharedTokens, progress);
+    progress.accept(
+        "This service has no backup of its own yet. Run `coref backup` with a new target.");
     return restored;
   }
 
