@@ -15,7 +15,6 @@ from .injector import Injector
 from .outages import kill_node, kill_together
 from .salvage_and_restore import EXPORTED, assignments_in, bodies_in, erased_in, export, lines, send_some, standing_in
 
-LAST_TARGET = "last-backup"
 MIN_IDS_KEPT = 0.95
 """The restored epoch also resolves what waited in the log, and carries out later erasures."""
 COPYING_SECONDS = 10
@@ -62,7 +61,7 @@ def _kill_distributor(injector: Injector) -> None:
 
 def schedule_backups(injector: Injector) -> None:
     """From now on every fault strikes a backup, to the target of `restore-last-backup`, which keeps only the newest."""
-    command = ["backup", "--to", injector.cluster.folder / LAST_TARGET, "--every", "2s", "--keep", "0s"]
+    command = ["backup", "--to", _last_target(injector), "--every", "2s", "--keep", "0s"]
     with injector.fault([], tolerated=True):
         injector.expect("a backup is made", lambda: commands.output(injector, *command))
 
@@ -127,7 +126,7 @@ def _moves(injector: Injector, since: int) -> dict[str, str | None]:
 
 def restore_last_backup(injector: Injector) -> None:
     """Nothing is written after it, so the restored service equals the old one in every line."""
-    target, probe = injector.cluster.folder / LAST_TARGET, injector.record.probe
+    target, probe = _last_target(injector), injector.record.probe
     injector.expect("a backup is made", lambda: commands.output(injector, "backup", "--to", target))
     epoch = _newest(injector, target)["epoch"]
     before, access = export(injector, "--epoch", epoch), _access(injector)
@@ -192,6 +191,11 @@ def _is_settled_with(injector: Injector, mentions: int) -> bool:
 
 def _target(injector: Injector) -> Path:
     return injector.cluster.folder / "backups"
+
+
+def _last_target(injector: Injector) -> Path:
+    """A restored service needs one of its own."""
+    return injector.cluster.folder / f"backups-of-{injector.read('/v1/snapshots/latest')['history']}"
 
 
 def _newest(injector: Injector, target: Path | None = None) -> dict:
