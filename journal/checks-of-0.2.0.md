@@ -317,3 +317,59 @@ One run each, on seed 1 and a busy machine.
 - `random-histories` found a reconciled gain that differed from the explanation's in the prior, by 6/1024 of a nat. A new source's name is capped, and the prior between two sources depends on the names' weights, so this may be as designed. The case was left as it is.
 - `short-history` failed once in `./test`, and then on 4 of 42 other seeds, with a `spread` that differed in the same two answers. The case was wrong. In a mention without `attrs`, further fields are evidence, and its query had left them out.
   It now sends them, and still asks for equal gains. We first suspected a race, since the failed run was under load.
+
+## A reading of the replica store
+
+A reader who wrote none of it read all of `cluster/replicas` at `17fa6628`, with the collector, the purge and the drain, and then the change that made it the only store. The verdict was that it may be that.
+
+| finding | how it was shown | state |
+| --- | --- | --- |
+| No node is told of an unpublished epoch's files, and nothing counted them before the publish. So a disk that was replaced in a long epoch was called whole without them | `disks-replaced-in-a-long-epoch`: at `17fa6628`, two of five files were published on one disk, though each disk was replaced at the full margin | Mended by `UnpublishedCopies`. The case holds, and the log shows that two files were copied again |
+| Nothing refused a node that had missed the upgrade. Its bookie would take every segment for a deleted ledger | `old-version-after-the-migration`: at `17fa6628` a node of `66293c16` was let into ZooKeeper. **It deleted nothing,** but only because it could not confirm three voters' disks | Mended by another password. The case now also asks that the node is no member |
+| After a split, a shared file's owners could change with no new version of the plan. Two sets of owners could then vouch for each other | By reading. There were no splits yet | The store's author had just mended it |
+
+Three runs of these cases showed nothing, by their own faults. The first of the long epoch held at `17fa6628`, since each pass rewrote its small segments; it now has 5 MB of random text on one shard.
+Another was not judged, since the distributor took up only a third of the request. And the case of the old node at first did not ask whether that had joined.
+
+| suspicion | why it is wrong, by the code |
+| --- | --- |
+| A node's request for a discard deletes the files of an attempt under way | It is taken only between two attempts, and the idle search keeps no files from one turn to the next |
+| A deposed distributor misleads an empty disk | The disk follows it, but its verdicts stay true, and the successor knows its term |
+| A new archive of the trail is taken for garbage | It is registered before its first byte, and the registry is read again after the confirmation |
+| A migration deletes a ledger whose bytes are only in the journal | A node follows no orders until its journal has been replayed |
+| One disk counts twice, under two names | A folder refuses any other address than its own |
+
+**Open.** Only a line in the manual guards a bookie's heap against a long retention under a steady feed, and that process also keeps the log.
+**Not tried:** over 32 nodes, where models are relayed, and a migration of over 30,000 mentions.
+
+### Why a restart of all nodes took so long
+
+Three earlier runs failed `progress` after one: by 126 and 176 s on the replica store, and by 182 s in seed 7301. This time the CPU time of every process was sampled each 2 s.
+
+| `lose-all-segments`, five nodes on six cores | until a distributor | until an epoch | CPU of the nodes | the cores were idle |
+| --- | --- | --- | --- | --- |
+| seed 7601, 15,000 mentions, quick compiler | 28 s | 40 s | 226 s | 5% |
+@7606CPU@
+
+Thirty JVMs start at once, and the cores are busy throughout, so nothing waits for a timeout or for the store.
+The failed runs had four cores, and shared them with a Maven build, a case or other work. With a third of four cores, 226 s of CPU take 170 s. That is an inference: their logs are gone, and they were not repeated.
+
+### The tests that changed
+
+These were read, and not run.
+
+| test | verdict |
+| --- | --- |
+| `BookieFaultsTest`, on a stream in place of a blob; `BlobFaultsTest` | As strict. Two assertions of the set-up went, that a read fails once all copies are gone. One test now waits for both reports of a loss, where the first had to bring both |
+| `StorageFaultsTest`, the two tests of a missed zone | **Less strict.** They use streams. No test on real nodes has a segment that misses a zone while all zones are up |
+| `StorageFaultsTest`, a write that is lost before its third disk | It loses a model in place of a segment, which has no znode any more. `disks-replaced-in-a-long-epoch` and the simulation cover segments |
+| the tests of deferred syncs, preferred bookies and `UnderReplicatedCount` | Deleted with their mechanisms |
+| `ClusterStorageTest`, a purge | It no longer asks that a cached copy of a newer blob stays. That costs a fetch, and no promise |
+| `replicas-take-over-ledgers`, `replicas-follow-the-nodes`, `restore-of-many-chunks`, `VoterFaultsTest`, `EpochLoopTest` | As strict. The first now begins with an older release |
+| `attackEveryPort`, `ResidentClusterTest`, `SalvageTest`, `ReplicaSimulation`, `SilentLeaderCheckTest` | Stricter: they add the replicas' port, splits, shared files, and a candidate that is cut off |
+| `ResidentEpochsTest` | Stricter by a split. It leaves out the new table of epochs' summaries, which has times, and so does not compare the totals in it |
+
+**P198 was weakened, and that is justified.** As first listed, it refused `--base` on a service that is not empty. No release had that refusal, and it contradicted P197.
+A mistaken `--base` now stores what a plain `ingest` would, and keeps the model, so nothing is lost.
+
+**P97 was weakened too,** by the grace for nodes that hold much. Their segments can have two copies for five minutes, where it was 30 s. The list says so.
