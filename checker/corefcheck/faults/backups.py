@@ -89,7 +89,7 @@ def restore_earlier_backup(injector: Injector) -> None:
     backup = history.of("backup")[-1]
     time.sleep(COPYING_SECONDS)
     last, access, feed = export(injector), _access(injector), _feed(injector, backup["epoch"])
-    restored = _restore_under_kills(injector, _target(injector))
+    restored = _restore_under_kills(injector, _target(injector), history.last_epoch)
 
     held, erased = {version.id: version for version in bodies_in(restored)}, erased_in(last)
     due = [v for write in history.acknowledged if write["end"] < backup["start"] for v in write["versions"]]
@@ -130,7 +130,7 @@ def restore_last_backup(injector: Injector) -> None:
     injector.expect("a backup is made", lambda: commands.output(injector, "backup", "--to", target))
     epoch = _newest(injector, target)["epoch"]
     before, access = export(injector, "--epoch", epoch), _access(injector)
-    restored = _restore_under_kills(injector, target)
+    restored = _restore_under_kills(injector, target, epoch)
 
     for kind in EXPORTED:
         probe("restore", lines(restored, kind) == lines(before, kind), f"the restored {kind} are the backup's")
@@ -142,9 +142,9 @@ def restore_last_backup(injector: Injector) -> None:
     probe("users", _access(injector) == access, "the users and tokens are the backup's")
 
 
-def _restore_under_kills(injector: Injector, target: Path) -> Path:
-    """Every node is destroyed first. Returns an export of the restored epoch."""
-    cluster, used = injector.cluster, injector.read("/v1/snapshots/latest")["epoch"]
+def _restore_under_kills(injector: Injector, target: Path, used: int) -> Path:
+    """Every node is destroyed first. `used` is the old service's last epoch. Returns an export of the restored epoch."""
+    cluster = injector.cluster
     for node in list(cluster.nodes):
         cluster.remove(node)
     cluster.removed.clear()
