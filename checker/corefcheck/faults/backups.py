@@ -143,7 +143,7 @@ def restore_last_backup(injector: Injector) -> None:
 
 
 def _restore_under_kills(injector: Injector, target: Path, used: int) -> Path:
-    """Every node is destroyed first. `used` is the old service's last epoch. Returns an export of the restored epoch."""
+    """Every node is destroyed first. `used` is the old service's last epoch. Returns the restored one's export."""
     cluster = injector.cluster
     for node in list(cluster.nodes):
         cluster.remove(node)
