@@ -58,6 +58,11 @@ class MentionChanges(AnalysisTest):
         self.record["gone"]["body"]["earliest"] = 2
         self.noticed_by(mention_changes.changes_are_kept)
 
+        self.record["write a b"]["external"] = True  # A base, which is due in epoch 2.
+        self.is_allowed()
+        self.record["gone"]["body"]["earliest"] = 3
+        self.noticed_by(mention_changes.changes_are_kept)
+
     def test_a_watchlist_that_misses_a_change_or_makes_one_up(self):
         for gained in ({}, {"e2": []}, {"e2": ["c"], "e1": ["a"]}):
             self.watch(**gained)

@@ -55,12 +55,14 @@ def a_long_span_is_the_sum_of_its_epochs(history: History) -> Iterator[Violation
 
 
 def changes_are_kept(history: History) -> Iterator[Violation]:
-    """No run is long enough for them to expire, and a restore or a salvage comes after the clients have stopped."""
+    """Only a first load may begin them anew. No run lets them expire, and restores come after the clients stop."""
+    base = history.with_due_epochs([write for write in history.writes if write.get("external")])
+    end_of_base = max((epoch for epoch, _ in base), default=0)
     kept_since = math.inf
     for exchange in history.requests("mention-changes"):
         if exchange["status"] == 200 and 0 < exchange["since"] < exchange["epoch"]:
             kept_since = min(kept_since, exchange["since"])
-        if exchange["status"] == 410 and exchange["body"].get("earliest", 0) > kept_since:
+        if exchange["status"] == 410 and exchange["body"].get("earliest", 0) > max(kept_since, end_of_base):
             yield Violation("changes", f"the changes after {kept_since} are gone: {exchange['body']}", exchange)
 
 
