@@ -1,6 +1,8 @@
 package coref.store.segment;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
@@ -13,6 +15,7 @@ import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 
 /**
@@ -22,6 +25,9 @@ import java.util.zip.CRC32C;
  * some later point of the thread, where nobody can know what failed. Nor is it a {@link
  * java.nio.channels.FileChannel}, which one interrupted reader would close for all. An asynchronous
  * channel ignores interrupts, and this one runs each read on the thread that asks.
+ *
+ * <p>A node with thousands of shards has more small files than a process may open. So once half of
+ * its descriptors are taken, a small file is read into memory, and closed at once.
  */
 public final class FileBytes implements SegmentBytes {
   /** Each thread keeps a native buffer as large as its largest read. */
@@ -29,14 +35,49 @@ public final class FileBytes implements SegmentBytes {
 
   private static final ExecutorService CALLER = new DirectExecutor();
 
+  private static final long PLENTY_OF_FILES =
+      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+          ? unix.getMaxFileDescriptorCount() / 2
+          : Long.MAX_VALUE;
+
+  private static final int SMALL_BYTES = 8 << 10;
+  private static final long MAX_LOADED_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
+  private static final AtomicLong openFiles = new AtomicLong();
+  private static final AtomicLong loadedBytes = new AtomicLong();
+
   private final AsynchronousFileChannel channel;
   private final long length;
   private volatile Path path;
 
+  /** The whole file, or null if it is read through the channel. */
+  private volatile ByteBuffer loaded;
+
   public FileBytes(Path file) throws IOException {
+    this(file, PLENTY_OF_FILES);
+  }
+
+  FileBytes(Path file, long plentyOfFiles) throws IOException {
     path = file;
     channel = AsynchronousFileChannel.open(file, Set.of(StandardOpenOption.READ), CALLER);
     length = channel.size();
+    if (openFiles.incrementAndGet() > plentyOfFiles
+        && length <= SMALL_BYTES
+        && loadedBytes.get() < MAX_LOADED_BYTES) {
+      load();
+    }
+  }
+
+  private void load() {
+    byte[] bytes = new byte[(int) length];
+    try {
+      read(0, bytes.length, bytes);
+    } catch (CorruptSegmentException e) {
+      return; // Its first reader meets the same failure, and knows where to get another copy.
+    }
+    close();
+    loaded = ByteBuffer.wrap(bytes);
+    loadedBytes.addAndGet(length);
   }
 
   public Path path() {
@@ -79,6 +120,11 @@ public final class FileBytes implements SegmentBytes {
   }
 
   private int read(ByteBuffer target, long from) {
+    ByteBuffer whole = loaded;
+    if (whole != null && from + target.remaining() <= length) {
+      whole.get((int) from, target.array(), target.position(), target.remaining());
+      return target.remaining();
+    }
     try {
       int read = channel.read(target, from).get();
       if (read < 0) {
@@ -93,7 +139,14 @@ public final class FileBytes implements SegmentBytes {
   }
 
   /** A read that is under way, or comes later, fails as if the file were corrupt. */
-  public void close() {
+  public synchronized void close() {
+    if (loaded != null) {
+      loaded = null;
+      loadedBytes.addAndGet(-length);
+    }
+    if (channel.isOpen()) {
+      openFiles.decrementAndGet();
+    }
     try {
       channel.close();
     } catch (IOException e) {
