@@ -375,6 +375,39 @@ final class ShardTest {
   }
 
   @Test
+  void aTierOfTheRecordIsMergedOnlyWithTheRoomForAllOfIt() throws IOException {
+    addLayers(InferenceTables.REDIRECTS, 50);
+    Compactor.CompactionLimits limits = limits(1, storedBytes() / 16);
+
+    epoch(0, limits.within(storedBytes() / 4, 0.1).betweenDays(), shard -> {});
+    assertThat(compactedBytes).isZero();
+    epoch(0, limits.within(storedBytes(), 0.1).betweenDays(), shard -> {});
+    assertThat(compactedBytes).isPositive();
+  }
+
+  @Test
+  void smallEpochsDoNotMakeTheMergesThatDaysHaveLeft() throws IOException {
+    addLayers(PACKED, 20);
+    long stored = storedBytes();
+
+    for (int i = 0; i < 8; i++) {
+      epoch(1, limits(10_000, stored / 16), shard -> shard.put(PACKED, freshKey(), row(1)));
+    }
+
+    assertThat(compactedBytes).isLessThan(stored / 4);
+  }
+
+  private void addLayers(Table table, int layers) throws IOException {
+    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
+    for (int i = 0; i < layers; i++) {
+      epoch(
+          1,
+          unmerged,
+          shard -> LongStream.range(0, 2000).forEach(k -> shard.put(table, freshKey(), row(100))));
+    }
+  }
+
+  @Test
   void aGenerationThatIsClearedIsDroppedWithoutWritingAnything() throws IOException {
     Table keys = InferenceTables.of(0).keys();
     for (int i = 0; i < 2; i++) {

@@ -30,14 +30,10 @@ public enum MergeTiming {
     };
   }
 
-  /** Whether merges may be owed after such an epoch. A day that adds no old segment owes none. */
+  /** Whether merges may be owed after such an epoch. One that adds no old segment owes none. */
   boolean leavesMerges(boolean owedBefore, Manifest built) {
     long bytesPerShard = built.report().bytesWritten() / built.sharding().shards();
-    return switch (this) {
-      case ORDINARY, HURRIED -> owedBefore;
-      case DEFERRED -> owedBefore || bytesPerShard >= CompactionLimits.DEFAULT.youngBytes();
-      case CATCHING_UP -> hasMerged(built);
-    };
+    return this == CATCHING_UP ? hasMerged(built) : owedBefore || bytesPerShard >= CompactionLimits.DEFAULT.youngBytes();
   }
 
   /** An epoch that only merges writes a few rows too, which are no reason for another. */
@@ -45,7 +41,8 @@ public enum MergeTiming {
     return this == CATCHING_UP ? hasMerged(built) : built.report().bytesWritten() > 0;
   }
 
-  private static boolean hasMerged(Manifest built) {
+  /** Whether the epoch has merged any old segments. */
+  public static boolean hasMerged(Manifest built) {
     return built.report().totals().getOrDefault(WriteSegmentsStage.COMPACTED_BYTES, 0L) > 0;
   }
 }

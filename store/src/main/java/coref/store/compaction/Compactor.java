@@ -70,6 +70,9 @@ public final class Compactor {
   /** Merging the record frees nothing, and what it replaces stays for the whole retention. */
   private static final int RECORD_RATIO_FACTOR = 3;
 
+  /** Over several epochs, the record may take the free space of so many families. */
+  private static final int RECORD_ROOM_FACTOR = 2;
+
   /** A day's epoch lets a tier grow to so many times its usual number of layers. */
   private static final int DAY_RATIO_FACTOR = 2;
 
@@ -378,10 +381,19 @@ public final class Compactor {
         MergePlan.due(layers, joining, without(slices, merges), false, ratio, limits.fileBytes);
     long room = limits.freeBytes - merges.stream().mapToLong(MergePlan::bytes).sum();
     List<MergePlan> deepestFirst = new MergeQueue(segments).deepestFirst(due);
-    if (!due.isEmpty()) {
+    if (!due.isEmpty() && canFinish(due)) {
       merges.addAll(withinBudget(deepestFirst, stagger(deepestFirst.get(0), budget), room));
     }
     return merges;
+  }
+
+  /**
+   * The record's files span all slices, so a tier of them is held twice until its last merge. One
+   * that was begun without the room to end would fill the disk for good.
+   */
+  private boolean canFinish(List<MergePlan> due) {
+    long bytes = due.stream().mapToLong(MergePlan::bytes).sum();
+    return family != TableFamily.RECORD || bytes / RECORD_ROOM_FACTOR <= limits.freeBytes;
   }
 
   /**
