@@ -356,7 +356,7 @@ final class ShardTest {
 
   @Test
   void onAFullDiskADayMergesOnlyOnceThatFreesMuch() throws IOException {
-    Compactor.CompactionLimits day = limits(1, 1 << 30).within(1 << 30, 0.1).forDay();
+    Compactor.CompactionLimits day = limits(1, 1 << 16).within(1 << 30, 0.1).forDay();
     long[] keys = LongStream.generate(this::freshKey).limit(8000).toArray();
     epoch(1, day, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(100))));
     long live = storedBytes();
