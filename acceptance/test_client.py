@@ -206,3 +206,18 @@ def test_the_mentions_of_a_frame_can_be_sent_again(service: Service) -> None:
     with unreliable(service, ["none", "503"]) as url, pytest.raises(Unavailable):
         Client(url, service.token, retry_for=0).ingest(mentions)
     assert [mention.id for mention in mentions] == ["b", "c"]
+
+
+def test_entities_are_merged_and_mentions_set_apart_by_one_decision_each(client: Client) -> None:
+    people = {"Osric Venn": "1931-01-05", "Talitha Quarmby": "1979-08-30"}
+    client.ingest(
+        [Mention(f"{name}{i}", "person", name, {"dob": born}) for name, born in people.items() for i in range(5)],
+        wait=True,
+    )
+    one, other = (client.entity(client.mention(f"{name}0").entity) for name in people)
+    assert sorted(client.merge(one, other).entities) == sorted([one.id, other.id])
+    eventually(lambda: client.entity(one.id).size == 10)
+    client.set_apart(client.entity(one.id), ["Osric Venn0"])
+    eventually(lambda: client.entity(one.id).size == 9)
+    listed = [(it.kind, it.status, it.bound, it.apart) for it in client.decisions(mention="Osric Venn1")]
+    assert listed == [("different", "held", 10, ["Osric Venn0"]), ("same", "contradicted", 10, [])]

@@ -114,6 +114,19 @@ def test_an_analyst_follows_a_suggestion_to_a_decision_that_ends_it(
     eventually(lambda: not list(client.suggestions(entity)))
 
 
+def test_an_analyst_accepts_a_suggestion_of_the_queue_with_one_press(page: Page, client: Client) -> None:
+    page.get_by_role("link", name="Review").click()
+    page.get_by_role("button", name="Merge").first.wait_for()
+    page.evaluate("window.confirm = () => true")
+    page.get_by_role("button", name="Merge").first.click()
+    expect(page.get_by_role("link", name="See the entity")).to_be_visible()
+    decision = next(client.decisions())
+    [merged] = {client.entity(id).id for id in decision.entities}
+    assert "different" not in [suggestion.kind for suggestion in client.suggestions(merged)]
+    client.revoke(decision.id)
+    eventually(lambda: client.entity(merged).size < decision.bound)
+
+
 def test_strictness_splits_entities_and_the_export_verifies(client: Client, service: Service, tmp_path: Path) -> None:
     before = client.snapshot().entities
     with pytest.raises(BadInput, match="from -4 to 8"):

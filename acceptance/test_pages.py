@@ -199,6 +199,33 @@ def test_same_says_so_when_it_moves_a_mention_and_merges_no_entities(
     expect(page.get_by_text("Their entities were not merged.")).to_be_visible()
     assert client.mention("hull1").entity != client.mention("bath1").entity
 
+    page.get_by_role("button", name="Merge their entities").click()
+    expect(page.get_by_text("24 mentions, as of epoch")).to_be_visible()
+    assert client.entity(client.mention("hull1").entity).size == 24
+
+
+def test_the_filings_that_do_not_belong_are_those_that_leave(page: Page, service: Service, client: Client) -> None:
+    attrs = {"birth_date": "1966-06-16", "identifier": "PW5520318"}
+    client.ingest([Mention(f"ely{i}", "person", "Godiva Thrale", attrs) for i in range(30)], wait=True)
+    sign_in(page, service, "compare?a=ely0&b=ely1")
+    page.get_by_role("button", name="Remove the first").click()
+    expect(page.get_by_text("are in different entities")).to_be_visible()
+    rest = client.entity(client.mention("ely1").entity)
+    assert rest.size == 29
+
+    page.goto(f"{service.url}/#/entity?id={rest.id}")
+    page.get_by_role("button", name="Does not belong").first.click()
+    page.get_by_role("link", name="Next").click()
+    expect(page.get_by_role("link", name="Previous")).to_be_visible()
+    page.get_by_role("button", name="Does not belong").first.click()
+    expect(page.get_by_text("2 filings marked")).to_be_visible()
+    page.get_by_role("button", name="Remove from this entity").click()
+    expect(page.locator(".heading")).to_contain_text("27 mentions")
+
+    page.get_by_role("link", name="Decisions").click()
+    page.locator("tr", has_text="29 mentions, as of").get_by_role("button", name="Revoke").click()
+    eventually(lambda: client.entity(rest.id).size == 29)
+
 
 def test_contradictory_decisions_are_shown_together(page: Page, service: Service, client: Client) -> None:
     client.ingest([Mention(id, "person", f"Crispin {id}") for id in ("Abernathy", "Zelenko")], wait=True)

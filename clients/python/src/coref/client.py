@@ -145,7 +145,30 @@ class Client(Analysis, Backups, Following, Review, Screening):
 
         `author` is for shared tokens. `reference` is a case number, which the audit trail keeps.
         """
-        ruling = {"kind": kind, "mentions": [a, b], "author": author, "note": note}
+        return self._decide({"kind": kind, "mentions": [a, b], "author": author, "note": note}, reference)
+
+    def merge(
+        self, a: Entity, b: Entity, *, author: str | None = None, note: str | None = None, reference: str | None = None
+    ) -> Decision:
+        """Rules that two entities are one. It is refused if either was merged or split since you fetched it."""
+        ruling = {"kind": "same", "epoch": min(a.epoch, b.epoch), "entities": [a.id, b.id]}
+        return self._decide(ruling | {"author": author, "note": note}, reference)
+
+    def set_apart(
+        self,
+        entity: Entity,
+        mentions: Iterable[str],
+        *,
+        author: str | None = None,
+        note: str | None = None,
+        reference: str | None = None,
+    ) -> Decision:
+        """Rules that the mentions with these ids are different from all the others that the entity has."""
+        apart = [mentions] if isinstance(mentions, str) else list(mentions)
+        ruling = {"kind": "different", "epoch": entity.epoch, "entity": entity.id, "apart": apart}
+        return self._decide(ruling | {"author": author, "note": note}, reference)
+
+    def _decide(self, ruling: Json, reference: str | None) -> Decision:
         body = json.dumps({key: value for key, value in ruling.items() if value is not None}).encode()
         query = {"reference": reference, "ticket": self._ticket("decisions")}
         return parse(Decision, self._transport.send("POST", "/v1/decisions", query, body).confirm("mentions"))

@@ -1,7 +1,7 @@
 // Two mentions side by side, and the analyst's decision on them.
 
-import { Problem, get, mayDecide, path, rule, user } from "./api.js";
-import { decisionTable, decisionsOn, takeEffect } from "./decisions.js";
+import { Problem, get, mayDecide, path } from "./api.js";
+import { decide, decisionButton, decisionTable, decisionsOn } from "./decisions.js";
 import { form, h, text } from "./dom.js";
 import { count, label } from "./format.js";
 import {
@@ -24,7 +24,9 @@ const entitiesBeforeSame = new Map();
 export async function compare({ a, b }) {
   if (!a || !b) throw new Problem(400, "A comparison needs two mentions.");
   const sides = await Promise.all([a, b].map((id) => get(path`mentions/${id}`)));
-  const decisions = (await decisionsOn(a)).filter(({ mentions }) => mentions.includes(b));
+  const [onFirst, onSecond] = await Promise.all([a, b].map(decisionsOn));
+  const shared = new Set(onSecond.map(({ id }) => id));
+  const decisions = onFirst.filter(({ id }) => shared.has(id));
   const together = sides[0].entity === sides[1].entity;
   const content = [
     heading("Are these the same?", `These two mentions are in ${together ? "one entity" : "different entities"}.`),
@@ -46,14 +48,18 @@ async function unmergedNotice(before) {
   const [first, second] = await Promise.all(before.map((id) => get(path`entities/${id}`, { limit: 1 })));
   if (first.id === second.id) return null;
   const described = ({ id, name, size }) => [entityLink(id, name), ` (${count(size, "mention")})`];
-  return notice(
+  const body = { kind: "same", epoch: Math.min(first.epoch, second.epoch), entities: [first.id, second.id] };
+  const outcome = h("div");
+  const warning = notice(
     "warning",
     "Their entities were not merged. ",
     described(first),
     " and ",
     described(second),
-    " are still separate: the evidence keeps other mentions apart.",
+    " are still separate: the evidence keeps other mentions apart. ",
+    decisionButton("Merge their entities", `Make one entity of these ${count(first.size + second.size, "mention")}?`, body, outcome),
   );
+  return [warning, outcome];
 }
 
 function sideBySide(sides) {
@@ -111,14 +117,20 @@ function decisionForm(sides) {
   const outcome = h("div");
   const mentions = sides.map(({ mention }) => mention.id);
   const entities = sides.map(({ entity }) => entity);
-  function submitted({ kind, note, reference }) {
-    if (kind === "same" && entities[0] !== entities[1]) entitiesBeforeSame.set(JSON.stringify(mentions), entities);
-    const body = { kind, mentions, author: user().name, note: note.trim() || undefined };
-    takeEffect(
-      () => rule("POST", "decisions", { body, query: { reference: reference || null } }),
-      ({ status }) => status !== "revoked",
-      outcome,
-    );
+  const epoch = Math.min(...sides.map((side) => side.epoch));
+  const removing = (side) => ({ kind: "different", epoch, entity: entities[side], apart: [mentions[side]] });
+  const bodies = {
+    same: { kind: "same", mentions },
+    different: { kind: "different", mentions },
+    merge: { kind: "same", epoch, entities },
+    first: removing(0),
+    second: removing(1),
+  };
+  const button = (value, caption, style) => h("button", { class: style, name: "choice", value }, caption);
+  const hint = (words) => h("p", { class: "muted small" }, words);
+  function submitted({ choice, note, reference }) {
+    if (choice === "same" && entities[0] !== entities[1]) entitiesBeforeSame.set(JSON.stringify(mentions), entities);
+    decide({ ...bodies[choice], note: note.trim() || undefined }, outcome, { reference });
   }
   return form(
     { class: "decide" },
@@ -131,13 +143,17 @@ function decisionForm(sides) {
       pattern: "[A-Za-z0-9._\\/:#\\-]{1,64}",
       title: "The audit trail keeps it for good. Letters, digits and ._/:#- without spaces",
     }),
-    h("button", { class: "primary", name: "kind", value: "same" }, "Same"),
-    h("button", { class: "primary against", name: "kind", value: "different" }, "Different"),
-    h(
-      "p",
-      { class: "muted small" },
-      "It binds these two mentions, not their entities, in every later snapshot until it is revoked. Whether other mentions follow is up to the evidence.",
-    ),
+    entities[0] === entities[1]
+      ? [
+          button("first", "Remove the first", "primary against"),
+          button("second", "Remove the second", "primary against"),
+          hint("That mention does not belong here. It leaves the entity, and the others stay."),
+        ]
+      : [button("merge", "Merge their entities", "primary"), hint("All mentions of both become one entity.")],
+    button("same", "Same"),
+    button("different", "Different"),
+    hint("These bind only the two mentions. Which of them moves, and whether others follow, is up to the evidence."),
+    hint("A decision holds in every later snapshot until it is revoked."),
     outcome,
   );
 }

@@ -3,9 +3,10 @@
 import { call, find, firstFilled, get, mayDecide, path, pause, rule, user } from "./api.js";
 import { address, fill, h, refresh, text } from "./dom.js";
 import { ago, count, label } from "./format.js";
-import { badge, card, code, empty, heading, mentionLink, notice, pager, table, tabs } from "./parts.js";
+import { badge, card, code, empty, entityLink, heading, mentionLink, notice, pager, table, tabs } from "./parts.js";
 
 const PAGE = 20;
+const LISTED_APART = 3;
 const POLL_MILLIS = 500;
 const TONES = { held: "good", contradicted: "danger", revoked: "plain" };
 
@@ -66,12 +67,8 @@ export async function decisionTable(list) {
   const names = new Map(ids.map((id, i) => [id, found[i]?.mention.name ?? id]));
   const outcome = h("div");
   const row = (decision) => [
-    h(
-      "strong",
-      {},
-      h("a", { href: address("compare", { a: decision.mentions[0], b: decision.mentions[1] }) }, label(decision.kind)),
-    ),
-    decision.mentions.map((id) => h("div", {}, mentionLink(id, names.get(id)), " ", code(id))),
+    h("strong", {}, h("a", { href: addressOf(decision) }, label(decision.kind))),
+    decision.entities ? boundBy(decision) : decision.mentions.map((id) => h("div", {}, mentionLink(id, names.get(id)), " ", code(id))),
     [
       text(decision.note),
       decision.also_made?.map(({ author, note, time }) =>
@@ -85,18 +82,33 @@ export async function decisionTable(list) {
   return [table(["Decision", "Mentions", "Note", "By", "Status", "#"], list.map(row)), outcome];
 }
 
+function addressOf({ id, entities, mentions: [a, b] }) {
+  return entities ? address("decisions", { id }) : address("compare", { a, b });
+}
+
+/** What a decision on whole entities is about. */
+export function boundBy({ kind, entities, as_of: epoch, bound, apart, apart_size: apartSize }) {
+  const [first, second] = entities.map((id) => entityLink(id, code(id)));
+  const scope = h("small", {}, `${count(bound, "mention")}, as of epoch ${epoch}`);
+  if (kind === "same") return ["All of ", first, " and ", second, scope];
+  const listed = apart.slice(0, LISTED_APART).map((id) => h("div", {}, mentionLink(id, code(id))));
+  return [listed, apartSize > listed.length && `and ${count(apartSize - listed.length, "other")} `, "apart from ", first, scope];
+}
+
 function signature({ author, time }) {
   return [text(author ?? "Unnamed"), h("small", { title: time }, ago(time))];
 }
 
-function standing({ id, status, in_force: inForce, contradicts, revoked }) {
-  const rivals = contradicts.length ? `against ${count(contradicts.length, "other")}` : "a person and a company, or a mention in quarantine";
+function standing({ id, status, in_force: inForce, contradicts, revoked, entities }) {
+  const obstacle = entities ? "some of its mentions are kept out" : "a person and a company, or a mention in quarantine";
+  const force = inForce ? "in force, " : entities ? "holds in part, " : "not in force, ";
+  const rivals = contradicts.length ? `against ${count(contradicts.length, "other")}` : obstacle;
   return [
     badge(TONES[status], status),
     revoked &&
       h("small", { title: revoked.time }, "by ", text(revoked.author ?? "someone unnamed"), ` ${ago(revoked.time)}`),
     status === "contradicted" &&
-      h("small", {}, inForce ? "in force, " : "not in force, ", h("a", { href: address("decisions", { id }) }, rivals)),
+      h("small", {}, force, h("a", { href: address("decisions", { id }) }, rivals)),
   ];
 }
 
@@ -113,8 +125,24 @@ function revokeButton({ id }, outcome) {
   return h("button", { class: "small", onclick }, "Revoke");
 }
 
+/** Makes the decision that the body of a request describes. */
+export function decide(body, outcome, { reference, shown }) {
+  takeEffect(
+    () => rule("POST", "decisions", { body: { ...body, author: user().name }, query: { reference: reference || null } }),
+    ({ status }) => status !== "revoked",
+    outcome,
+    shown,
+  );
+}
+
+/** Asks the question, and then decides. A reader gets no button. */
+export function decisionButton(caption, question, body, outcome, shown) {
+  const onclick = () => confirm(question) && decide(body, outcome, { shown });
+  return mayDecide() && h("button", { class: "small", onclick }, caption);
+}
+
 /** Sends a change to a decision, and shows the view again once a snapshot has it, if the user is still there. */
-export async function takeEffect(send, isShown, outcome) {
+export async function takeEffect(send, isShown, outcome, shown = refresh) {
   let id;
   try {
     ({ id } = await send());
@@ -125,7 +153,7 @@ export async function takeEffect(send, isShown, outcome) {
   fill(outcome, notice("good", "Saved. It takes effect with the next snapshot; you need not wait here."));
   for (let wait = POLL_MILLIS; outcome.isConnected; wait = Math.min(1.2 * wait, 10 * POLL_MILLIS)) {
     const decision = await find(path`decisions/${id}`).catch(() => null);
-    if (decision && isShown(decision) && outcome.isConnected) return refresh();
+    if (decision && isShown(decision) && outcome.isConnected) return shown();
     await pause(wait);
   }
 }

@@ -1,7 +1,7 @@
 // All that is known of one entity, on one page that can be printed.
 
 import { Problem, get, path } from "./api.js";
-import { decisionsOn } from "./decisions.js";
+import { boundBy, decisionsOn } from "./decisions.js";
 import { h, text } from "./dom.js";
 import { count, label, number } from "./format.js";
 import { linkTable, sampleNotice } from "./links.js";
@@ -63,7 +63,7 @@ async function decisionCard(mentions, size) {
   const found = (await Promise.all(mentions.map(({ id }) => decisionsOn(id)))).flat();
   const rows = [...new Map(found.map((decision) => [decision.id, decision])).values()].map((decision) => [
     label(decision.kind),
-    decision.mentions.map((id) => h("div", {}, code(id))),
+    decision.entities ? boundBy(decision) : decision.mentions.map((id) => h("div", {}, code(id))),
     decision.status,
     [text(decision.author), " ", decision.time.slice(0, 10)],
     text(decision.note),

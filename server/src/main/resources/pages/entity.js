@@ -6,6 +6,7 @@ import { address, fill, h, text } from "./dom.js";
 import { filing } from "./filing.js";
 import { count, label, number } from "./format.js";
 import { card, code, heading, inOrder, notice, pager, tabs } from "./parts.js";
+import { removal } from "./removal.js";
 import { suggestionsFor } from "./review.js";
 import { compareButton } from "./selection.js";
 
@@ -23,9 +24,10 @@ export async function entity(parameters) {
     get(path`entities/${id}`, { limit: PAGE, cursor, order }),
     find(path`entities/${id}/profile`),
   ]);
+  const removing = removal(page);
   const row = (mention) => {
     const why = h("a", { class: "button small", href: address("mention", { id: mention.id }) }, "Why here?");
-    return h("li", { "data-row": true }, filing(mention, why, compareButton(mention)));
+    return h("li", { "data-row": true }, filing(mention, why, compareButton(mention), removing.button(mention)));
   };
   const outcome = h("div");
   const content = [
@@ -51,6 +53,7 @@ export async function entity(parameters) {
       ),
       h("div", { class: "stack" }, profile && atAGlance(profile, page.epoch), suggestionsFor(page.id)),
     ),
+    removing.bar,
   ];
   return { title: page.name, epoch: page.epoch, content };
 }

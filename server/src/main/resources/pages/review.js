@@ -2,9 +2,10 @@
 
 import { firstFilled, get } from "./api.js";
 import { asPercent } from "./confidence.js";
-import { address, fill, h } from "./dom.js";
+import { decisionButton } from "./decisions.js";
+import { address, fill, h, refresh } from "./dom.js";
 import { count } from "./format.js";
-import { attributeList, badge, card, empty, entityLink, heading, pager } from "./parts.js";
+import { attributeList, badge, card, empty, entityLink, heading, notice, pager } from "./parts.js";
 
 const PAGE = 25;
 const REASONS = {
@@ -23,7 +24,7 @@ export async function review(parameters) {
       h("a", { class: "button", href: address("tuning") }, "Teach the model"),
     ),
     suggestions.length
-      ? card(null, rows(suggestions, 0), pager("review", parameters, suggestions.length, next))
+      ? card(null, rows(suggestions, page.epoch, 0), pager("review", parameters, suggestions.length, next))
       : empty("Nothing more to review", "The model has no further doubts about this snapshot."),
   ];
   return { title: "Review", epoch: page.epoch, content };
@@ -32,10 +33,10 @@ export async function review(parameters) {
 /** It fills itself, so that an entity's page does not wait for the model. */
 export function suggestionsFor(id) {
   const place = h("div", { class: "stack" });
-  function show({ suggestions }) {
+  function show({ suggestions, epoch }) {
     const section = (title, wanted) => {
       const some = suggestions.filter(({ kind }) => kind === wanted);
-      return some.length > 0 && card(title, rows(some, 1));
+      return some.length > 0 && card(title, rows(some, epoch, 1));
     };
     fill(place, section("Possibly the same", "same"), section("Possibly two", "different"));
   }
@@ -46,11 +47,27 @@ export function suggestionsFor(id) {
 }
 
 /** Leaves out so many of each suggestion's entities, which the page shows already. */
-function rows(suggestions, known) {
-  return h("ol", { class: "rows" }, suggestions.map((suggestion) => row(suggestion, known)));
+function rows(suggestions, epoch, known) {
+  return h("ol", { class: "rows" }, suggestions.map((suggestion) => row(suggestion, epoch, known)));
 }
 
-function row({ kind, entities, confidence, reason, mentions: [a, b], apart_size: apart }, known) {
+/** A very large cut lists only some of its mentions, so one press could not make it. */
+function acceptButton({ kind, entities, apart, apart_size: apartSize }, epoch, outcome, inQueue) {
+  // The queue is held at its epoch, so the row stays, and says what has become of it.
+  const shown = () => fill(outcome, notice("good", "Done. ", entityLink(entities[0].id, "See the entity")));
+  const ids = entities.map(({ id }) => id);
+  if (kind === "same") {
+    const question = `Make one entity of these ${count(entities[0].size + entities[1].size, "mention")}?`;
+    return decisionButton("Merge", question, { kind, epoch, entities: ids }, outcome, inQueue ? shown : refresh);
+  }
+  const question = `Take ${count(apartSize, "mention")} out of this entity?`;
+  const body = { kind, epoch, entity: ids[0], apart };
+  return apart.length === apartSize && decisionButton("Split", question, body, outcome, inQueue ? shown : refresh);
+}
+
+function row(suggestion, epoch, known) {
+  const { kind, entities, confidence, reason, mentions: [a, b], apart_size: apart } = suggestion;
+  const outcome = h("div");
   const claim = kind === "same" ? "The same" : `${count(apart, "mention")} of somebody else`;
   const described = (entity) => [
     h("div", {}, entityLink(entity.id, entity.name), h("span", { class: "muted" }, ` · ${count(entity.size, "mention")}`)),
@@ -63,8 +80,14 @@ function row({ kind, entities, confidence, reason, mentions: [a, b], apart_size:
       "header",
       {},
       h("span", {}, h("strong", {}, `${claim}: ${asPercent(confidence)} likely`), " ", REASONS[reason] && badge("warning", REASONS[reason])),
-      h("a", { class: "button small", href: address("compare", { a, b }) }, "Decide"),
+      h(
+        "span",
+        { class: "actions" },
+        acceptButton(suggestion, epoch, outcome, known === 0),
+        h("a", { class: "button small", href: address("compare", { a, b }) }, "Decide"),
+      ),
     ),
     entities.slice(known).map(described),
+    outcome,
   );
 }

@@ -4,6 +4,7 @@ import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
+import coref.inference.stages.bindings.BindingStages;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.ExtractConstrainedStage;
 import coref.inference.stages.decisions.RegroupConstrainedStage;
@@ -17,36 +18,58 @@ import java.util.List;
  * and after a salvage.
  */
 final class ConstraintEnforcer {
-  private ConstraintEnforcer() {}
+  private final FusingWorkers workers;
+  private final RoundContext context;
+  private final Counters totals;
+  private final List<Counters> rounds = new ArrayList<>();
+
+  private ConstraintEnforcer(FusingWorkers workers, RoundContext context, Counters totals) {
+    this.workers = workers;
+    this.context = context;
+    this.totals = totals;
+  }
 
   /**
    * Returns the counters of any further rounds.
    *
+   * @param rescoring of the generation that a refit is filling, or null
    * @param totals of the epoch's reading and dispatching; the decision store's counts are added
    */
-  static List<Counters> enforce(FusingWorkers workers, RoundContext context, Counters totals) {
-    List<Counters> rounds = new ArrayList<>();
+  static List<Counters> enforce(
+      FusingWorkers workers, RoundContext context, RoundContext rescoring, Counters totals) {
+    ConstraintEnforcer enforcer = new ConstraintEnforcer(workers, context, totals);
+    enforcer.store(rescoring);
+    Counters last = totals.get(DecisionStages.RECHECKED) > 0 ? enforcer.regroup() : totals;
+    while (last.get(DecisionStages.UNFINISHED) == 0) {
+      if (last.get(DecisionStages.STALE) > 0) {
+        DecisionStages.takeStaleDecisions(workers);
+        last = enforcer.regroup();
+      } else if (last.get(DecisionStages.TO_CHECK) > 0) {
+        last = BindingStages.check(workers, context, enforcer.rounds);
+        totals.add(last);
+      } else {
+        break;
+      }
+    }
+    return enforcer.rounds;
+  }
+
+  private void store(RoundContext rescoring) {
     long pending =
         totals.get(DecisionStages.DECISION_EVENTS)
             + totals.get(DecisionStages.RELEASED)
             + totals.get(CounterNames.ERASED);
     if (pending > 0) {
-      totals.add(DecisionStages.storeDecisions(workers));
+      Counters stored = DecisionStages.storeDecisions(workers);
+      stored.sums().forEach(totals::add);
+      if (stored.get(DecisionStages.REBOUND) > 0) {
+        totals.add(BindingStages.rebind(workers, context, rescoring, stored.payloads(), rounds));
+      }
     }
-    boolean stale =
-        totals.get(DecisionStages.RECHECKED) > 0
-            ? regroup(workers, context, totals, rounds)
-            : totals.get(DecisionStages.STALE) > 0;
-    while (stale) {
-      DecisionStages.takeStaleDecisions(workers);
-      stale = regroup(workers, context, totals, rounds);
-    }
-    return rounds;
   }
 
-  /** Returns whether this pass takes another batch. */
-  private static boolean regroup(
-      FusingWorkers workers, RoundContext context, Counters totals, List<Counters> rounds) {
+  /** Takes one batch of decided mentions. The counters say what is left. */
+  private Counters regroup() {
     Counters resolved = DecisionStages.resolveConstraints(workers, context);
     totals.add(resolved);
     workers.run(new ExtractConstrainedStage(context));
@@ -54,6 +77,6 @@ final class ConstraintEnforcer {
     // A round would mend the chains that are still in pieces by undoing the step.
     RoundContext search = unfinished ? context.withoutRounds() : context;
     rounds.addAll(Rounds.resample(workers, search, new RegroupConstrainedStage(context)));
-    return !unfinished && resolved.get(DecisionStages.STALE) > 0;
+    return resolved;
   }
 }

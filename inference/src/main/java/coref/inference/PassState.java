@@ -62,6 +62,34 @@ final class PassState {
         BlockingMode.INDEXING);
   }
 
+  /** For a stage in the generation that a refit is filling. Null if none is. */
+  RoundContext rescoring() {
+    return !model.is(ResolutionState.RefitPhase.RESCORING)
+        ? null
+        : new RoundContext(
+            epoch(),
+            0,
+            settings,
+            models,
+            model.refit().model().address(),
+            1 - model.generation(),
+            BlockingMode.RESCORING);
+  }
+
+  void addToRescoredScore(long gain) {
+    if (gain != 0) {
+      ResolutionState.RefitProgress refit = model.refit();
+      model =
+          model.withRefit(
+              new ResolutionState.RefitProgress(
+                  refit.phase(),
+                  refit.model(),
+                  refit.slice(),
+                  refit.score() + gain,
+                  refit.forPurge()));
+    }
+  }
+
   /** The corpus after the stages so far. */
   CorpusSize size() {
     return new CorpusSize(

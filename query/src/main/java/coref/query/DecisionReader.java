@@ -35,7 +35,8 @@ public final class DecisionReader {
 
   /** What has become of the decision, if it was ever made. */
   public CompletableFuture<Optional<DecisionState>> state(Decision decision) {
-    DecisionFilter filter = new DecisionFilter(decision.mentions(), null, HandleRange.ALL);
+    DecisionFilter filter =
+        new DecisionFilter(decision.subjects(), List.of(), null, HandleRange.ALL);
     return client
         .query(new DecisionsQuery(DecisionStore.FIRST_KEY, filter, Decision.Kind.values().length))
         .thenApply(
@@ -59,8 +60,21 @@ public final class DecisionReader {
         && (cursor.listing() != LISTING || cursor.position() > DecisionStore.LAST_KEY)) {
       throw PageCursor.refused();
     }
-    DecisionFilter filter =
-        new DecisionFilter(mention == null ? List.of() : List.of(mention), status, HandleRange.ALL);
+    if (mention == null) {
+      return page(new DecisionFilter(List.of(), List.of(), status, HandleRange.ALL), limit, cursor);
+    }
+    return client
+        .query(new DecisionsQuery.BindingsOf(mention))
+        .thenCompose(
+            subjects ->
+                page(
+                    new DecisionFilter(List.of(mention), subjects, status, HandleRange.ALL),
+                    limit,
+                    cursor));
+  }
+
+  private CompletableFuture<ResultPage<DecisionState>> page(
+      DecisionFilter filter, int limit, PageCursor cursor) {
     return client
         .query(
             new DecisionsQuery(
@@ -81,7 +95,10 @@ public final class DecisionReader {
 
   private CompletableFuture<List<String>> overruledPartners(
       String mention, PageCursor cursor, List<String> found) {
-    return page(mention, Status.CONTRADICTED, LINES, cursor)
+    return page(
+            new DecisionFilter(List.of(mention), List.of(), Status.CONTRADICTED, HandleRange.ALL),
+            LINES,
+            cursor)
         .thenCompose(
             page -> {
               page.items().stream()
@@ -103,7 +120,8 @@ public final class DecisionReader {
   public CompletableFuture<LineChunk> lines(HandleRange mentions, HandleRange rest) {
     return client
         .query(
-            new DecisionsQuery(rest.first(), new DecisionFilter(List.of(), null, mentions), LINES))
+            new DecisionsQuery(
+                rest.first(), new DecisionFilter(List.of(), List.of(), null, mentions), LINES))
         .thenApply(
             found -> {
               ByteArrayOutputStream lines = new ByteArrayOutputStream();

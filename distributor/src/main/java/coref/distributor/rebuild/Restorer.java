@@ -204,7 +204,7 @@ final class Restorer {
       }
       case CONFLICTS -> bodies.conflicts(staged);
       case SUPERSEDED -> bodies.superseded(staged);
-      case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE -> {
+      case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE, BINDINGS -> {
         workers.run(new RowImporter.SendRowsStage(kind, staged));
         return workers.run(new RowImporter.StoreRowsStage());
       }

@@ -14,6 +14,7 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
+import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.store.export.ExportFile;
@@ -21,8 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The two stages that store an export's assignments, redirects, decisions or quarantine, after its
- * mentions.
+ * The two stages that store an export's assignments, redirects, decisions, bindings or quarantine,
+ * after its mentions.
  */
 final class RowImporter {
   static final String BAD_ASSIGNMENTS = "bad_assignments";
@@ -52,6 +53,13 @@ final class RowImporter {
               .string(id)
               .string(in.string());
         }
+        case BINDINGS -> {
+          String id = in.string();
+          exchange
+              .send(MessageChannels.BOUND_MENTIONS, ShardLookup.keyOf(id))
+              .string(id)
+              .longs(in.longs());
+        }
         case REDIRECTS ->
             exchange.send(MessageChannels.IMPORTED_REDIRECTS, in.fixed64()).fixed64(in.fixed64());
         case DECISIONS ->
@@ -80,11 +88,20 @@ final class RowImporter {
       exchange.forEach(
           MessageChannels.IMPORTED_QUARANTINE,
           (key, in) -> quarantine(lookup.handleOf(in.string()), in.string(), shard));
+      exchange.forEach(
+          MessageChannels.BOUND_MENTIONS,
+          (key, in) -> bind(lookup.handleOf(in.string()), in.longs(), shard));
       List<DecisionState> states = new ArrayList<>();
       exchange.forEach(
           MessageChannels.IMPORTED_DECISION_STATES,
           (storeKey, in) -> states.add(DecisionState.fromRow(in.bytes())));
       counters.addPayload(new ByteWriter().varint(DecisionStages.restore(states, shard)).toBytes());
+    }
+
+    private static void bind(long handle, long[] ends, Shard shard) {
+      if (shard.get(InferenceTables.MENTIONS, handle) != null) {
+        MentionConstraints.putBindings(shard, handle, ends);
+      }
     }
 
     /** It is tried again at the next request for a retry, like any other. */

@@ -5,6 +5,7 @@ import coref.inference.schema.EntityIds;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
 import coref.model.Summary;
+import coref.model.factors.ConstraintFactor;
 import coref.model.tuning.Odds;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -91,7 +92,13 @@ public final class EntityCuts {
     if (sum.size() > others) {
       minority.flip(0, units.size());
     }
-    cuts.add(new Cut(minority, Math.min(sum.size(), others), whole.gainOfSubset(sum)));
+    cuts.add(new Cut(minority, Math.min(sum.size(), others), lossOf(sum)));
+  }
+
+  /** A "same" on entities has no term of the score, but holds as firmly as one on two mentions. */
+  private long lossOf(Summary part) {
+    long loss = whole.gainOfSubset(part);
+    return whole.mustStayWith(part) ? Math.max(loss, ConstraintFactor.WEIGHT) : loss;
   }
 
   private Summary sumOf(BitSet group) {
@@ -117,7 +124,7 @@ public final class EntityCuts {
             .mapToLong(Cut::loss)
             .min()
             .stream();
-    return ofStaying(odds, LongStream.concat(LongStream.of(whole.gainOfSubset(mention)), inGroup));
+    return ofStaying(odds, LongStream.concat(LongStream.of(lossOf(mention)), inGroup));
   }
 
   private static boolean holds(MoveUnit unit, long handle, long page) {

@@ -2,6 +2,7 @@ package coref.inference.schema;
 
 import coref.inference.dataflow.Table;
 import coref.inference.dataflow.Table.Kind;
+import java.util.List;
 
 /**
  * The tables of inference. Those that depend on the model come in two generations, so that a refit
@@ -99,6 +100,18 @@ public record InferenceTables(
 
   /** After a batch job: handle to a mention's confidence, in hundredths. No file ever has it. */
   public static final Table CONFIDENCES = new Table(57, "confidences", Kind.SCRATCH);
+
+  /** Handle to its ends of the decisions on entities that stand. */
+  public static final Table BINDINGS = new Table(54, "bindings", Kind.PACKED);
+
+  /** The numbers of the decisions on entities that this epoch has still to check, under a hash. */
+  public static final Table BINDINGS_TO_CHECK = new Table(55, "bindings to check", Kind.PACKED);
+
+  /** A hash of a decision's number to the number of each "same" on entities that it obstructs. */
+  public static final Table OBSTRUCTED = new Table(56, "obstructed", Kind.PACKED);
+
+  /** They belong to the record, though their ids lie among those of the query index. */
+  public static final List<Table> OF_BINDINGS = List.of(BINDINGS, BINDINGS_TO_CHECK, OBSTRUCTED);
 
   /** The two generations have the ids 16 to 23, 29 and 30. */
   public static InferenceTables of(int generation) {

@@ -28,6 +28,11 @@ public final class SubEntityCollapser {
 
   private static final int MAX_SUB_ENTITIES = 8;
 
+  /**
+   * Up to so many, entities that a "same" has joined share no sub-entity, so that it can be undone.
+   */
+  private static final int MAX_KEPT_APART = 16;
+
   /** Fewer than all, so that an entity {@linkplain #isFull is full} only if it is in doubt. */
   private static final int MAX_SEEDS = 6;
 
@@ -83,6 +88,9 @@ public final class SubEntityCollapser {
       SubEntity best = null;
       long most = subEntities.size() < MAX_SUB_ENTITIES ? MARGIN : Long.MIN_VALUE;
       for (SubEntity subEntity : subEntities) {
+        if (subEntities.size() < MAX_KEPT_APART && subEntity.summary.wasJoinedTo(unit.summary())) {
+          continue;
+        }
         long gain = subEntity.summary.gain(unit.summary());
         if (gain > most) {
           most = gain;

@@ -7,6 +7,7 @@ import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
+import coref.inference.schema.BucketLog;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.MessageChannels;

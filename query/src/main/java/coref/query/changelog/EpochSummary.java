@@ -1,6 +1,7 @@
 package coref.query.changelog;
 
 import coref.inference.dataflow.RowReader;
+import coref.inference.schema.BucketLog;
 import coref.inference.schema.IndexTables;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;

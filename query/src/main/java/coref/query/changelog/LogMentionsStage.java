@@ -5,8 +5,10 @@ import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.Assignment;
+import coref.inference.schema.BucketLog;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
+import coref.inference.schema.MentionLog;
 import coref.inference.schema.ShardLookup;
 import coref.store.changelog.ChangeLogState;
 

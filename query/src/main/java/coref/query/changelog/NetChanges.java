@@ -3,6 +3,7 @@ package coref.query.changelog;
 import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.MentionLog;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;

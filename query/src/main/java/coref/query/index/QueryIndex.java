@@ -43,7 +43,7 @@ public final class QueryIndex {
    * #BEHIND}. Unless that is 0, the epoch needs another {@link PassPosition#LAST} pass, which need
    * have no changes of its own.
    *
-   * @param logged whether the changes go into the {@link coref.query.changelog.MentionLog}
+   * @param logged whether the changes go into the {@link coref.inference.schema.MentionLog}
    * @param totals takes the counters that {@link ChangeLogState} reads
    */
   public static long update(

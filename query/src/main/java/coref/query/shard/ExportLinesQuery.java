@@ -13,6 +13,7 @@ import coref.model.codec.ByteWriter;
 import coref.model.mentions.MentionJson;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
+import coref.store.export.BindingLine;
 import coref.store.export.ExportFile;
 import java.io.ByteArrayOutputStream;
 
@@ -90,6 +91,7 @@ public record ExportLinesQuery(
       case SUPERSEDED -> InferenceTables.SUPERSEDED;
       case QUARANTINE -> InferenceTables.QUARANTINE;
       case ERASURES -> InferenceTables.ERASED;
+      case BINDINGS -> InferenceTables.BINDINGS;
       case DECISIONS -> throw new IllegalArgumentException("decisions are not divided by key");
     };
   }
@@ -97,6 +99,7 @@ public record ExportLinesQuery(
   private byte[] line(ShardLookup shard, long key, byte[] row) {
     return switch (file) {
       case ASSIGNMENTS -> columns(ShardLookup.idOf(row), shard.assignment(key).entity());
+      case BINDINGS -> new BindingLine(shard.idAt(key), new ByteReader(row).longs()).toBytes();
       case REDIRECTS -> columns(EntityIds.format(key), shard.successor(key));
       case QUARANTINE ->
           JsonNodeFactory.instance

@@ -331,6 +331,7 @@ class ClientTest {
             "assignments-00000.tsv",
             "decisions-00000.ndjson",
             "redirects-00000.tsv",
+            "bindings-00000.tsv",
             "conflicts-00000.ndjson",
             "superseded-00000.ndjson",
             "erasures-00000.ndjson",

@@ -73,17 +73,20 @@ class RestoreTest {
   static void export() throws Exception {
     try (GatewayFixture old = new GatewayFixture(source.resolve("data"), GatewayLimits.DEFAULT)) {
       String revised = GatewayFixture.mention("m1", "Ada King").replace("}", ",\"revision\":2}");
-      old.resolve(
-          GatewayFixture.mentions(0, 200)
-              + GatewayFixture.mention("\uFEFFodd", "Zed Odd")
-              + GatewayFixture.mention("m0", "Rival Body")
-              + GatewayFixture.mention("m1", "Rival Too")
-              + GatewayFixture.mention("erased", "Rival Body")
-              + revised);
+      long first =
+          old.resolve(
+              GatewayFixture.mentions(0, 200)
+                  + GatewayFixture.mention("\uFEFFodd", "Zed Odd")
+                  + GatewayFixture.mention("m0", "Rival Body")
+                  + GatewayFixture.mention("m1", "Rival Too")
+                  + GatewayFixture.mention("erased", "Rival Body")
+                  + revised);
       for (int i = 10; i < 30; i += 2) {
         decide(old, "same", "m" + i, "m" + (i + 1));
       }
       decide(old, "different", "m10", "m11");
+      EntityDecisionEndpointsTest.decide(
+          old.client(), EntityDecisionEndpointsTest.same(old.client(), first, "m150", "m151"));
       old.client().delete("/v1/decisions/" + decide(old, "different", "m40", "m41"));
       old.client().erase("erased");
       old.resolve(GatewayFixture.mention("last", "Grace Hopper"));

@@ -260,6 +260,32 @@ class SalvageTest {
     assertThatSendingAgainMendsIt();
   }
 
+  /** Shard 0 has the decisions themselves. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aDecisionOnEntitiesGoesOnWithItsSurvivorsAndIsListed(int shard) throws Exception {
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    long epoch = fixture.resolve(people("m", 1, 3));
+    String id =
+        EntityDecisionEndpointsTest.decide(
+            fixture.client(),
+            EntityDecisionEndpointsTest.same(fixture.client(), epoch, "large0", "m90"));
+    fixture.resolve(people("m", 1, 3));
+    fixture.close();
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      newest = files.pointer().latest();
+    }
+    lose(shard, segment -> segment.family() == TableFamily.RECORD);
+
+    List<List<String>> list = salvage();
+    int left = ExportContents.from(fixture.client(), folder).lines(ExportFile.BINDINGS).size();
+    assertThat(left).isBetween(LARGE / 2, LARGE - 1);
+    assertThat(lines(list, "entity-decision"))
+        .containsExactly(List.of("entity-decision", id, "" + left));
+    assertThat(fixture.get("/v1/decisions/" + id).json().path("bound").asInt()).isEqualTo(left);
+    assertThat(statusOf(id)).isEqualTo("held");
+  }
+
   @Test
   void aPurgeKeepsTheListOfLossesAndSaysSoIfThatIsLostToo() throws Exception {
     lose(1, segment -> segment.family() == TableFamily.RECORD);

@@ -3,6 +3,7 @@ package coref.store.export;
 import coref.inference.dataflow.Sharding;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.Hashes;
+import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -80,6 +81,14 @@ final class AssignmentCheck {
                             constraints.add(
                                 Hashes.of(id),
                                 out -> out.string(id).fixed64(decision.constraintEnd(id)))));
+    // After the other ends, as a mention's list has them.
+    export.readBindings(
+        line -> {
+          for (long entry : ConstraintFactor.withBindings(new long[0], line.ends())) {
+            constraints.add(
+                Hashes.of(line.mention()), out -> out.string(line.mention()).fixed64(entry));
+          }
+        });
     constraints.finish();
     return digest;
   }

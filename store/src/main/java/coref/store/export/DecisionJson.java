@@ -35,6 +35,10 @@ public final class DecisionJson {
     ObjectNode json = ExportFolder.JSON.createObjectNode();
     json.put("id", decision.id()).put("kind", decision.kind().label());
     decision.mentions().forEach(json.putArray("mentions")::add);
+    if (decision.isOnEntities()) {
+      json.put("as_of", decision.epoch());
+      decision.entities().forEach(json.putArray("entities")::add);
+    }
     return putAttribution(json, attribution);
   }
 
@@ -42,6 +46,12 @@ public final class DecisionJson {
     ObjectNode json = of(state.decision(), state.made());
     json.put("status", state.status().label()).put("in_force", state.inForce());
     state.contradicts().stream().map(Decision::id).forEach(json.putArray("contradicts")::add);
+    if (state.decision().isOnEntities()) {
+      DecisionState.Extent extent = state.extent();
+      json.put("bound", extent.mentions()).put("apart_size", extent.apartSize());
+      extent.apart().forEach(json.putArray("apart")::add);
+      json.put("notes_erased", extent.erased());
+    }
     for (Attribution other : state.alsoMade()) {
       putAttribution(json.withArrayProperty("also_made").addObject(), other);
     }
@@ -107,7 +117,12 @@ public final class DecisionJson {
         revoked,
         json.path("in_force").asBoolean(),
         contradicts,
-        others);
+        others,
+        new DecisionState.Extent(
+            json.path("bound").asLong(),
+            json.path("apart_size").asLong(),
+            json.path("apart").valueStream().map(JsonNode::asText).toList(),
+            json.path("notes_erased").asBoolean()));
   }
 
   private static Attribution parseAttribution(JsonNode json, long ticket) {
@@ -146,8 +161,15 @@ public final class DecisionJson {
     throw notADecision();
   }
 
+  /** The decision of a line of an export. */
+  static Decision parseDecision(JsonNode json) {
+    return json.has("as_of")
+        ? Decision.withId(json.path("id").asText()).orElseThrow(DecisionJson::notADecision)
+        : parsePair(json);
+  }
+
   /** The object's "kind" and "mentions". */
-  public static Decision parseDecision(JsonNode json) {
+  public static Decision parsePair(JsonNode json) {
     JsonNode ids = json.path("mentions");
     if (ids.size() != 2 || !ids.path(0).isTextual() || !ids.path(1).isTextual()) {
       throw new BadInputException("\"mentions\" is not a list of two ids; give two, in quotes");

@@ -21,7 +21,11 @@ public enum ExportFile {
   /** Each revision that a higher one replaced. */
   SUPERSEDED("ndjson"),
   /** The "id" of each mention in quarantine, and the "error" that put it there. */
-  QUARANTINE("ndjson");
+  QUARANTINE("ndjson"),
+  /**
+   * A mention's id, a tab, and its ends of decisions on entities, in hexadecimal and with commas.
+   */
+  BINDINGS("tsv");
 
   /** The kinds that every export has. They share one digest, and each later kind has its own. */
   public static final List<ExportFile> FIRST = List.of(MENTIONS, ASSIGNMENTS, DECISIONS);

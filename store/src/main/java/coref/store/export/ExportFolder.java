@@ -291,6 +291,12 @@ public record ExportFolder(Path folder) {
     return digest[0];
   }
 
+  void readBindings(Consumer<BindingLine> consumer) throws IOException {
+    for (Path file : files(ExportFile.BINDINGS)) {
+      readLines(file, line -> consumer.accept(BindingLine.parse(line.bytes())));
+    }
+  }
+
   /** Returns the file's share of the digest. */
   static long readMentions(Path file, Consumer<Mention> consumer) throws IOException {
     long[] digest = {0};

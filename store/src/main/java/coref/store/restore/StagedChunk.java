@@ -11,6 +11,7 @@ import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.store.BlobStore;
+import coref.store.export.BindingLine;
 import coref.store.export.DecisionJson;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
@@ -115,6 +116,10 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
       case ASSIGNMENTS -> {
         String[] columns = columns(line);
         out.string(columns[0]).fixed64(entity(columns[1]));
+      }
+      case BINDINGS -> {
+        BindingLine bound = BindingLine.parse(line.bytes());
+        out.string(bound.mention()).longs(bound.ends());
       }
       case REDIRECTS -> {
         String[] columns = columns(line);

@@ -1,5 +1,6 @@
 package coref.store.snapshot;
 
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.store.log.LogEntry;
@@ -59,7 +60,22 @@ public record RecentOrders(String packed) {
 
   /** By ticket, so that no decision stays longer than its revocation. Erasures come last. */
   private static List<LogEntry> inOrder(List<LogEntry> entries) {
-    return entries.stream().sorted(Comparator.comparingLong(RecentOrders::rank)).toList();
+    return entries.stream()
+        .map(RecentOrders::shortened)
+        .sorted(Comparator.comparingLong(RecentOrders::rank))
+        .toList();
+  }
+
+  /** Without the mentions that a decision sets apart, which may be many. */
+  private static LogEntry shortened(LogEntry entry) {
+    LogEntry[] kept = {entry};
+    entry.forEach(
+        tombstone -> {},
+        event ->
+            kept[0] =
+                LogEntry.of(
+                    new DecisionEvent(event.decision(), event.revokes(), event.attribution())));
+    return kept[0];
   }
 
   private static long rank(LogEntry entry) {

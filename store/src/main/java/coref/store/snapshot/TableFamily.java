@@ -4,6 +4,7 @@ import coref.inference.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Tables that share files. Those that are outdated together are kept together, so that they are
@@ -25,13 +26,15 @@ public enum TableFamily {
   DIRECTORY;
 
   private static final int FIRST_OF_DIRECTORY = 32;
-  private static final long OF_THE_PAST =
-      IndexTables.OF_THE_PAST.stream().mapToLong(table -> 1L << table.id()).sum();
+  private static final long FURTHER_OF_RECORD =
+      Stream.concat(IndexTables.OF_THE_PAST.stream(), InferenceTables.OF_BINDINGS.stream())
+          .mapToLong(table -> 1L << table.id())
+          .sum();
   private static final List<TableFamily> ALL = List.of(values());
 
   /** The family of the table with this id. */
   public static TableFamily of(int table) {
-    if (table >= FIRST_OF_DIRECTORY && (OF_THE_PAST >>> table & 1) == 0) {
+    if (table >= FIRST_OF_DIRECTORY && (FURTHER_OF_RECORD >>> table & 1) == 0) {
       return DIRECTORY;
     }
     return isOfGeneration(table, 0)

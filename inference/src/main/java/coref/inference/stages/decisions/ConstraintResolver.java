@@ -3,7 +3,11 @@ package coref.inference.stages.decisions;
 import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
 import coref.model.Decision;
 import coref.model.Decision.Kind;
+import coref.model.factors.Bindings;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +31,10 @@ final class ConstraintResolver {
   /** For the root of each group, the "different" decisions on its mentions. */
   private final List<List<Decision>> cannotLinks = new ArrayList<>();
 
+  /** For the root of each group, its mentions' ends of each "different" on an entity. */
+  private final List<LongSet> sides = new ArrayList<>();
+
+  private final DecisionStore store;
   private final Set<Decision> overruled = new HashSet<>();
   private final Map<Decision, List<Decision>> against = new HashMap<>();
 
@@ -34,12 +42,16 @@ final class ConstraintResolver {
    * @param mentions with each one, all that a "same" joins to it
    * @param decisions all that stand on them, the oldest first
    */
-  ConstraintResolver(List<LocatedMention> mentions, List<Decision> decisions) {
+  ConstraintResolver(List<LocatedMention> mentions, List<Decision> decisions, DecisionStore store) {
+    this.store = store;
     this.mentions = mentions;
     this.groups = new UnionFind(mentions.size());
     for (LocatedMention mention : mentions) {
       numbers.put(mention.id(), cannotLinks.size());
       cannotLinks.add(new ArrayList<>(0));
+      sides.add(
+          LongOpenHashSet.toSet(
+              Arrays.stream(mention.bindings()).filter(end -> !Bindings.isOfSame(end))));
     }
     List<Decision> same = new ArrayList<>();
     List<Decision> different = new ArrayList<>();
@@ -86,6 +98,14 @@ final class ConstraintResolver {
         return;
       }
     }
+    for (long end : sides.get(few)) {
+      if (sides.get(many).contains(Bindings.otherSide(end))) {
+        overruled.add(same);
+        store.withEnd(end).ifPresent(fence -> list(same, fence.getValue().decision()));
+        return;
+      }
+    }
+    sides.get(many).addAll(sides.set(few, LongSet.of()));
     cannotLinks.get(many).addAll(cannotLinks.set(few, List.of()));
     groups.union(few, many);
   }

@@ -3,14 +3,28 @@ package coref.inference.stages.decisions;
 import coref.model.Decision;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** One request to make a decision, or to revoke it, as the log holds it. */
-public record DecisionEvent(Decision decision, boolean revokes, Attribution attribution) {
+/**
+ * One request to make a decision, or to revoke it, as the log holds it.
+ *
+ * @param apart the mentions that a "different" on an entity sets apart.
+ */
+public record DecisionEvent(
+    Decision decision, boolean revokes, Attribution attribution, List<String> apart) {
+  /** The copy for a salvage has no room for more of the ids that are set apart. */
+  private static final int MAX_KEPT_BYTES = 16 << 10;
+
+  public DecisionEvent(Decision decision, boolean revokes, Attribution attribution) {
+    this(decision, revokes, attribution, List.of());
+  }
+
   /**
    * Who asked, and when.
    *
@@ -20,6 +34,10 @@ public record DecisionEvent(Decision decision, boolean revokes, Attribution attr
    */
   public record Attribution(long ticket, long time, String author, String note) {
     public static final Attribution NONE = new Attribution(0, 0, "", "");
+
+    Attribution withoutNote() {
+      return new Attribution(ticket, time, author, "");
+    }
 
     void writeTo(ByteWriter out) {
       out.varint(ticket).signed(time).string(author).string(note);
@@ -42,16 +60,41 @@ public record DecisionEvent(Decision decision, boolean revokes, Attribution attr
 
   /** The same without its author and note, as it is kept for a salvage. */
   public DecisionEvent withoutText() {
+    boolean fits =
+        apart.stream().mapToLong(id -> id.getBytes(StandardCharsets.UTF_8).length + 1).sum()
+            <= MAX_KEPT_BYTES;
     return new DecisionEvent(
-        decision, revokes, new Attribution(attribution.ticket, attribution.time, "", ""));
+        decision,
+        revokes,
+        new Attribution(attribution.ticket, attribution.time, "", ""),
+        fits ? apart : List.of());
+  }
+
+  /**
+   * Whether it makes a "different" on an entity, but is a copy that lacks the mentions set apart.
+   */
+  public boolean isIncomplete() {
+    return !revokes
+        && decision.isOnEntities()
+        && decision.kind() == Decision.Kind.DIFFERENT
+        && apart.isEmpty();
   }
 
   public void writeTo(ByteWriter out) {
     decision.writeTo(out);
     attribution.writeTo(out.varint(revokes ? 1 : 0));
+    if (decision.isOnEntities()) {
+      out.varint(apart.size());
+      apart.forEach(out::string);
+    }
   }
 
   public static DecisionEvent readFrom(ByteReader in) {
-    return new DecisionEvent(Decision.readFrom(in), in.varint() == 1, Attribution.readFrom(in));
+    Decision decision = Decision.readFrom(in);
+    return new DecisionEvent(
+        decision,
+        in.varint() == 1,
+        Attribution.readFrom(in),
+        Stream.generate(in::string).limit(decision.isOnEntities() ? in.count() : 0).toList());
   }
 }

@@ -43,6 +43,12 @@ public final class DecisionStages {
    */
   public static final String UNFINISHED = "unfinished_steps";
 
+  /** Decisions on entities that begin or cease to stand. */
+  public static final String REBOUND = "entity_decisions";
+
+  /** Positive if the {@link BindingQueue} has decisions to check. */
+  public static final String TO_CHECK = "bindings_to_check";
+
   /** The change in the number of decisions that stand. */
   public static final String ACTIVE = "decisions";
 
@@ -104,8 +110,21 @@ public final class DecisionStages {
     return counters;
   }
 
-  /** Counts {@link #STALE} on one shard. */
+  /** Has one later batch of this epoch regroup these mentions. For the decision store's shard. */
+  public static void markStale(List<String> mentions, Shard shard) {
+    if (!mentions.isEmpty()) {
+      RecheckStaleDecisionsStage.markStale(mentions, shard);
+    }
+  }
+
+  /** Counts {@link #STALE} and {@link #TO_CHECK} on one shard. */
   public static void countStale(Shard shard, Counters counters) {
+    shard.scan(
+        InferenceTables.BINDINGS_TO_CHECK,
+        (key, row) -> {
+          counters.add(TO_CHECK, 1);
+          return false;
+        });
     shard.scan(
         InferenceTables.STALE_DECISIONS,
         (key, row) -> {

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What has become of a decision.
@@ -22,6 +23,7 @@ import java.util.Set;
  * @param contradicts some of the decisions that it cannot hold together with
  * @param others the decision events besides {@code made} and {@code revoked}, by ticket. Of the
  *     older ones, only those are kept that have an author or a note of their own
+ * @param extent what a decision on entities binds
  */
 public record DecisionState(
     Decision decision,
@@ -30,7 +32,35 @@ public record DecisionState(
     Attribution revoked,
     boolean inForce,
     List<Decision> contradicts,
-    List<DecisionEvent> others) {
+    List<DecisionEvent> others,
+    Extent extent) {
+  /**
+   * The mentions that a decision on entities binds, or bound until it was revoked.
+   *
+   * @param apartSize how many of them it sets apart
+   * @param apart the ids of the first of those
+   * @param erased whether one was erased or lost. Then no note is kept, since it may describe that
+   *     one
+   */
+  public record Extent(long mentions, long apartSize, List<String> apart, boolean erased) {
+    public static final Extent NONE = new Extent(0, 0, List.of(), false);
+    public static final int MAX_LISTED = 100;
+
+    private void writeTo(ByteWriter out) {
+      out.varint(mentions).varint(apartSize).varint(apart.size());
+      apart.forEach(out::string);
+      out.varint(erased ? 1 : 0);
+    }
+
+    private static Extent readFrom(ByteReader in) {
+      return new Extent(
+          in.varint(),
+          in.varint(),
+          Stream.generate(in::string).limit(in.count()).toList(),
+          in.varint() == 1);
+    }
+  }
+
   /** So many of the newest events are all kept, for those that arrive out of order. */
   private static final int RECENT_EVENTS = 32;
 
@@ -48,7 +78,7 @@ public record DecisionState(
       Attribution revoked,
       boolean inForce,
       List<Decision> contradicts) {
-    this(decision, made, lastMade, revoked, inForce, contradicts, List.of());
+    this(decision, made, lastMade, revoked, inForce, contradicts, List.of(), Extent.NONE);
   }
 
   public enum Status {
@@ -68,10 +98,20 @@ public record DecisionState(
 
   /** The same with these events. If they revoke it or make it anew, its verdict is forgotten. */
   DecisionState after(List<DecisionEvent> arrived) {
-    DecisionState after = apply(arrived);
+    DecisionState after = apply(arrived.stream().map(this::asKept).toList());
+    if (decision.isOnEntities() && !after.isActive() && !after.isOrphaned()) {
+      // It binds no mention any more, so no erasure would find its notes.
+      after = after.withoutNotes();
+    }
     return after.isActive() != isActive() || after.made.ticket() > made.ticket()
         ? after.withOutcome(after.isActive(), List.of())
         : after;
+  }
+
+  private DecisionEvent asKept(DecisionEvent event) {
+    Attribution attribution = event.attribution();
+    return new DecisionEvent(
+        decision, event.revokes(), extent.erased ? attribution.withoutNote() : attribution);
   }
 
   /** The outcome depends on the events' tickets, and not on the order in which they come. */
@@ -117,7 +157,8 @@ public record DecisionState(
         revocation == null ? Attribution.NONE : revocation.attribution(),
         inForce,
         contradicts,
-        events);
+        events,
+        extent);
   }
 
   private static boolean isBefore(DecisionEvent one, DecisionEvent other) {
@@ -171,11 +212,36 @@ public record DecisionState(
         all.set(i, part.others.get(i));
       }
     }
-    return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts, all);
+    return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts, all, extent);
   }
 
-  DecisionState withOutcome(boolean inForce, List<Decision> contradicts) {
-    return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts, others);
+  public DecisionState withOutcome(boolean inForce, List<Decision> contradicts) {
+    return new DecisionState(
+        decision, made, lastMade, revoked, inForce, contradicts, others, extent);
+  }
+
+  public DecisionState with(Extent extent) {
+    return new DecisionState(
+        decision, made, lastMade, revoked, inForce, contradicts, others, extent);
+  }
+
+  /** A decision on entities goes on without a mention that is erased or lost, but keeps no note. */
+  public DecisionState afterErasure() {
+    return withoutNotes().with(new Extent(extent.mentions, extent.apartSize, extent.apart, true));
+  }
+
+  private DecisionState withoutNotes() {
+    return new DecisionState(
+        decision,
+        made.withoutNote(),
+        lastMade,
+        revoked.withoutNote(),
+        inForce,
+        contradicts,
+        others.stream()
+            .map(one -> new DecisionEvent(decision, one.revokes(), one.attribution().withoutNote()))
+            .toList(),
+        extent);
   }
 
   /** Whether anybody has made it. A revocation can overtake the decision event that did. */
@@ -189,7 +255,7 @@ public record DecisionState(
   }
 
   /** Revoked by coref, since a mention is lost. That cannot be erased, so no note on it stays. */
-  DecisionState orphaned() {
+  public DecisionState orphaned() {
     Attribution attribution = new Attribution(lastMade, made.time(), "coref", LOST);
     return withoutText()
         .apply(List.of(new DecisionEvent(decision, true, attribution)))
@@ -217,7 +283,8 @@ public record DecisionState(
         new DecisionEvent(decision, true, revoked).withoutText().attribution(),
         inForce,
         contradicts,
-        others.stream().map(DecisionEvent::withoutText).toList());
+        others.stream().map(DecisionEvent::withoutText).toList(),
+        extent);
   }
 
   public byte[] toRow() {
@@ -229,6 +296,9 @@ public record DecisionState(
     if (!others.isEmpty()) {
       out.varint(others.size());
       others.forEach(one -> one.attribution().writeTo(out.varint(one.revokes() ? 1 : 0)));
+    }
+    if (decision.isOnEntities()) {
+      extent.writeTo(out);
     }
     contradicts.forEach(other -> other.writeTo(out));
     return out.toBytes();
@@ -245,11 +315,12 @@ public record DecisionState(
     for (int left = (flags & HAS_OTHERS) == 0 ? 0 : in.count(); left > 0; left--) {
       others.add(new DecisionEvent(decision, in.varint() == 1, Attribution.readFrom(in)));
     }
+    Extent extent = decision.isOnEntities() ? Extent.readFrom(in) : Extent.NONE;
     List<Decision> contradicts = new ArrayList<>(0);
     while (in.hasMore()) {
       contradicts.add(Decision.readFrom(in));
     }
     return new DecisionState(
-        decision, made, lastMade, revoked, (flags & IN_FORCE) != 0, contradicts, others);
+        decision, made, lastMade, revoked, (flags & IN_FORCE) != 0, contradicts, others, extent);
   }
 }

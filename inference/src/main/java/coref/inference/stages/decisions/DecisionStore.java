@@ -3,10 +3,12 @@ package coref.inference.stages.decisions;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Sharding;
 import coref.inference.schema.InferenceTables;
+import coref.model.Decision;
 import coref.model.codec.ByteReader;
 import coref.model.codec.Hashes;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Reads the decisions. People make them, so they are few, and one shard has them all: a chain of
@@ -35,11 +37,16 @@ public record DecisionStore(RowReader rows) {
     Map<Long, DecisionState> states = new LinkedHashMap<>();
     for (long key : keysOn(mention)) {
       DecisionState state = state(key);
-      if (state.decision().mentions().contains(mention)) {
+      if (state.decision().subjects().contains(mention)) {
         states.put(key, state);
       }
     }
     return states;
+  }
+
+  /** The decision on entities that has this end, and its key. */
+  public Optional<Map.Entry<Long, DecisionState>> withEnd(long end) {
+    return statesOn(Decision.subjectOf(end)).entrySet().stream().findAny();
   }
 
   /** The keys of all decision states on the mention, and perhaps of others, ascending. */

@@ -9,10 +9,11 @@ import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Writes the {@link DecisionStore}, and counts how its counts change. */
-final class DecisionStoreWriter {
+public final class DecisionStoreWriter {
   private final DecisionStore store;
   private final Shard shard;
   private final Counters counters;
@@ -23,14 +24,14 @@ final class DecisionStoreWriter {
    */
   private final Map<Long, LongSortedSet> lists = new HashMap<>();
 
-  DecisionStoreWriter(Shard shard, Counters counters) {
+  public DecisionStoreWriter(Shard shard, Counters counters) {
     this.store = new DecisionStore(shard);
     this.shard = shard;
     this.counters = counters;
   }
 
   /** Before {@link #finish}, it lists no new decision state under its mentions. */
-  DecisionStore store() {
+  public DecisionStore store() {
     return store;
   }
 
@@ -66,10 +67,10 @@ final class DecisionStoreWriter {
   }
 
   private void list(long key, Decision decision) {
-    decision.mentions().forEach(mention -> listOf(mention).add(key));
+    decision.subjects().forEach(mention -> listOf(mention).add(key));
   }
 
-  void replace(long key, DecisionState before, DecisionState after) {
+  public void replace(long key, DecisionState before, DecisionState after) {
     shard.put(InferenceTables.DECISION_STATES, key, after.toRow());
     count(key, before, after);
   }
@@ -90,15 +91,18 @@ final class DecisionStoreWriter {
     lists.clear();
   }
 
-  private void delete(long key, DecisionState state) {
+  public void delete(long key, DecisionState state) {
     shard.delete(InferenceTables.DECISION_STATES, key);
     shard.delete(InferenceTables.STALE_DECISIONS, key);
     count(key, state, DecisionState.none(state.decision()));
-    state.decision().mentions().forEach(id -> listOf(id).remove(key));
+    state.decision().subjects().forEach(id -> listOf(id).remove(key));
   }
 
   private void count(long key, DecisionState before, DecisionState after) {
     counters.add(DecisionStages.ACTIVE, Boolean.compare(after.isActive(), before.isActive()));
+    if (before.isActive() && !after.isActive()) {
+      new BindingQueue(shard).wake(before.decision().number());
+    }
     int contradicted =
         Boolean.compare(
             after.status() == Status.CONTRADICTED, before.status() == Status.CONTRADICTED);
@@ -110,7 +114,7 @@ final class DecisionStoreWriter {
     }
   }
 
-  void finish() {
+  public void finish() {
     lists.forEach(
         (row, keys) ->
             shard.put(
@@ -121,8 +125,9 @@ final class DecisionStoreWriter {
 
   /** The key of the decision's decision state, or -1. */
   private long find(Decision decision) {
-    LongSortedSet first = listOf(decision.first());
-    LongSortedSet second = listOf(decision.second());
+    List<String> subjects = decision.subjects();
+    LongSortedSet first = listOf(subjects.get(0));
+    LongSortedSet second = listOf(subjects.get(subjects.size() - 1));
     for (long key : first.size() < second.size() ? first : second) {
       if (first.contains(key)
           && second.contains(key)

@@ -23,7 +23,13 @@ import java.util.Map;
 record LocateMentionsStage(int generation) implements Stage {
   /** Its constraints are those that its entity has for it, and the bytes those of its text. */
   record LocatedMention(
-      String id, long handle, boolean person, long entity, long[] constraints, int bytes) {
+      String id,
+      long handle,
+      boolean person,
+      long entity,
+      long[] constraints,
+      int bytes,
+      long[] bindings) {
     static List<LocatedMention> receive(Exchange exchange, Map<String, Long> bystanders) {
       List<LocatedMention> all = new ArrayList<>();
       exchange.forEach(
@@ -36,7 +42,13 @@ record LocateMentionsStage(int generation) implements Stage {
             } else {
               all.add(
                   new LocatedMention(
-                      id, in.fixed64(), in.varint() == 1, entity, in.longs(), in.count()));
+                      id,
+                      in.fixed64(),
+                      in.varint() == 1,
+                      entity,
+                      in.longs(),
+                      in.count(),
+                      in.longs()));
             }
           });
       return all;
@@ -96,7 +108,8 @@ record LocateMentionsStage(int generation) implements Stage {
           .fixed64(handle)
           .varint(Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON ? 1 : 0)
           .longs(MentionConstraints.current(shard, handle))
-          .varint(body.length);
+          .varint(body.length)
+          .longs(MentionConstraints.bindings(shard, handle));
     }
   }
 }

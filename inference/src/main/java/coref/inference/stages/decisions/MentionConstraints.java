@@ -6,6 +6,7 @@ import coref.inference.dataflow.Shard;
 import coref.inference.schema.InferenceTables;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -29,6 +30,30 @@ public final class MentionConstraints {
     return row == null ? null : new ByteReader(row).longs();
   }
 
+  /**
+   * Its ends of decisions on entities. Its summary lacks them while it is {@linkplain #release
+   * released}.
+   */
+  public static long[] bindings(RowReader rows, long handle) {
+    byte[] row = rows.get(InferenceTables.BINDINGS, handle);
+    return row == null ? NONE : new ByteReader(row).longs();
+  }
+
+  public static void putBindings(Shard shard, long handle, long[] ends) {
+    if (ends.length == 0) {
+      shard.delete(InferenceTables.BINDINGS, handle);
+    } else {
+      shard.put(InferenceTables.BINDINGS, handle, new ByteWriter().longs(ends).toBytes());
+    }
+  }
+
+  /**
+   * Sets them without a note of the change. The caller sees to the summaries of both generations.
+   */
+  public static void put(Shard shard, long handle, long[] constraints) {
+    shard.put(InferenceTables.CONSTRAINTS, handle, new ByteWriter().longs(constraints).toBytes());
+  }
+
   /** Returns the constraints that these replace. */
   public static long[] replace(Shard shard, long handle, long[] constraints) {
     long[] old = current(shard, handle);
@@ -36,7 +61,7 @@ public final class MentionConstraints {
       shard.put(
           InferenceTables.PREVIOUS_CONSTRAINTS, handle, new ByteWriter().longs(old).toBytes());
     }
-    shard.put(InferenceTables.CONSTRAINTS, handle, new ByteWriter().longs(constraints).toBytes());
+    put(shard, handle, constraints);
     return old;
   }
 
@@ -57,11 +82,15 @@ public final class MentionConstraints {
   /** Replaces the constraints of all of the shard's mentions, in a rebuild. */
   static void replaceAll(Shard shard, Long2ObjectMap<LongArrayList> constraints) {
     shard.clear(InferenceTables.CONSTRAINTS);
-    constraints.forEach(
-        (handle, ends) ->
-            shard.put(
-                InferenceTables.CONSTRAINTS,
-                handle,
-                new ByteWriter().longs(ends.toLongArray()).toBytes()));
+    constraints.forEach((handle, ends) -> put(shard, handle, ends.toLongArray()));
+    shard.scan(
+        InferenceTables.BINDINGS,
+        (handle, row) -> {
+          put(
+              shard,
+              handle,
+              ConstraintFactor.withBindings(current(shard, handle), new ByteReader(row).longs()));
+          return true;
+        });
   }
 }

@@ -17,6 +17,7 @@ final class MustLinkComponents {
   private static final int BATCH_MENTIONS = 10_000;
 
   private final DecisionStore store;
+  private int capacity = BATCH_MENTIONS;
   private final Set<String> mentions = new LinkedHashSet<>();
   private final Set<String> different = new LinkedHashSet<>();
 
@@ -24,8 +25,13 @@ final class MustLinkComponents {
     this.store = store;
   }
 
+  /** Leaves all further mentions to later batches. */
+  void close() {
+    capacity = 0;
+  }
+
   boolean hasRoom() {
-    return mentions.size() < BATCH_MENTIONS;
+    return mentions.size() < capacity;
   }
 
   boolean contains(String mention) {

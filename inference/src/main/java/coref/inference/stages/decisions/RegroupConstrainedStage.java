@@ -163,14 +163,25 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
             incomplete.add(ownSum(units));
           }
         });
-    List<List<MoveUnit>> intact =
-        new ArrayList<>(loose.stream().map(UnpackedEntity::units).toList());
-    List<List<MoveUnit>> inPieces = new ArrayList<>(intact);
+    List<List<MoveUnit>> remainders = new ArrayList<>();
     for (AffectedEntity one : affected.values()) {
       before.add(one.entity);
       List<MoveUnit> remaining = one.remaining(worker, exchange);
+      if (isBound(remaining)) {
+        takeBackBound(ownSum(remaining), loose);
+      }
+      remainders.add(remaining);
+    }
+    List<List<MoveUnit>> intact =
+        new ArrayList<>(loose.stream().map(UnpackedEntity::units).toList());
+    List<List<MoveUnit>> inPieces = new ArrayList<>(intact);
+    for (List<MoveUnit> remaining : remainders) {
       intact.add(remaining);
-      remaining.forEach(unit -> inPieces.add(List.of(unit)));
+      if (isBound(remaining)) {
+        inPieces.add(remaining);
+      } else {
+        remaining.forEach(unit -> inPieces.add(List.of(unit)));
+      }
     }
     intact.removeIf(List::isEmpty);
     List<UnpackedEntity> after = new ArrayList<>();
@@ -188,6 +199,23 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     }
     after.addAll(incomplete);
     worker.storeUnchanged(new SuperEntity(center, before, after, true, probed));
+  }
+
+  /** Whether a "same" on entities binds any of the units. */
+  private static boolean isBound(List<MoveUnit> units) {
+    return units.stream()
+        .anyMatch(
+            unit ->
+                unit.summary().isConstrained()
+                    && unit.summary().constraints().bindings().sames().findAny().isPresent());
+  }
+
+  /** Moves the groups that are bound to the entity into it, unless a "different" keeps them out. */
+  private static void takeBackBound(UnpackedEntity entity, List<UnpackedEntity> groups) {
+    List<UnpackedEntity> bound = new ArrayList<>();
+    groups.removeIf(group -> entity.summary().isBoundTo(group.summary()) && bound.add(group));
+    absorb(entity, bound, unit -> true);
+    groups.addAll(bound);
   }
 
   private static long obeyed(OwnedEntities entities) {
@@ -228,7 +256,7 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     return new UnpackedEntity(units, sum, false);
   }
 
-  /** Moves the candidates that gain by it into the entity, the best first. */
+  /** Moves the candidates that gain by it, or are bound to it, into the entity, the best first. */
   private static void absorb(
       UnpackedEntity entity, List<UnpackedEntity> candidates, Predicate<MoveUnit> mayJoin) {
     Summary sum = entity.summary();
@@ -240,7 +268,8 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
             .map(Map.Entry::getValue)
             .toList();
     for (UnpackedEntity candidate : bestFirst) {
-      if (sum.gain(candidate.summary()) > 0 && !sum.mustStayApartFrom(candidate.summary())) {
+      if ((sum.isBoundTo(candidate.summary()) || sum.gain(candidate.summary()) > 0)
+          && !sum.mustStayApartFrom(candidate.summary())) {
         sum.add(candidate.summary());
         entity.units().addAll(candidate.units());
         candidates.remove(candidate);

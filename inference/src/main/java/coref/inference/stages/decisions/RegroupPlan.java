@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.toCollection;
 import coref.inference.dataflow.Exchange;
 import coref.inference.schema.EntityIds;
 import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
+import coref.model.factors.Bindings;
+import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -47,6 +49,11 @@ final class RegroupPlan {
   private final IntSet unfinishedGroups = new IntOpenHashSet();
 
   /**
+   * The groups that are set apart from an entity. Those leave whole, since it may be their anchor.
+   */
+  private final IntSet setApart = new IntOpenHashSet();
+
+  /**
    * @param constraints the new ones of each mention
    * @param finished the mentions whose groups earlier steps have completed
    * @param stepBytes a step ends once it has more text than this, and so much makes an anchor
@@ -62,6 +69,11 @@ final class RegroupPlan {
     this.mentions = mentions;
     this.constraints = constraints;
     this.resolver = resolver;
+    for (int i = 0; i < mentions.size(); i++) {
+      if (Arrays.stream(mentions.get(i).bindings()).anyMatch(Bindings::isSetApart)) {
+        setApart.add(resolver.groupOf(i));
+      }
+    }
     Map<Part, Long> parts = bytesOfParts();
     this.anchors = findAnchors(parts, stepBytes);
     Map<Integer, IntList> toMove = new LinkedHashMap<>();
@@ -79,7 +91,7 @@ final class RegroupPlan {
           inStep > stepBytes || (ofAnchor > 0 && inAnchors > Math.max(ofAnchor, chainBytes));
       long ofGroup = 0;
       for (int mention : group.getValue()) {
-        if (waits || ofGroup > stepBytes) {
+        if (waits || (ofGroup > stepBytes && !setApart.contains(group.getKey().intValue()))) {
           unfinishedGroups.add(group.getKey().intValue());
         } else {
           extracted.add(mention);
@@ -94,7 +106,8 @@ final class RegroupPlan {
   private Map<Part, Long> bytesOfParts() {
     Map<Part, Long> bytes = new LinkedHashMap<>();
     for (int i = 0; i < mentions.size(); i++) {
-      if (constraints.get(i).length > 0) {
+      if (ConstraintFactor.pairEnds(constraints.get(i)).length > 0
+          && !setApart.contains(resolver.groupOf(i))) {
         Part part = new Part(resolver.groupOf(i), mentions.get(i).entity());
         bytes.merge(part, (long) mentions.get(i).bytes(), Long::sum);
       }

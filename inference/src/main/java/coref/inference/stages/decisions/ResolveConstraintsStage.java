@@ -8,8 +8,10 @@ import coref.inference.schema.MessageChannels;
 import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
 import coref.inference.stages.decisions.RecheckStaleDecisionsStage.Progress;
 import coref.model.Decision;
+import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -42,7 +44,7 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes) implements Stage
     exchange.forEach(MessageChannels.QUARANTINED_MENTIONS, (storeKey, in) -> ids.add(in.string()));
     List<ActiveDecision> standing = activeOn(ids, writer.store());
     List<Decision> decisions = standing.stream().map(ActiveDecision::decision).toList();
-    ConstraintResolver resolver = new ConstraintResolver(mentions, decisions);
+    ConstraintResolver resolver = new ConstraintResolver(mentions, decisions, writer.store());
     ChainSize.store(ids, decisions, shard);
     Map<String, LongArrayList> constraints = new LinkedHashMap<>();
     mentions.forEach(mention -> constraints.put(mention.id(), new LongArrayList(1)));
@@ -62,7 +64,17 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes) implements Stage
     }
     Progress progress = RecheckStaleDecisionsStage.takeProgress(shard);
     Set<String> finished = progress.finished();
-    List<long[]> ends = constraints.values().stream().map(one -> one.toLongArray()).toList();
+    List<long[]> ends =
+        mentions.stream()
+            .map(
+                one ->
+                    ConstraintFactor.withBindings(
+                        constraints.get(one.id()).toLongArray(), one.bindings()))
+            .toList();
+    mentions.stream()
+        .flatMapToLong(one -> Arrays.stream(one.bindings()))
+        .distinct()
+        .forEach(new BindingQueue(shard)::add);
     long bytes = stepBytes * (1 + progress.steps() / STEPS_TO_GROW);
     RegroupPlan plan = new RegroupPlan(mentions, ends, resolver, finished, bytes, chainBytes);
     plan.sendRequests(exchange);

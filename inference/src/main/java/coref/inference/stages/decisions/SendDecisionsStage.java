@@ -8,6 +8,7 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteWriter;
+import java.util.Arrays;
 
 /**
  * Sends the decision store the epoch's decision events, and the ids of the decided mentions that it
@@ -39,9 +40,15 @@ public record SendDecisionsStage() implements Stage {
     shard.scan(
         InferenceTables.PREVIOUS_CONSTRAINTS,
         (handle, row) -> {
+          long[] bindings = MentionConstraints.bindings(shard, handle);
           exchange
               .send(MessageChannels.MENTIONS_TO_RECHECK, DecisionStore.FIRST_KEY)
-              .string(lookup.idAt(handle));
+              .string(lookup.idAt(handle))
+              .varint(bindings.length);
+          if (bindings.length > 0 && lookup.isErased(handle)) {
+            Arrays.stream(bindings).forEach(end -> ErasedBindings.report(end, exchange));
+            shard.delete(InferenceTables.BINDINGS, handle);
+          }
           return true;
         });
   }

@@ -1,12 +1,16 @@
 package coref.inference.stages.decisions;
 
+import coref.inference.context.CounterNames;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
+import coref.model.codec.ByteWriter;
+import coref.model.factors.Bindings;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +21,8 @@ import java.util.Set;
  * have to be rechecked: the {@link MustLinkComponents} of those that were decided on, revised or
  * erased. What does not fit into one batch is marked as {@linkplain InferenceTables#STALE_DECISIONS
  * stale}, for further ones.
+ *
+ * <p>Its payloads are the decisions on entities that begin or cease to stand, as events.
  */
 record StoreDecisionsStage() implements Stage {
   @Override
@@ -25,16 +31,23 @@ record StoreDecisionsStage() implements Stage {
     List<DecisionEvent> events = new ArrayList<>();
     exchange.forEach(
         MessageChannels.DECISION_EVENTS, (storeKey, in) -> events.add(DecisionEvent.readFrom(in)));
+    events.removeIf(DecisionEvent::isIncomplete);
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
     Set<Decision> changed = new LinkedHashSet<>();
     for (List<DecisionEvent> ofOne : DecisionEvent.byDecision(events).values()) {
-      if (store(ofOne, writer)) {
+      if (ofOne.get(0).decision().isOnEntities()) {
+        storeOnEntities(ofOne, writer, shard, exchange, counters);
+      } else if (store(ofOne, writer)) {
         changed.add(ofOne.get(0).decision());
       }
     }
     writer.finish();
 
+    ErasedBindings.apply(shard, exchange, counters);
     MustLinkComponents batch = new MustLinkComponents(writer.store());
+    if (counters.get(DecisionStages.REBOUND) > 0) {
+      batch.close(); // The bindings have to change first.
+    }
     for (Decision decision : changed) {
       if (batch.hasRoom()) {
         decision.mentions().forEach(batch::add);
@@ -48,9 +61,10 @@ record StoreDecisionsStage() implements Stage {
           // Those that an erased mention is "different" from are left alone: no verdict in their
           // components rests on that, and a constraint with one end has no effect.
           String id = in.string();
+          boolean bound = in.varint() > 0;
           if (batch.hasRoom()) {
             batch.add(id);
-          } else if (!batch.contains(id) && writer.store().keysOn(id).length > 0) {
+          } else if (!batch.contains(id) && (bound || writer.store().keysOn(id).length > 0)) {
             RecheckStaleDecisionsStage.markStale(List.of(id), shard);
           }
         });
@@ -68,5 +82,43 @@ record StoreDecisionsStage() implements Stage {
     return !before.wasMade()
         || after.isActive() != before.isActive()
         || after.made().ticket() != before.made().ticket();
+  }
+
+  private static void storeOnEntities(
+      List<DecisionEvent> events,
+      DecisionStoreWriter writer,
+      Shard shard,
+      Exchange exchange,
+      Counters counters) {
+    Decision decision = events.get(0).decision();
+    DecisionState before = writer.stateOf(decision);
+    DecisionState after = before.after(events);
+    writer.put(before, after, events.get(0).attribution().ticket());
+    if (before.extent().erased()
+        && events.stream().anyMatch(event -> !event.attribution().note().isEmpty())) {
+      counters.add(CounterNames.RESENT_ERASED, 1); // The note is in the log.
+    }
+    if (after.isActive()) {
+      new BindingQueue(shard).add(decision.number());
+    }
+    if (after.isActive() == before.isActive()) {
+      return;
+    }
+    ByteWriter change = new ByteWriter();
+    new DecisionEvent(decision, before.isActive(), DecisionEvent.Attribution.NONE).writeTo(change);
+    counters.addPayload(change.toBytes());
+    counters.add(DecisionStages.REBOUND, 1);
+    if (after.isActive()) {
+      long end = Bindings.secondSide(decision.number());
+      events.stream()
+          .flatMap(event -> event.apart().stream())
+          .distinct()
+          .forEach(
+              id ->
+                  exchange
+                      .send(MessageChannels.BOUND_MENTIONS, ShardLookup.keyOf(id))
+                      .string(id)
+                      .fixed64(end));
+    }
   }
 }

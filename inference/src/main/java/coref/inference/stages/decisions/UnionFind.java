@@ -3,15 +3,15 @@ package coref.inference.stages.decisions;
 import java.util.stream.IntStream;
 
 /** Disjoint sets of the numbers below a size. */
-final class UnionFind {
+public final class UnionFind {
   private final int[] parents;
 
-  UnionFind(int size) {
+  public UnionFind(int size) {
     parents = IntStream.range(0, size).toArray();
   }
 
   /** The member that stands for the set. */
-  int find(int member) {
+  public int find(int member) {
     while (parents[member] != member) {
       parents[member] = parents[parents[member]];
       member = parents[member];
@@ -20,7 +20,7 @@ final class UnionFind {
   }
 
   /** The second one's root stands for both. */
-  void union(int member, int other) {
+  public void union(int member, int other) {
     parents[find(member)] = find(other);
   }
 }

@@ -17,6 +17,7 @@ import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.AdmitMentionsStage;
+import coref.inference.stages.bindings.BindingStages;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.updates.SubEntityExpander;
@@ -74,6 +75,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     lost.add(workers.run(new EvictMentionsStage(this)));
     lost.add(DecisionStages.repeat(workers, decisions, requested));
     lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
+    lost.add(BindingStages.repair(workers));
     return lost;
   }
 

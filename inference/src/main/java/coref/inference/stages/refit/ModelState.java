@@ -37,7 +37,7 @@ public record ModelState(ModelRef model, int generation, long score, RefitProgre
             : new RefitProgress(RefitPhase.REVIEWING, null, slice.next(), 0));
   }
 
-  boolean is(RefitPhase phase) {
+  public boolean is(RefitPhase phase) {
     return refit != null && refit.phase() == phase;
   }
 

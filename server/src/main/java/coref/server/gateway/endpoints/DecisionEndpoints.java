@@ -23,6 +23,8 @@ import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.decisions.DecisionRequest;
+import coref.server.gateway.decisions.EntityDecisionCheck;
 import coref.server.gateway.endpoints.QueryEndpoints.SnapshotQuery;
 import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
@@ -36,6 +38,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +47,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Takes the analysts' decision events, and lists what has become of them. */
 public final class DecisionEndpoints implements AutoCloseable {
-  private static final int MAX_BYTES = 64 << 10;
+  private static final int MAX_BYTES = 512 << 10;
   private static final int AUTHOR_LENGTH = 256;
   private static final int NOTE_LENGTH = 2000;
   private static final int TIMEOUT_SECONDS = 10;
@@ -83,7 +86,8 @@ public final class DecisionEndpoints implements AutoCloseable {
           .asMap();
 
   /** A decision event that has no ticket yet. */
-  private record DecisionDraft(Decision decision, boolean revokes, String author, String note) {
+  private record DecisionDraft(
+      Decision decision, List<String> apart, boolean revokes, String author, String note) {
     /** How many authors and notes a decision may have before this one is refused. */
     int limit() {
       return note.isEmpty() ? MAX_AUTHORS : MAX_NOTES;
@@ -116,20 +120,23 @@ public final class DecisionEndpoints implements AutoCloseable {
         .receiveSmall(request, MAX_BYTES)
         .thenApply(DecisionJson::parse)
         .thenCompose(
-            json ->
-                submit(
-                    request,
-                    new DecisionDraft(
-                        DecisionJson.parseDecision(json),
-                        false,
-                        author(request, text(json, "author", AUTHOR_LENGTH)),
-                        text(json, "note", NOTE_LENGTH))));
+            json -> {
+              DecisionRequest asked = DecisionRequest.parse(json);
+              return submit(
+                  request,
+                  new DecisionDraft(
+                      asked.decision(),
+                      asked.apart(),
+                      false,
+                      author(request, text(json, "author", AUTHOR_LENGTH)),
+                      text(json, "note", NOTE_LENGTH)));
+            });
   }
 
   public CompletableFuture<ApiResponse> revoke(ApiRequest request) {
     String author = author(request, checked(request.parameter("author"), "author", AUTHOR_LENGTH));
     return Decision.withId(request.argument())
-        .map(decision -> submit(request, new DecisionDraft(decision, true, author, "")))
+        .map(decision -> submit(request, new DecisionDraft(decision, List.of(), true, author, "")))
         .orElseGet(() -> get(request));
   }
 
@@ -151,11 +158,7 @@ public final class DecisionEndpoints implements AutoCloseable {
         .readLatest(
             snapshot -> {
               SnapshotReader reader = queries.reader(snapshot);
-              return reader
-                  .mention(draft.decision.first())
-                  .thenCombine(
-                      reader.mention(draft.decision.second()),
-                      (first, second) -> rejectionReason(draft, first, second, snapshot.epoch()))
+              return objection(draft, snapshot, reader)
                   .thenCompose(
                       objection ->
                           objection.isPresent() || draft.revokes
@@ -168,6 +171,30 @@ public final class DecisionEndpoints implements AutoCloseable {
                               : accept(request, draft, snapshot));
             })
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
+  }
+
+  private static CompletableFuture<Optional<ProblemException>> objection(
+      DecisionDraft draft, Manifest snapshot, SnapshotReader reader) {
+    Decision decision = draft.decision;
+    if (!decision.isOnEntities()) {
+      return reader
+          .mention(decision.first())
+          .thenCombine(
+              reader.mention(decision.second()),
+              (first, second) -> rejectionReason(draft, first, second, snapshot.epoch()));
+    }
+    if (draft.revokes && decision.epoch() <= snapshot.epoch()) {
+      return completedFuture(Optional.empty());
+    }
+    // A repeat finds the entities merged or split by the decision itself.
+    return reader
+        .decisions()
+        .state(decision)
+        .thenCompose(
+            state ->
+                state.filter(DecisionState::isActive).isPresent()
+                    ? completedFuture(Optional.empty())
+                    : new EntityDecisionCheck(decision, draft.apart, snapshot, reader).objection());
   }
 
   /** A snapshot lacks the latest notes, so they have a limit of their own. */
@@ -254,13 +281,16 @@ public final class DecisionEndpoints implements AutoCloseable {
 
   private CompletableFuture<Void> record(ApiRequest request, DecisionDraft draft) {
     Decision decision = draft.decision;
-    return audit.record(
-        request,
-        draft.revokes ? "revoke_decision" : "decide",
-        Map.of(
-            "decision", decision.id(),
-            "kind", decision.kind().label(),
-            "mentions", decision.mentions()));
+    Map<String, Object> details = new LinkedHashMap<>();
+    details.put("decision", decision.id());
+    details.put("kind", decision.kind().label());
+    if (decision.isOnEntities()) {
+      details.put("entities", decision.entities());
+      details.put("mentions", draft.apart.stream().limit(DecisionState.Extent.MAX_LISTED).toList());
+    } else {
+      details.put("mentions", decision.mentions());
+    }
+    return audit.record(request, draft.revokes ? "revoke_decision" : "decide", details);
   }
 
   private DecisionEvent attribute(ApiRequest request, DecisionDraft draft, Manifest snapshot)
@@ -270,8 +300,8 @@ public final class DecisionEndpoints implements AutoCloseable {
     return new DecisionEvent(
         draft.decision,
         draft.revokes,
-        new DecisionEvent.Attribution(
-            ticket, System.currentTimeMillis(), draft.author, draft.note));
+        new DecisionEvent.Attribution(ticket, System.currentTimeMillis(), draft.author, draft.note),
+        draft.apart);
   }
 
   /** Asked once the ticket is drawn, so whatever follows the client's giving up has a later one. */

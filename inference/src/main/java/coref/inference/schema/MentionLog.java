@@ -1,9 +1,7 @@
-package coref.query.changelog;
+package coref.inference.schema;
 
 import coref.inference.dataflow.KeyRange;
 import coref.inference.dataflow.RowReader;
-import coref.inference.schema.EntityIds;
-import coref.inference.schema.IndexTables;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 
@@ -18,7 +16,7 @@ import coref.model.codec.ByteWriter;
  * </pre>
  */
 public final class MentionLog {
-  static final BucketLog ROWS = new BucketLog(IndexTables.MENTION_LOG);
+  public static final BucketLog ROWS = new BucketLog(IndexTables.MENTION_LOG);
   private static final int HEAD_BYTES = 6;
 
   private MentionLog() {}
@@ -29,7 +27,7 @@ public final class MentionLog {
    * @param was its entity before, or {@link EntityIds#NONE} if it was added
    */
   public record Entry(long handle, long epoch, long was, boolean replaced) {
-    void writeTo(ByteWriter out) {
+    public void writeTo(ByteWriter out) {
       boolean old = was != EntityIds.NONE;
       out.fixed((handle & BucketLog.WITHIN_BUCKET) << 1 | (old ? 1 : 0), HEAD_BYTES);
       if (old) {

@@ -1,4 +1,4 @@
-package coref.query.changelog;
+package coref.inference.schema;
 
 import coref.inference.dataflow.KeyRange;
 import coref.inference.dataflow.RowReader;
@@ -13,18 +13,18 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * A table with one row for each bucket of keys and each epoch that changed something in it. The
  * row's key is the bucket's first plus the epoch, so dividing a shard divides its log.
  */
-record BucketLog(Table table) {
+public record BucketLog(Table table) {
   /** The bits of a key below its bucket. */
-  static final long WITHIN_BUCKET = Sharding.colocatedKey(0, -1);
+  public static final long WITHIN_BUCKET = Sharding.colocatedKey(0, -1);
 
   /** A scan steps over so many unwanted rows. Beyond that, beginning another costs less. */
   private static final int MAX_SKIPPED_ROWS = 128;
 
-  static long bucketOf(long key) {
+  public static long bucketOf(long key) {
     return key & ~WITHIN_BUCKET;
   }
 
-  static long epochOf(long rowKey) {
+  public static long epochOf(long rowKey) {
     return rowKey & WITHIN_BUCKET;
   }
 
@@ -32,7 +32,7 @@ record BucketLog(Table table) {
    * Visits the rows of these epochs in the buckets of these keys: bucket by bucket, and in each the
    * oldest first. All bounds are included.
    */
-  void scan(
+  public void scan(
       RowReader rows, KeyRange keys, long firstEpoch, long lastEpoch, RowReader.Visitor visitor) {
     long end = bucketOf(keys.last()) + lastEpoch;
     long[] resume = {bucketOf(keys.first()) + firstEpoch};
@@ -63,7 +63,7 @@ record BucketLog(Table table) {
   /**
    * Deletes up to {@code most} rows of the epochs before this one. Returns whether that was all.
    */
-  boolean deleteBefore(Shard shard, long epoch, int most) {
+  public boolean deleteBefore(Shard shard, long epoch, int most) {
     LongList keys = new LongArrayList();
     scan(shard, KeyRange.ALL, 0, epoch - 1, (key, row) -> keys.add(key) && keys.size() < most);
     keys.forEach((long key) -> shard.delete(table, key));
@@ -71,7 +71,7 @@ record BucketLog(Table table) {
   }
 
   /** Writes one pass's entries, which have to come in the order of their keys. */
-  static final class Appender {
+  public static final class Appender {
     private final Table table;
     private final Shard shard;
     private final long epoch;
@@ -79,7 +79,7 @@ record BucketLog(Table table) {
     private final ByteWriter row = new ByteWriter();
     private long rowKey = -1;
 
-    Appender(BucketLog log, Shard shard, long epoch, boolean onlyPass) {
+    public Appender(BucketLog log, Shard shard, long epoch, boolean onlyPass) {
       this.table = log.table;
       this.shard = shard;
       this.epoch = epoch;
@@ -87,7 +87,7 @@ record BucketLog(Table table) {
     }
 
     /** Where to write an entry for the key: after those of the epoch's earlier passes. */
-    ByteWriter entryFor(long key) {
+    public ByteWriter entryFor(long key) {
       if (bucketOf(key) + epoch != rowKey) {
         flush();
         rowKey = bucketOf(key) + epoch;
@@ -99,7 +99,7 @@ record BucketLog(Table table) {
       return row;
     }
 
-    void flush() {
+    public void flush() {
       if (row.size() > 0) {
         shard.put(table, rowKey, row.toBytes());
         row.clear();

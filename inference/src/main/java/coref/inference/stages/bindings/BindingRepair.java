@@ -1,0 +1,129 @@
+package coref.inference.stages.bindings;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LossList;
+import coref.inference.schema.MessageChannels;
+import coref.inference.stages.decisions.BindingQueue;
+import coref.inference.stages.decisions.DecisionState;
+import coref.inference.stages.decisions.DecisionStore;
+import coref.model.Decision;
+import coref.model.codec.ByteReader;
+import coref.model.factors.Bindings;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * The three stages that follow a loss, or revocations that were entered without an epoch. A
+ * decision goes on with the mentions that it still binds. It is listed if it has lost any, and
+ * revoked if it has lost all.
+ */
+final class BindingRepair {
+  private BindingRepair() {}
+
+  private static final class Count {
+    long stored;
+    long erased;
+  }
+
+  /** Also deletes the bindings of the mentions that are gone. */
+  record CountSurvivorsStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      Map<Long, Count> counts = new TreeMap<>();
+      LongList gone = new LongArrayList();
+      BoundMentions.forEach(
+          shard,
+          any -> true,
+          (handle, end) -> {
+            Count count = counts.computeIfAbsent(end, absent -> new Count());
+            if (shard.get(InferenceTables.MENTIONS, handle) != null) {
+              count.stored++;
+            } else {
+              gone.add(handle);
+              count.erased += shard.get(InferenceTables.ERASED, handle) == null ? 0 : 1;
+            }
+          });
+      gone.forEach((long handle) -> shard.delete(InferenceTables.BINDINGS, handle));
+      counts.forEach(
+          (end, count) ->
+              exchange
+                  .send(MessageChannels.BINDING_REPORTS, DecisionStore.FIRST_KEY)
+                  .fixed64(end)
+                  .varint(count.stored)
+                  .varint(count.erased));
+    }
+  }
+
+  /** Only the states are read and written, since any index of them may be out of date. */
+  record JudgeSurvivorsStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      Map<Long, Count> counts = new TreeMap<>();
+      exchange.forEach(
+          MessageChannels.BINDING_REPORTS,
+          (storeKey, in) -> {
+            Count count =
+                counts.computeIfAbsent(Bindings.decisionOf(in.fixed64()), absent -> new Count());
+            count.stored += in.varint();
+            count.erased += in.varint();
+          });
+      LongList keys = new LongArrayList();
+      shard.scan(
+          InferenceTables.DECISION_STATES,
+          (key, row) -> !Decision.readFrom(new ByteReader(row)).isOnEntities() || keys.add(key));
+      LossList lost = new LossList();
+      for (long key : keys) {
+        DecisionState state = new DecisionStore(shard).state(key);
+        if (state.isActive()) {
+          Count count =
+              Objects.requireNonNullElseGet(counts.remove(state.decision().number()), Count::new);
+          shard.put(InferenceTables.DECISION_STATES, key, judge(state, count, lost).toRow());
+          new BindingQueue(shard).add(state.decision().number());
+        }
+      }
+      lost.addTo(counters);
+      long[] ended = counts.keySet().stream().mapToLong(number -> number).toArray();
+      for (int other = 0; other < shard.sharding().shards() && ended.length > 0; other++) {
+        exchange
+            .send(MessageChannels.BINDING_REPORTS, shard.sharding().firstKey(other))
+            .longs(ended);
+      }
+    }
+
+    private static DecisionState judge(DecisionState state, Count count, LossList lost) {
+      // One that has no extent was entered from its order, which names no mention.
+      long expected = state.extent().mentions();
+      if (expected == 0 || count.stored + count.erased < expected) {
+        lost.add("entity-decision", state.decision().id(), count.stored);
+      }
+      if (count.stored == 0) {
+        return state.orphaned();
+      }
+      return count.stored < expected ? state.afterErasure() : state;
+    }
+  }
+
+  /** Frees the mentions of the decisions that do not stand. */
+  record DropEndedStage() implements Stage.MailDriven {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.forEach(
+          MessageChannels.BINDING_REPORTS,
+          (key, in) -> {
+            LongSet ended = new LongOpenHashSet(in.longs());
+            for (long handle : BoundMentions.of(shard, ended::contains)) {
+              BoundMentions.unbind(shard, handle, ended);
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package coref.inference.stages.bindings;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.dataflow.Workers;
+import coref.inference.stages.rounds.Rounds;
+import coref.model.codec.ByteReader;
+import java.util.Arrays;
+import java.util.List;
+
+/** Runs the stages of the decisions on entities. An epoch that concerns none runs none of them. */
+public final class BindingStages {
+  /** The change in the score of the generation that a refit is filling. */
+  public static final String RESCORED_GAIN = "rescored_gain";
+
+  private BindingStages() {}
+
+  /**
+   * Binds the mentions of new decisions, and frees those of revoked ones.
+   *
+   * @param rescoring of the generation that a refit is filling, or null
+   * @param events the payloads of {@link DecisionStages#storeDecisions}, which has just run
+   * @param rounds takes the counters of any sampling
+   */
+  public static Counters rebind(
+      FusingWorkers workers,
+      RoundContext context,
+      RoundContext rescoring,
+      List<byte[]> events,
+      List<Counters> rounds) {
+    List<BindMentions.Change> changes = events.stream().map(BindMentions.Change::of).toList();
+    Counters counters = workers.run(new BindMentions.ListMembersStage(context, changes));
+    workers.run(new BindMentions.ListPagesStage(context));
+    counters.add(workers.run(new BindMentions.BindStage(context, rescoring, changes)));
+    counters.add(workers.run(new RebindEntitiesStage(context, rescoring)));
+    if (changes.stream().anyMatch(BindMentions.Change::revokes)) {
+      rounds.addAll(Rounds.resample(workers, context, new ResampleFreedStage(context)));
+    }
+    return counters;
+  }
+
+  /**
+   * Makes a batch of the {@link coref.inference.stages.decisions.BindingQueue} hold. The counters
+   * say whether any work is left.
+   */
+  public static Counters check(FusingWorkers workers, RoundContext context, List<Counters> rounds) {
+    Counters taken = workers.run(new CheckBindings.TakeBatchStage());
+    long[] batch =
+        taken.payloads().stream()
+            .flatMapToLong(some -> Arrays.stream(new ByteReader(some).longs()))
+            .toArray();
+    workers.run(new CheckBindings.FindBoundStage(context, batch));
+    workers.run(new CheckBindings.MeasureHoldersStage(context, batch));
+    Counters planned = workers.run(new PlanGatheringStage(context.settings(), batch));
+    Counters counters = new Counters();
+    planned.sums().forEach(counters::add);
+    if (!planned.payloads().isEmpty()) {
+      workers.run(new SendHoldersStage(context, List.copyOf(planned.payloads())));
+      List<Counters> sampled = Rounds.resample(workers, context, new GatherBoundStage(context));
+      rounds.addAll(sampled);
+      counters.add(workers.run(new RecordOutcomesStage(List.copyOf(sampled.get(0).payloads()))));
+    }
+    return counters;
+  }
+
+  /**
+   * Makes the bindings of a damaged record agree with its decisions. The payloads are parts of a
+   * list of losses. A rebuild must follow.
+   */
+  public static Counters repair(Workers workers) {
+    workers.run(new BindingRepair.CountSurvivorsStage());
+    Counters lost = workers.run(new BindingRepair.JudgeSurvivorsStage());
+    workers.run(new BindingRepair.DropEndedStage());
+    return lost;
+  }
+}

@@ -1,0 +1,110 @@
+package coref.inference.stages.bindings;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.MessageChannels;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
+import coref.inference.superentities.SuperEntity;
+import coref.inference.superentities.SuperEntityWorker;
+import coref.model.codec.ByteReader;
+import coref.model.factors.Bindings;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Samples the entities whose mentions a revocation has freed, and has them look for candidates. The
+ * two entities of a "same" start apart again, and stay together only if the evidence prefers that.
+ */
+record ResampleFreedStage(RoundContext context) implements Stage.MailDriven {
+  /** So many mentions of the unit with this handle or first page have lost the end. */
+  record Freed(long unit, long end, long mentions) {
+    void send(long entity, Exchange exchange) {
+      exchange
+          .send(MessageChannels.BOUND_MENTIONS, entity)
+          .fixed64(unit)
+          .fixed64(end)
+          .varint(mentions);
+    }
+
+    static Freed read(ByteReader in) {
+      return new Freed(in.fixed64(), in.fixed64(), in.varint());
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
+    exchange.forEachKey(
+        MessageChannels.BOUND_MENTIONS,
+        Freed::read,
+        (id, freed) -> {
+          StoredEntity entity = worker.load(id);
+          worker.subtractScore(entity);
+          List<UnpackedEntity> parts = List.of(entity.unpacked());
+          for (long same :
+              freed.stream()
+                  .mapToLong(Freed::end)
+                  .filter(Bindings::isOfSame)
+                  .map(Bindings::decisionOf)
+                  .distinct()
+                  .toArray()) {
+            parts =
+                parts.stream().flatMap(part -> divide(part, same, freed, worker).stream()).toList();
+          }
+          worker.regroup(
+              new SuperEntity(id, List.of(entity), parts, true, SuperEntityWorker.ALL_KEYS));
+        });
+    worker.report(counters);
+  }
+
+  /** By the sides of a revoked "same", unless another decision holds them together. */
+  private List<UnpackedEntity> divide(
+      UnpackedEntity whole, long same, List<Freed> freed, SuperEntityWorker worker) {
+    UnpackedEntity first = new UnpackedEntity(new ArrayList<>(), worker.model().empty(), false);
+    UnpackedEntity second = new UnpackedEntity(new ArrayList<>(), worker.model().empty(), false);
+    List<MoveUnit> later = new ArrayList<>();
+    List<MoveUnit> mixed = new ArrayList<>();
+    for (MoveUnit unit : whole.units()) {
+      long ofFirst = count(freed, unit, same);
+      long ofSecond = count(freed, unit, Bindings.secondSide(same));
+      if (ofFirst + ofSecond == 0) {
+        later.add(unit);
+      } else {
+        add(unit, ofFirst >= ofSecond ? first : second);
+      }
+      if (ofFirst > 0 && ofSecond > 0) {
+        mixed.add(unit);
+      }
+    }
+    worker.markForExpansion(mixed);
+    if (first.units().isEmpty() || second.units().isEmpty()) {
+      return List.of(whole);
+    }
+    for (MoveUnit unit : later) {
+      add(
+          unit,
+          first.summary().gain(unit.summary()) >= second.summary().gain(unit.summary())
+              ? first
+              : second);
+    }
+    return whole.summary().mustStayWith(second.summary()) ? List.of(whole) : List.of(first, second);
+  }
+
+  private static long count(List<Freed> freed, MoveUnit unit, long end) {
+    long place = RebindEntitiesStage.placesOf(unit)[0];
+    return freed.stream()
+        .filter(it -> it.unit == place && it.end == end)
+        .mapToLong(Freed::mentions)
+        .sum();
+  }
+
+  private static void add(MoveUnit unit, UnpackedEntity entity) {
+    entity.units().add(unit);
+    entity.summary().add(unit.summary());
+  }
+}

@@ -1,0 +1,41 @@
+package coref.inference.stages.decisions;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.schema.MessageChannels;
+import coref.model.factors.Bindings;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+
+/**
+ * Tells a decision on entities that one of its mentions was erased. It goes on without its notes.
+ */
+public final class ErasedBindings {
+  private ErasedBindings() {}
+
+  public static void report(long end, Exchange exchange) {
+    exchange
+        .send(MessageChannels.BINDING_REPORTS, DecisionStore.FIRST_KEY)
+        .fixed64(Bindings.decisionOf(end));
+  }
+
+  /** In the next stage, at the decision store. */
+  public static void apply(Shard shard, Exchange exchange, Counters counters) {
+    LongSet numbers = new LongLinkedOpenHashSet();
+    exchange.forEach(MessageChannels.BINDING_REPORTS, (storeKey, in) -> numbers.add(in.fixed64()));
+    DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
+    BindingQueue queue = new BindingQueue(shard);
+    for (long number : numbers) {
+      writer
+          .store()
+          .withEnd(number)
+          .ifPresent(
+              found ->
+                  writer.replace(
+                      found.getKey(), found.getValue(), found.getValue().afterErasure()));
+      queue.add(number);
+      queue.wake(number);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package coref.server.gateway.decisions;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.inference.schema.EntityIds;
+import coref.model.Decision;
+import coref.model.mentions.BadInputException;
+import coref.store.export.DecisionJson;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/**
+ * What the body of a request decides: on two mentions, or on whole entities.
+ *
+ * @param apart the mentions that a "different" on an entity sets apart, distinct and in order
+ */
+public record DecisionRequest(Decision decision, List<String> apart) {
+  /** One worker regroups them together. */
+  private static final int MAX_APART = 10_000;
+
+  private static final List<String> ON_ENTITIES = List.of("entities", "entity", "apart");
+
+  public static DecisionRequest parse(JsonNode json) {
+    if (ON_ENTITIES.stream().noneMatch(json::hasNonNull)) {
+      return new DecisionRequest(DecisionJson.parsePair(json), List.of());
+    }
+    boolean same = Decision.Kind.of(json.path("kind").textValue()) == Decision.Kind.SAME;
+    for (String field :
+        same ? List.of("mentions", "entity", "apart") : List.of("mentions", "entities")) {
+      if (json.hasNonNull(field)) {
+        throw new BadInputException(
+            ("\"%s\" does not fit the rest. Give two \"mentions\"; or \"same\" with two \"entities\";"
+                    + " or \"different\" with an \"entity\" and the mentions to set \"apart\"")
+                .formatted(field));
+      }
+    }
+    JsonNode epoch = json.path("epoch");
+    if (!epoch.isIntegralNumber() || !epoch.canConvertToLong() || epoch.asLong() < 1) {
+      throw new BadInputException(
+          "\"epoch\" is not a number from 1 on; give that of the answer in which you saw the entities");
+    }
+    return same ? same(json.path("entities"), epoch.asLong()) : different(json, epoch.asLong());
+  }
+
+  private static DecisionRequest same(JsonNode ids, long epoch) {
+    if (!ids.isArray() || ids.size() != 2 || entity(ids.get(0)).equals(entity(ids.get(1)))) {
+      throw new BadInputException("\"entities\" is not a list of two different ids; give two");
+    }
+    return new DecisionRequest(
+        new Decision(Decision.Kind.SAME, entity(ids.get(0)), entity(ids.get(1)), epoch), List.of());
+  }
+
+  private static DecisionRequest different(JsonNode json, long epoch) {
+    JsonNode ids = json.path("apart");
+    if (!ids.isArray()
+        || ids.isEmpty()
+        || ids.size() > MAX_APART
+        || !ids.valueStream().allMatch(DecisionRequest::isUnicode)) {
+      throw new BadInputException(
+          "\"apart\" is not a list of 1 to %d ids of mentions, in quotes".formatted(MAX_APART));
+    }
+    List<String> apart = ids.valueStream().map(JsonNode::textValue).distinct().sorted().toList();
+    return new DecisionRequest(
+        Decision.settingApart(entity(json.path("entity")), apart, epoch), apart);
+  }
+
+  /** An id that is not would be looked up, and stored, as another. */
+  private static boolean isUnicode(JsonNode id) {
+    return id.isTextual() && StandardCharsets.UTF_8.newEncoder().canEncode(id.textValue());
+  }
+
+  private static String entity(JsonNode id) {
+    long entity = EntityIds.parse(id.asText());
+    if (entity == EntityIds.NONE) {
+      throw new BadInputException(
+          "An entity's id is missing or malformed; expected one such as \"e3f09a1c44\"");
+    }
+    return EntityIds.format(entity);
+  }
+}
