@@ -349,10 +349,10 @@ Three earlier runs failed `progress` after one: by 126 and 176 s on the replica 
 | `lose-all-segments`, five nodes on six cores | until a distributor | until an epoch | CPU of the nodes | the cores were idle |
 | --- | --- | --- | --- | --- |
 | seed 7601, 15,000 mentions, quick compiler | 28 s | 40 s | 226 s | 5% |
-@7606CPU@
+| seed 7606, 1.1 million mentions | 35 s | 62 s | 358 s | 1% |
 
 Thirty JVMs start at once, and the cores are busy throughout, so nothing waits for a timeout or for the store.
-The failed runs had four cores, and shared them with a Maven build, a case or other work. With a third of four cores, 226 s of CPU take 170 s. That is an inference: their logs are gone, and they were not repeated.
+The failed runs had four cores, and shared them with a Maven build, a case or other work. With a third of four cores, 226 s of CPU take 170 s, and with half, 358 s take 179 s. That is an inference: their logs are gone, and they were not repeated.
 
 ### The tests that changed
 
@@ -373,3 +373,51 @@ These were read, and not run.
 A mistaken `--base` now stores what a plain `ingest` would, and keeps the model, so nothing is lost.
 
 **P97 was weakened too,** by the grace for nodes that hold much. Their segments can have two copies for five minutes, where it was 30 s. The list says so.
+
+## Splits, backups and the changes of mentions
+
+The same reader ran these on six cores, with the replica store. None was repeated. Only seeds 7601 and 7606 judged speed.
+
+| seed | product | nodes | faults | requests | acknowledged | epochs | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7601 | `17fa6628` | 5 | 19 | 75,543 | 27,512 | 642 | No violation |
+| 7602 | the replica store alone, before it landed, after `66293c16` | 5 | 10 | 28,647 | 29,649 | 177 | No violation |
+| 7603 | `96753c2b` | `serve` | 3 | 7,570 | 22,525 | 133 | No violation |
+| 7604 | `3472160d` | 5 | 8 | 21,811 | 106,980 | 46 | **Stopped before its restores,** by a fault of the checker. No violation until then |
+| 7605 | just before `6b04b6cf` | 5 | 10 | 24,082 | 28,184 | 164 | **Failed: `coref cluster restart` restarted nothing.** Stopped before its second restore, by a fault of the checker |
+| 7606 | `d7018102` | 5 | 17 | 64,597 | 1,125,684 | 136 | **Failed on `changes`,** by a wrong check. No other violation |
+| 7607 | `55badcbb` | 5 | 18 | 60,812 | 111,217 | 260 | No violation |
+| 7609 | `ff31d33f` | `serve` | 3 | 795 | 3,492 | 19 | No violation |
+
+    REST="$SMALL --loads 2 --jobs 4 --export-every 3600"
+    checker/check local --seed 7601 $REST --set segment-store=replicas --timeout 400 --stream-every 30 --seconds 900 --kinds foreign-disk,damaged-files,corrupt-bookie,purge-and-power-loss,purge-and-kill-distributor,record-ledgers-away,two-swapped-disks,erasures-race-a-purge-pause-bookie,full-disk-then-power-loss,slow-disk,drain-interrupted,power-loss-among-outages,stale-disk-among-outages,gone-from-nearly-full-disks,search-disks,salvage-three-bookies
+    checker/check local --seed 7602 $REST --old-coref OLD/coref --timeout 400 --stream-every 30 --stall 0 --base 20000 --seconds 420 --kinds upgrade-under-kills,two-empty-disks,old-disk-after-purge,logged-reads-and-a-kill,add-and-drain,search-disks
+    checker/check local --seed 7603 --nodes 1 --mentions 40 --queries 30 --inspect-every 2 --loads 2 --erasures 2 --follow-every 0.5 --jobs 3 --stall 0 --export-every 3600 --kinds purge-and-power-loss,evidence-against-a-decision,kill-all
+    SPLIT="$REST --shards 3 --backlog 10000 --follow-every 1 --stall 0"
+    checker/check local --seed 7604 $SPLIT --base 100000 --hot-name 0.02 --stream-every 90 --kinds schedule-backups,double-shards-and-kill-distributor,backup-under-kills,double-shards-and-depose-distributor,restore-earlier-backup,restore-last-backup
+    checker/check local --seed 7605 $SPLIT --base 20000 --timeout 200 --stream-every 60 --kinds schedule-backups,double-shards-and-purge,backup-under-kills,restart-cluster,restore-earlier-backup,restore-last-backup
+    checker/check local --seed 7606 --at-size --jobs 6 --shards 6 --backlog 8000 --queries 40 --follow-every 2 --timeout 400 --seconds 900 --kinds base-under-kills,double-shards-and-kill-distributor,large-epoch,backup-under-kills,grow-and-lose-disks,restore-earlier-backup
+    checker/check local --seed 7608 $SPLIT --nodes 4 --base 150000 --backlog 15000 --set idle-search=off --timeout 150 --stream-every 3600 --kinds double-shards,merges-interrupted,salvage-one-shard
+    checker/check local --seed 7609 --nodes 1 --mentions 40 --queries 10 --follow-every 1 --jobs 2 --stall 0 --timeout 60 --export-every 3600 --kinds double-shards,entity-decisions-and-power-loss
+
+The commands of seeds 7607 and 7610 are [below](#a-final-check-of-20-minutes).
+
+- **Seed 7605 found a bug.** A backup's upload and a call of the restart had the same code, so the command always exited 1. It is mended in `72066f4a`, and held in seed 7607.
+- **Seed 7606 is the first to load a million mentions under faults, and to keep the limit of 120 s at that size.** The shards doubled twice. A backup had all 1,081,589 mentions that were acknowledged before it, and its snapshot with the changes since was the restored one.
+- **Its three violations were 410s during the first load,** for epochs up to 15. `changes_are_kept` allowed none once a span had been answered, but [the manual](../docs/changes.md) and P238 allow them until the load ends.
+  The check now allows them up to the epoch in which the base is due, here 29, and finds nothing in the same record. That change has had no second reader.
+- The faults of the checker: seed 7604 asked for a route that does not exist, and seed 7605 gave a restored service the old one's target, which was rightly refused.
+  In seed 7604 one `coref backup` also exited 1, since the power failed before its first request. That kind now makes the request itself, and asks that every struck backup is made.
+- In seed 7603 the warehouse reached 122 of 132 epochs, with 21,137 added, 5,272 moved, 449 revised and 94 erased mentions.
+- **Not tried:** P235, P239, P242 to P244, P246, P250, P254, P255, P257 to P260, P262 and P263. Days of 3% in a row at a million mentions; one of 36,000 was struck. No bug was planted for the new checks; their tests alter a record.
+
+## A final check of 20 minutes
+
+It needs root and six cores. Give it new seeds, and judge a failure before you run it again.
+
+    FINAL="--mentions 20 --queries 20 --inspect-every 2 --loads 2 --follow-every 1 --jobs 4 --export-every 3600 --stall 0 --timeout 400"
+    FINAL="$FINAL --set server-java-options=-XX:TieredStopAtLevel=1 --set executor-java-options=-XX:TieredStopAtLevel=1"
+    checker/check local --seed 7607 $FINAL --nodes 5 --shards 3 --base 90000 --hot-name 0.02 --backlog 10000 --stream-every 120 --kinds schedule-backups,restart-cluster,double-shards-and-depose-distributor,backup-under-kills,backup-and-purge,tune-and-power-loss,split,grow-and-lose-disks,restore-last-backup,restore-earlier-backup
+    checker/check local --seed 7610 $FINAL --nodes 4 --kinds entity-decisions-and-power-loss,restore-last-backup
+
+The first took 16 minutes.
