@@ -43,3 +43,34 @@ A worker is sent only its own shards' stacks, and a row's leader its row's. The 
 
 An ingest request still [shares a write of a znode](log-writers.md), and logged searches [still go to znodes](reads-from-registers.md#logged-searches), for the reasons given there.
 A write of the trail took five transactions for each 16 KiB. It now takes two for up to 256 KiB: each barrier goes with its write, and the first is left out while writes follow each other.
+
+Twelve clients with a personal token looked up mentions for 20 s, beside a feed of ten requests a second, on three nodes. Six busy cores ran two clusters at once, so the times say least.
+
+| logged reads | before | after |
+| --- | --- | --- |
+| transactions a query, with the feed's | 2.9, 2.9, 2.9 | 1.3, 1.5, 1.4 |
+| median, ms | 262, 268, 239 | 62, 187, 128 |
+| transactions a second | 86, 87, 104 | 195, 60, 84 |
+
+So with `log_searches` on, the aim of 100 transactions a second is **missed**: the three writers go as fast as ZooKeeper lets them. Pacing them would meet it, but would hold a client that asks in sequence to ten queries a second.
+
+## 4,000 shards
+
+`bench/small-epochs/run` with 4,000 shards on three nodes, 50,000 mentions, and a feed of 100 a second for 60 s. In that minute 24 clients also looked up mentions, unlogged. Two seeds, on the same busy cores.
+
+| | |
+| --- | --- |
+| queries a second, none of which failed | 2,385; 1,814 |
+| ZooKeeper's transactions until the feed was published | 883 in 132 s; 889 in 151 s |
+| of those, positions of the log, in the first run | 603, one for each request |
+| an epoch, s | 27 to 49; 37 to 54 |
+
+A run before these two **failed**: after four epochs the shard servers had used up their 20,000 descriptors, and stayed useless. Each holds 2,667 shards, and kept every file open.
+Now a small file is read into memory once half of the descriptors are taken. Closing idle files and opening them again would cover large ones too, but a reader relies on a deleted file staying readable.
+
+## The gate
+
+Each case ran once. Ten on salvage, purges and damaged bookies ran before the ledger store was deleted, and the project's other cases on loss that start a cluster ran after it. All held; `former-bookie` judges nothing on this store.
+The migration held, with all nodes killed during it, from the last release with 3 and with 1,024 shards, and from the build before this change. `cluster-upgrade` held too. The second reader's runs of the checker found no violation.
+
+Not tried: more than 32 nodes, where models are relayed, and the migration of a *cluster* older than format `5.5.31`.
