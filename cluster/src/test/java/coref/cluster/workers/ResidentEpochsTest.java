@@ -14,6 +14,7 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
 import coref.model.mentions.Mention;
+import coref.query.changelog.EpochSummary;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
 import coref.store.log.IngestLog;
@@ -84,6 +85,7 @@ class ResidentEpochsTest {
 
     assertThat(actual).isEqualTo(expected);
     assertThat(expected.get(cuts.size() - 1).get("score")).isPositive();
+    assertThat(expected.get(cuts.size() - 1)).containsKey(IndexTables.EPOCH_SUMMARIES.name());
     assertThat(cluster.nodes.stream().mapToInt(node -> node.exits).sum()).isGreaterThan(3);
   }
 
@@ -202,13 +204,19 @@ class ResidentEpochsTest {
           shard.scan(
               table,
               (key, row) -> {
-                digest.merge(table.name(), key * (Arrays.hashCode(row) | 1), Long::sum);
+                byte[] compared =
+                    table == IndexTables.EPOCH_SUMMARIES ? withoutTime(key, row) : row;
+                digest.merge(table.name(), key * (Arrays.hashCode(compared) | 1), Long::sum);
                 return true;
               });
         }
       }
     }
     return digest;
+  }
+
+  private static byte[] withoutTime(long epoch, byte[] summary) {
+    return new EpochSummary(epoch, 0, EpochSummary.fromRow(epoch, summary).totals()).toRow();
   }
 
   private static List<Table> tables(InferenceTables live) {
@@ -225,7 +233,6 @@ class ResidentEpochsTest {
         }
       }
     }
-    tables.remove(IndexTables.EPOCH_SUMMARIES); // It has the times at which they were published.
     return tables;
   }
 }
