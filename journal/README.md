@@ -103,6 +103,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Splitting shards online](splitting-shards.md)
 - [A short outage should move nothing](a-short-outage.md)
 - [Restarting a cluster with one command](restarting-a-cluster.md)
+- [Backups copy the service's own files](backups.md)
 - [An export holds its epoch by a lease](export-leases.md)
 - [Epoch numbers after a restore](epochs-after-a-restore.md)
 - [Erasure: a tombstone, and a purge that is the one rebuild](erasure.md)

@@ -314,6 +314,9 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   }
 
   private PassKind kindOfNextPass() {
+    if (base.provenance().restoresBackupAs(base.epoch() + 1)) {
+      return PassKind.RESTORED;
+    }
     if (baseLoad.isPresent()) {
       return baseLoad.get().kindAfter(built.resolution());
     }

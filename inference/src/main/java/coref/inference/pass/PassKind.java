@@ -9,6 +9,7 @@ import coref.inference.stages.fitting.BaseSurvey;
 public sealed interface PassKind {
   PassKind ORDINARY = new Ordinary();
   PassKind AFTER_STEPS = new AfterSteps();
+  PassKind RESTORED = new Restored();
 
   record Ordinary() implements PassKind {}
 
@@ -35,4 +36,10 @@ public sealed interface PassKind {
    * next epoch, since that might call for steps again.
    */
   record AfterSteps() implements PassKind {}
+
+  /**
+   * Of the epoch that restores a backup. It leaves the probes that even a settled snapshot may
+   * carry to the next epoch, so that this one has the backup's ids and score.
+   */
+  record Restored() implements PassKind {}
 }

@@ -102,7 +102,9 @@ public record PassSpec(
 
   /** Whether it takes up the search that earlier passes have left. */
   public boolean resumesSearch() {
-    return !isRecovery() && !(kind instanceof PassKind.AfterSteps);
+    return !isRecovery()
+        && !(kind instanceof PassKind.AfterSteps)
+        && !(kind instanceof PassKind.Restored);
   }
 
   /** The number of mentions that a model is to be made for, or 0 if that is what is stored. */

@@ -197,6 +197,10 @@ public record Provenance(
     return restore == null ? List.of() : restore.inherited;
   }
 
+  public boolean restoresBackupAs(long epoch) {
+    return !inheritedEpochs().isEmpty() && restore.epoch == epoch;
+  }
+
   /** The epoch whose rows a snapshot has. The base of a restored epoch has those of its backup. */
   public long epochOfRows(long epoch) {
     List<InheritedEpochs> runs = inheritedEpochs();

@@ -143,6 +143,11 @@ final class MentionAttacherTest {
     InvariantChecker.of(resolver, corpus);
 
     long offers = resolver.totals().get(CounterNames.SCORED_PAIRS);
+    // The epoch that restores a backup of this snapshot has to leave them, and the score, as they
+    // are.
+    assertThat(resolver.advance(PassSpec.of(MentionInput.NOTHING, PassKind.RESTORED)).settled())
+        .isTrue();
+    assertThat(resolver.totals().get(CounterNames.SCORED_PAIRS)).isEqualTo(offers);
     resolver.advance();
     assertThat(resolver.totals().get(CounterNames.SCORED_PAIRS)).isGreaterThan(offers);
     InvariantChecker.of(resolver, corpus);
