@@ -27,7 +27,7 @@ export async function mention({ id = "" }) {
     card(null, filing(resolved.mention, compareButton(resolved.mention))),
     why.refusal
       ? notice("plain", why.refusal)
-      : h("div", { class: "columns even" }, reasons(why, entity), alternatives(id, why)),
+      : h("div", { class: "columns even" }, reasons(why, entity, decisions), alternatives(id, why)),
     decisions.length > 0 && card(decisionsTitle, await decisionTable(shown)),
   ];
   return { title: resolved.mention.name, epoch: why.epoch ?? resolved.epoch, content };
@@ -80,7 +80,8 @@ function exclusion({ gain, alternatives }) {
   );
 }
 
-function reasons(why, entity) {
+function reasons(why, entity, decisions) {
+  const merged = decisions.some(({ kind, entities, status }) => entities && kind === "same" && status === "held");
   const { gain, terms, confidence, matched, alternatives } = why;
   const excluded = exclusion(why);
   if (entity.size === 1) {
@@ -90,7 +91,7 @@ function reasons(why, entity) {
     return card("Why it stands alone", excluded, h("p", { class: "muted" }, reason));
   }
   return card(
-    ["Why it is here", confidenceBadge(confidence), gain >= OFF_THE_SCALE && badge("good", "held by a decision")],
+    ["Why it is here", confidenceBadge(confidence), (merged || gain >= OFF_THE_SCALE) && badge("good", "held by a decision")],
     errorRate(confidence),
     excluded,
     sharedValues(matched),

@@ -60,6 +60,7 @@ final class ConstraintEnforcer {
             + totals.get(DecisionStages.RELEASED)
             + totals.get(CounterNames.ERASED);
     if (pending > 0) {
+      BindingStages.restoreIfMany(workers, context, totals);
       Counters stored = DecisionStages.storeDecisions(workers);
       stored.sums().forEach(totals::add);
       if (stored.get(DecisionStages.REBOUND) > 0) {

@@ -130,6 +130,31 @@ final class EntityDecisionsTest {
     assertThat(stages).isNotEmpty().noneMatch(name -> name.matches(".*(Decision|Bound|Batch).*"));
   }
 
+  @Test
+  void veryManyRevisedMentionsAreBoundAgainWithoutBeingRegroupedOneByOne() {
+    add("a", 12_000, "Maria Okafor", MARIA);
+    add("b", 30, "Wei Dorsen", WEI);
+    epoch(false);
+    join("a0", "b0");
+    epoch(false);
+    List<String> stages = new ArrayList<>();
+    resolver.observe(stage -> stages.add(stage.name()));
+    for (int i = 0; i < 11_000; i++) {
+      mentions.add(
+          new Mention(
+              "a" + i,
+              null,
+              Mention.Type.PERSON,
+              "Ines Tarrant",
+              Map.of("identifier", "55103872"),
+              null,
+              1,
+              Map.of()));
+    }
+    assertThat(sizes()).containsExactly(12_030);
+    assertThat(stages).noneMatch(name -> name.contains("RegroupConstrained"));
+  }
+
   /** With little memory, most entities count as large, and the work takes steps. */
   @ParameterizedTest
   @ValueSource(longs = {512 << 20, 400 << 10})

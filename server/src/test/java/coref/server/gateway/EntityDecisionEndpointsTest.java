@@ -116,6 +116,28 @@ class EntityDecisionEndpointsTest {
   }
 
   @Test
+  void afterARestoreAMentionStillReturnsWhenTheDecisionThatKeptItOutEnds() throws Exception {
+    CorefClient client = fixture.client();
+    String same = decide(client, same(client, seen, "a0", "m1"));
+    String different =
+        decide(client, apart(client, fixture.resolve(GatewayFixture.mentions(500, 1)), "m1"));
+    fixture.resolve(GatewayFixture.mentions(501, 1));
+    ExportContents export = ExportContents.from(client, folder);
+    try (GatewayFixture other =
+        new GatewayFixture(folder.resolve("other"), GatewayLimits.DEFAULT)) {
+      new RestoreClient(other.client(), line -> {})
+          .restore(List.of(export.folder()), ExportContents.verifier(folder), 0);
+      assertThat(ExportContents.from(other.client(), folder).lines(ExportFile.ASSIGNMENTS))
+          .isEqualTo(export.lines(ExportFile.ASSIGNMENTS));
+      other.client().delete("/v1/decisions/" + different);
+      other.resolve(GatewayFixture.mentions(502, 1));
+      assertThat(sizes(other.client(), "m1")).containsExactly(31);
+      assertThat(other.client().get("/v1/decisions/" + same).path("status").asText())
+          .isEqualTo("held");
+    }
+  }
+
+  @Test
   void whatHasChangedOrCannotBeIsRefused() throws Exception {
     CorefClient client = fixture.client();
     List<String> outdated =

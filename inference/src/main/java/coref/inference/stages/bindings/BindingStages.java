@@ -4,6 +4,7 @@ import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.Workers;
+import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.rounds.Rounds;
 import coref.model.codec.ByteReader;
 import java.util.Arrays;
@@ -14,7 +15,20 @@ public final class BindingStages {
   /** The change in the score of the generation that a refit is filling. */
   public static final String RESCORED_GAIN = "rescored_gain";
 
+  /** So many released mentions are regrouped one by one, which finds each the better place. */
+  private static final int MAX_REGROUPED = 10_000;
+
   private BindingStages() {}
+
+  /**
+   * If the pass has released very many mentions, gives most of them their bindings back at once.
+   */
+  public static void restoreIfMany(Workers workers, RoundContext context, Counters totals) {
+    if (totals.get(DecisionStages.RELEASED) > MAX_REGROUPED) {
+      workers.run(new RestoreBindingsStage(context));
+      totals.add(workers.run(new RebindEntitiesStage(context, null)));
+    }
+  }
 
   /**
    * Binds the mentions of new decisions, and frees those of revoked ones.

@@ -6,6 +6,7 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.codec.ByteReader;
 import coref.model.factors.Bindings;
+import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -56,6 +57,12 @@ final class BoundMentions {
       MentionConstraints.putBindings(shard, handle, left);
     }
     return left;
+  }
+
+  /** Whether a decision names the mention that has these constraints, or sets it apart. */
+  static boolean isNamed(long[] constraints) {
+    return ConstraintFactor.pairEnds(constraints).length > 0
+        || Arrays.stream(ConstraintFactor.bindingsIn(constraints)).anyMatch(Bindings::isSetApart);
   }
 
   interface Visitor {

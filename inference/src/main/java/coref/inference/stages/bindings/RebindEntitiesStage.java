@@ -12,6 +12,7 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.BindingQueue;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.ErasedBindings;
@@ -70,9 +71,14 @@ record RebindEntitiesStage(RoundContext context, RoundContext rescoring) impleme
     void rebind(long handle, long[] bindings) {
       if (MentionConstraints.previous(shard, handle) != null) {
         // This pass has released it, so it gets its constraints by being regrouped.
-        recheck(handle, handle, bindings.length > 0);
-        return;
+        recheck(
+            handle, handle, bindings.length + MentionConstraints.current(shard, handle).length > 0);
+      } else {
+        rebindInPlace(handle, bindings);
       }
+    }
+
+    void rebindInPlace(long handle, long[] bindings) {
       long[] constraints = MentionConstraints.current(shard, handle);
       MentionConstraints.put(shard, handle, ConstraintFactor.withBindings(constraints, bindings));
       long[] before = ConstraintFactor.bindingsIn(constraints);
@@ -144,6 +150,8 @@ record RebindEntitiesStage(RoundContext context, RoundContext rescoring) impleme
         });
     ErasedBindings.apply(shard, exchange, counters);
     markToRegroup(shard, exchange);
+    exchange.forEach(
+        MessageChannels.CONSTRAINTS, (storeKey, in) -> new BindingQueue(shard).add(in.fixed64()));
     DecisionStages.countStale(shard, counters);
   }
 

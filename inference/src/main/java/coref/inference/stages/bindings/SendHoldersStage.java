@@ -14,10 +14,8 @@ import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Summary;
 import coref.model.factors.Bindings;
-import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +58,8 @@ record SendHoldersStage(RoundContext context, List<byte[]> requests) implements 
             return;
           }
           long[] constraints = MentionConstraints.current(shard, handle);
-          if ((request.extracts() || (at.entity() != request.center() && isNamed(constraints)))
+          if ((request.extracts()
+                  || (at.entity() != request.center() && BoundMentions.isNamed(constraints)))
               && extracted.add(handle)) {
             Summary summary =
                 context
@@ -75,10 +74,5 @@ record SendHoldersStage(RoundContext context, List<byte[]> requests) implements 
                 .bytes(MoveUnit.pack(summary));
           }
         });
-  }
-
-  private static boolean isNamed(long[] constraints) {
-    return ConstraintFactor.pairEnds(constraints).length > 0
-        || Arrays.stream(ConstraintFactor.bindingsIn(constraints)).anyMatch(Bindings::isSetApart);
   }
 }

@@ -34,6 +34,11 @@ final class ConstraintRebuild {
           (key, row) -> {
             DecisionState state = DecisionState.fromRow(row);
             writer.index(key, state);
+            if (state.decision().isOnEntities()
+                && state.status() == DecisionState.Status.CONTRADICTED) {
+              new BindingQueue(shard)
+                  .add(state.decision().number()); // No export says what it waits for.
+            }
             if (state.isActive()) {
 
               state.decision().mentions().forEach(id -> send(id, key, state, exchange));

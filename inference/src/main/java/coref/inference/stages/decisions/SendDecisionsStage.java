@@ -40,6 +40,9 @@ public record SendDecisionsStage() implements Stage {
     shard.scan(
         InferenceTables.PREVIOUS_CONSTRAINTS,
         (handle, row) -> {
+          if (MentionConstraints.current(shard, handle).length > 0) {
+            return true; // It has its bindings back already.
+          }
           long[] bindings = MentionConstraints.bindings(shard, handle);
           exchange
               .send(MessageChannels.MENTIONS_TO_RECHECK, DecisionStore.FIRST_KEY)

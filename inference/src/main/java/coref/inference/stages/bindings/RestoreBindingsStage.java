@@ -1,0 +1,50 @@
+package coref.inference.stages.bindings;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionStore;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.model.codec.ByteReader;
+import coref.model.factors.ConstraintFactor;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+
+/**
+ * Gives the mentions that this pass has released their bindings back, wherever the search has put
+ * them. That is far cheaper than to regroup each, which is left for those that a decision names.
+ */
+record RestoreBindingsStage(RoundContext context) implements Stage {
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    ShardLookup lookup = new ShardLookup(shard, context.tables());
+    // A refit summarizes a released mention anew in any case.
+    RebindEntitiesStage.Sender sender =
+        new RebindEntitiesStage.Sender(context, null, shard, exchange);
+    LongSet toCheck = new LongLinkedOpenHashSet();
+    shard.scan(
+        InferenceTables.PREVIOUS_CONSTRAINTS,
+        (handle, row) -> {
+          long[] bindings = MentionConstraints.bindings(shard, handle);
+          if (bindings.length > 0
+              && !lookup.isErased(handle)
+              && !lookup.isQuarantined(handle)
+              && !BoundMentions.isNamed(
+                  ConstraintFactor.withBindings(new ByteReader(row).longs(), bindings))) {
+            sender.rebindInPlace(handle, bindings);
+            toCheck.addAll(LongList.of(bindings));
+          }
+          return true;
+        });
+    sender.flush();
+    toCheck.forEach(
+        (long end) ->
+            exchange.send(MessageChannels.CONSTRAINTS, DecisionStore.FIRST_KEY).fixed64(end));
+  }
+}
