@@ -7,3 +7,5 @@
 2. **About 300 nodes, nearly empty, for a few minutes.** Above 256 nodes this network delays a first packet by seconds. Does a cluster form and publish epochs there?
    A failure to start at 1,000 nodes would cost a quarter of the budget, and no smaller cluster has those delays.
 3. **1,000 nodes, once.** Do barriers, connections, voters and recall hold at 3 billion mentions?
+
+   The pool refused that cluster: it lent at most 500 nodes that day. So the same questions go to half of the size, at the same density: 500 nodes, 1.5 billion mentions, days of 50 million, and one name on 5 million.
