@@ -149,7 +149,7 @@ final class ReplicaScenariosTest {
 
     assertThat(owners.get(0).held()).containsExactly(file.id());
     assertThat(lost())
-        .containsExactly(new Storage.UnreadableData(file.id(), false, List.of("node2:1")));
+        .containsExactly(new Storage.UnreadableData(file.id(), false, List.of("host2:1")));
 
     cluster.settle();
     assertThat(lost()).isEmpty();
@@ -326,7 +326,7 @@ final class ReplicaScenariosTest {
     try {
       assertThat(writer.store(BlobFile.of(LedgerIds.blob(2, 99), path), path, plan, 0))
           .extracting(NodeAddress::host)
-          .containsExactlyInAnyOrder("node0", "node2", "node4");
+          .containsExactlyInAnyOrder("host0", "host2", "host4");
     } finally {
       thawed.complete(null);
       copies.forEach(Uninterruptibles::joinUninterruptibly);

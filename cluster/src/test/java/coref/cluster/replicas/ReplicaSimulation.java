@@ -124,7 +124,7 @@ final class ReplicaSimulation {
     this.plannedNodes = random.nextBoolean() ? NODES : REPLICATION_FACTOR + 1;
     for (int i = 0; i < NODES; i++) {
       var node =
-          new SimulatedNode(new NodeAddress("node" + i, 1), folder.resolve("" + i), this::network);
+          new SimulatedNode(new NodeAddress("host" + i, 1), folder.resolve("" + i), this::network);
       node.beforeSync = path -> beforeSync(node, path);
       nodes.add(node);
     }
