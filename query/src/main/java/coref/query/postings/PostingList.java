@@ -163,7 +163,9 @@ public final class PostingList {
         return change < 0;
       }
     }
-    List<TailEntry> row = tailSize == 0 ? new ArrayList<>(0) : tailRow(member);
+    // A row that may be written has to be read first, since it may hold another list's entries.
+    boolean staysOutOfTail = tailSize == 0 && head.size() < HEAD_SIZE;
+    List<TailEntry> row = staysOutOfTail ? new ArrayList<>(0) : tailRow(member);
     long before = takeOut(member, row);
     Posting now = counted(member, before + change);
     Posting left = now.mentions() == 0 ? null : offerToHead(now);
