@@ -80,6 +80,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 **Analysts**
 
 - [Decisions that hold by construction](decisions.md)
+- [Decisions on whole entities](decisions-on-entities.md)
 - [Making and revoking in order, without a clock](ordering-rulings.md)
 - [Explanations and reconciliation from the search's own summaries](explanations-and-reconciliation.md)
 - [Reconciliation allows for lookalikes](reconciling-strangers.md)
