@@ -279,6 +279,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A mention's field `result` got into the audit trail](bug-field-result-in-the-trail.md)
 - [A new file's numbered rows vanished under the ids of erased ones](bug-file-after-its-erasure.md)
 - [`serve` ignored a missing file that was put back while it ran](bug-file-put-back-is-ignored.md)
+- [A posting list's first tail entry removed another list's](bug-first-entry-of-a-tail.md)
 - [A fit that outgrew the heap was repeated for ever](bug-fit-outgrows-heap.md)
 - [A load that was sent twice kept a model of twice the corpus](bug-fit-to-repeats.md)
 - [A machine that flapped got innocent mentions quarantined](bug-flapping-machine-quarantines.md)
