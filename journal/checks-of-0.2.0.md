@@ -387,7 +387,10 @@ The same reader ran these on six cores, with the replica store. None was repeate
 | 7605 | just before `6b04b6cf` | 5 | 10 | 24,082 | 28,184 | 164 | **Failed: `coref cluster restart` restarted nothing.** Stopped before its second restore, by a fault of the checker |
 | 7606 | `d7018102` | 5 | 17 | 64,597 | 1,125,684 | 136 | **Failed on `changes`,** by a wrong check. No other violation |
 | 7607 | `55badcbb` | 5 | 18 | 60,812 | 111,217 | 260 | No violation |
+| 7608 | `ff31d33f` | 4 | 2 | 21,347 | 187,951 | 30 | **Failed on `progress`,** by a wrong kind of fault, and so ran no salvage. No other violation |
 | 7609 | `ff31d33f` | `serve` | 3 | 795 | 3,492 | 19 | No violation |
+| 7610 | `ff31d33f` | 4 | 5 | 3,792 | 3,897 | 7 | No violation |
+| 7611 | `ff31d33f` | `serve` | 1 | 3,948 | 212,136 | 12 | **Failed on `progress`,** since its day was too small. No other violation |
 
     REST="$SMALL --loads 2 --jobs 4 --export-every 3600"
     checker/check local --seed 7601 $REST --set segment-store=replicas --timeout 400 --stream-every 30 --seconds 900 --kinds foreign-disk,damaged-files,corrupt-bookie,purge-and-power-loss,purge-and-kill-distributor,record-ledgers-away,two-swapped-disks,erasures-race-a-purge-pause-bookie,full-disk-then-power-loss,slow-disk,drain-interrupted,power-loss-among-outages,stale-disk-among-outages,gone-from-nearly-full-disks,search-disks,salvage-three-bookies
@@ -399,6 +402,7 @@ The same reader ran these on six cores, with the replica store. None was repeate
     checker/check local --seed 7606 --at-size --jobs 6 --shards 6 --backlog 8000 --queries 40 --follow-every 2 --timeout 400 --seconds 900 --kinds base-under-kills,double-shards-and-kill-distributor,large-epoch,backup-under-kills,grow-and-lose-disks,restore-earlier-backup
     checker/check local --seed 7608 $SPLIT --nodes 4 --base 150000 --backlog 15000 --set idle-search=off --timeout 150 --stream-every 3600 --kinds double-shards,merges-interrupted,salvage-one-shard
     checker/check local --seed 7609 --nodes 1 --mentions 40 --queries 10 --follow-every 1 --jobs 2 --stall 0 --timeout 60 --export-every 3600 --kinds double-shards,entity-decisions-and-power-loss
+    checker/check local --seed 7611 --nodes 1 --base 200000 --backlog 15000 --set idle-search=off --mentions 20 --queries 10 --jobs 3 --stall 0 --timeout 90 --stream-every 3600 --export-every 3600 --kinds merges-after-a-day
 
 The commands of seeds 7607 and 7610 are [below](#a-final-check-of-20-minutes).
 
@@ -408,8 +412,11 @@ The commands of seeds 7607 and 7610 are [below](#a-final-check-of-20-minutes).
   The check now allows them up to the epoch in which the base is due, here 29, and finds nothing in the same record. That change has had no second reader.
 - The faults of the checker: seed 7604 asked for a route that does not exist, and seed 7605 gave a restored service the old one's target, which was rightly refused.
   In seed 7604 one `coref backup` also exited 1, since the power failed before its first request. That kind now makes the request itself, and asks that every struck backup is made.
+- **Seed 7608 meant to interrupt the merges after a day, and missed them.** They came after 50 s, took 108 ms, and changed no figure. The kind then waited for another such epoch, though no merge was due.
+  `merges-after-a-day` replaces it, with the same assertions and without the interruption, so no run has seen merges abandoned. That change has had no second reader.
+  Seed 7611 tried it on `serve`, whose shards the checker does not know. Its day had 1,000 mentions a shard, which leave no merges. The kind now needs a cluster.
 - In seed 7603 the warehouse reached 122 of 132 epochs, with 21,137 added, 5,272 moved, 449 revised and 94 erased mentions.
-- **Not tried:** P235, P239, P242 to P244, P246, P250, P254, P255, P257 to P260, P262 and P263. Days of 3% in a row at a million mentions; one of 36,000 was struck. No bug was planted for the new checks; their tests alter a record.
+- **Not tried:** P235, P239, P242 to P244, P246, P250, P254, P255, P257 to P260, P262 and P263. A salvage after a split. `old-version-after-the-migration` since it asks about membership, and the controls of both new cases. Days of 3% in a row at a million mentions; one of 36,000 was struck. No bug was planted for the new checks; their tests alter a record.
 
 ## A final check of 20 minutes
 
@@ -420,4 +427,4 @@ It needs root and six cores. Give it new seeds, and judge a failure before you r
     checker/check local --seed 7607 $FINAL --nodes 5 --shards 3 --base 90000 --hot-name 0.02 --backlog 10000 --stream-every 120 --kinds schedule-backups,restart-cluster,double-shards-and-depose-distributor,backup-under-kills,backup-and-purge,tune-and-power-loss,split,grow-and-lose-disks,restore-last-backup,restore-earlier-backup
     checker/check local --seed 7610 $FINAL --nodes 4 --kinds entity-decisions-and-power-loss,restore-last-backup
 
-The first took 16 minutes.
+The first took 16 minutes, and the second 3.

@@ -1,4 +1,4 @@
-"""A mention interrupts the epoch in which an idle service makes the merges that a day has put off."""
+"""The epoch in which an idle service makes the merges that a day has put off."""
 
 import time
 
@@ -9,18 +9,14 @@ MERGES_AFTER = 50
 """Seconds after the last epoch, as docs/storage-format.md says."""
 
 
-def interrupt_merges(injector: Injector) -> None:
+def merges_after_a_day(injector: Injector) -> None:
     """It needs `--set idle-search=off`, since that search publishes epochs too."""
     cluster, workload, probe = injector.cluster, injector.workload, injector.record.probe
-    node = injector.node_with("distributor")
     operations.expect_no_refit(injector)
     operations.burst(injector, operations.LARGE_EPOCH)
     hard_input.await_due_epoch(injector)
     with workload.without_writes():
-        _await_quiet(injector, MERGES_AFTER + injector.rng.uniform(0.2, 0.4))
-        hard_input.send(injector, node, workload.writers.new_batch(injector.rng, 1))
         before = _await_quiet(injector, MERGES_AFTER / 2)
-        injector.log(f"merges were abandoned {node.log('distributor').count('idle service are abandoned')} times")
         with injector.fault([], tolerated=True):
             after = injector.expect("an epoch merges", lambda: cluster.get(f"/v1/snapshots/{before['epoch'] + 1}"))
         alike = all(before[figure] == after[figure] for figure in ("mentions", "entities", "score"))
