@@ -2,6 +2,6 @@
 
 - **Showed:** the erasure stayed pending for good.
 - **Cause:** the purge insisted on copying the list.
-- **Fix:** after four failed tries, which take over a minute, it goes on with a list that says `list-lost`.
+- **Fix:** after three failed tries and 35 s of waiting, it goes on with a list that says `list-lost`. Four tries waited 75 s, and on a busy machine the purge then missed its two minutes.
 - **Test:** the case.
 - **Cost:** Nodes that hold the only copies and are away for that long lose the list, which is only a report.

@@ -132,6 +132,7 @@ class VoterFaultsTest {
       voters.awaitServing(1, 2, 3);
 
       voters.kill(3);
+      session = voters.session(2); // The first may have expired while its voter restarted.
       // ZooKeeper would send a log only if it is much smaller than the snapshot.
       for (int i = 0; i < 28; i++) {
         create(session, "/missed" + i, 1_000_000);

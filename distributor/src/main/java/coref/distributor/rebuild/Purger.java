@@ -44,7 +44,7 @@ public final class Purger {
   private static final int STEPS = 8;
 
   /** Its nodes may only be restarting, so it is tried for over a minute. */
-  private static final int LIST_ATTEMPTS = 4;
+  private static final int LIST_ATTEMPTS = 3;
 
   /** For tests, whose shards are all small. */
   public static final String STEP_BYTES_PROPERTY = "coref.purgeStepBytes";
