@@ -367,7 +367,7 @@ These were read, and not run.
 | `ClusterStorageTest`, a purge | It no longer asks that a cached copy of a newer blob stays. That costs a fetch, and no promise |
 | `replicas-take-over-ledgers`, `replicas-follow-the-nodes`, `restore-of-many-chunks`, `VoterFaultsTest`, `EpochLoopTest` | As strict. The first now begins with an older release |
 | `attackEveryPort`, `ResidentClusterTest`, `SalvageTest`, `ReplicaSimulation`, `SilentLeaderCheckTest` | Stricter: they add the replicas' port, splits, shared files, and a candidate that is cut off |
-| `ResidentEpochsTest` | Stricter by a split. It leaves out the new table of epochs' summaries, which has times, and so does not compare the totals in it |
+| `ResidentEpochsTest` | Stricter by a split. Of the new tables it leaves out only the epochs' times |
 
 **P198 was weakened, and that is justified.** As first listed, it refused `--base` on a service that is not empty. No release had that refusal, and it contradicted P197.
 A mistaken `--base` now stores what a plain `ingest` would, and keeps the model, so nothing is lost.
@@ -390,7 +390,8 @@ The same reader ran these on six cores, with the replica store. None was repeate
 | 7608 | `ff31d33f` | 4 | 2 | 21,347 | 187,951 | 30 | **Failed on `progress`,** by a wrong kind of fault, and so ran no salvage. No other violation |
 | 7609 | `ff31d33f` | `serve` | 3 | 795 | 3,492 | 19 | No violation |
 | 7610 | `ff31d33f` | 4 | 5 | 3,792 | 3,897 | 7 | No violation |
-| 7611 | `ff31d33f` | `serve` | 1 | 3,948 | 212,136 | 12 | **Failed on `progress`,** since its day was too small. No other violation |
+| 7611 | `ff31d33f` | `serve` | 1 | 3,948 | 212,136 | 12 | **Failed on `progress`,** since no epoch merged. No other violation |
+| 7612 | `ff31d33f` | 3 | 1 | 8,592 | 108,765 | 29 | **Failed on `progress`,** in the same way. No other violation |
 
     REST="$SMALL --loads 2 --jobs 4 --export-every 3600"
     checker/check local --seed 7601 $REST --set segment-store=replicas --timeout 400 --stream-every 30 --seconds 900 --kinds foreign-disk,damaged-files,corrupt-bookie,purge-and-power-loss,purge-and-kill-distributor,record-ledgers-away,two-swapped-disks,erasures-race-a-purge-pause-bookie,full-disk-then-power-loss,slow-disk,drain-interrupted,power-loss-among-outages,stale-disk-among-outages,gone-from-nearly-full-disks,search-disks,salvage-three-bookies
@@ -403,6 +404,7 @@ The same reader ran these on six cores, with the replica store. None was repeate
     checker/check local --seed 7608 $SPLIT --nodes 4 --base 150000 --backlog 15000 --set idle-search=off --timeout 150 --stream-every 3600 --kinds double-shards,merges-interrupted,salvage-one-shard
     checker/check local --seed 7609 --nodes 1 --mentions 40 --queries 10 --follow-every 1 --jobs 2 --stall 0 --timeout 60 --export-every 3600 --kinds double-shards,entity-decisions-and-power-loss
     checker/check local --seed 7611 --nodes 1 --base 200000 --backlog 15000 --set idle-search=off --mentions 20 --queries 10 --jobs 3 --stall 0 --timeout 90 --stream-every 3600 --export-every 3600 --kinds merges-after-a-day
+    checker/check local --seed 7612 $SPLIT --nodes 3 --base 90000 --set idle-search=off --timeout 90 --stream-every 3600 --kinds merges-after-a-day
 
 The commands of seeds 7607 and 7610 are [below](#a-final-check-of-20-minutes).
 
@@ -414,7 +416,9 @@ The commands of seeds 7607 and 7610 are [below](#a-final-check-of-20-minutes).
   In seed 7604 one `coref backup` also exited 1, since the power failed before its first request. That kind now makes the request itself, and asks that every struck backup is made.
 - **Seed 7608 meant to interrupt the merges after a day, and missed them.** They came after 50 s, took 108 ms, and changed no figure. The kind then waited for another such epoch, though no merge was due.
   `merges-after-a-day` replaces it, with the same assertions and without the interruption, so no run has seen merges abandoned. That change has had no second reader.
-  Seed 7611 tried it on `serve`, whose shards the checker does not know. Its day had 1,000 mentions a shard, which leave no merges. The kind now needs a cluster.
+  Seed 7611 tried it on `serve`, whose shards the checker does not know. Its day had only 1,500 mentions a shard. The kind now needs a cluster.
+- **Seed 7612 is open, and `merges-after-a-day` has never passed.** Its day had 6,000 mentions a shard, as in seed 7608, and no epoch merged within 115 s.
+  By the code, a day leaves merges only if it writes 2 MiB a shard, which is 350 bytes for each of those mentions. So the day was probably too small, but the record has no bytes to show that.
 - In seed 7603 the warehouse reached 122 of 132 epochs, with 21,137 added, 5,272 moved, 449 revised and 94 erased mentions.
 - **Not tried:** P235, P239, P242 to P244, P246, P250, P254, P255, P257 to P260, P262 and P263. A salvage after a split. `old-version-after-the-migration` since it asks about membership, and the controls of both new cases. Days of 3% in a row at a million mentions; one of 36,000 was struck. No bug was planted for the new checks; their tests alter a record.
 
