@@ -20,8 +20,8 @@ public final class NodeOptions {
       names = "--shards",
       paramLabel = "N",
       description =
-          "Shards of a new cluster; it keeps them for life. Give as many as the cores that it is to"
-              + " grow to. Default: four for each seed or local node.")
+          "Shards of a new cluster. `coref cluster split` doubles them."
+              + " Default: four for each seed or local node.")
   public Integer shards;
 
   @Option(
