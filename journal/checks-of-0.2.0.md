@@ -411,13 +411,13 @@ The commands of seeds 7607 and 7610 are [below](#a-final-check-of-20-minutes).
 - **Seed 7605 found a bug.** A backup's upload and a call of the restart had the same code, so the command always exited 1. It is mended in `72066f4a`, and held in seed 7607.
 - **Seed 7606 is the first to load a million mentions under faults, and to keep the limit of 120 s at that size.** The shards doubled twice. A backup had all 1,081,589 mentions that were acknowledged before it, and its snapshot with the changes since was the restored one.
 - **Its three violations were 410s during the first load,** for epochs up to 15. `changes_are_kept` allowed none once a span had been answered, but [the manual](../docs/changes.md) and P238 allow them until the load ends.
-  The check now allows them up to the epoch in which the base is due, here 29, and finds nothing in the same record. That change has had no second reader.
+  The check now allows them up to the epoch in which the base is due, here 29, and finds nothing in the same record. [A second reader](#a-second-reading-of-the-last-changes-to-tests) has judged that change.
 - The faults of the checker: seed 7604 asked for a route that does not exist, and seed 7605 gave a restored service the old one's target, which was rightly refused.
   In seed 7604 one `coref backup` also exited 1, since the power failed before its first request. That kind now makes the request itself, and asks that every struck backup is made.
 - **Seed 7608 meant to interrupt the merges after a day, and missed them.** They came after 50 s, took 108 ms, and changed no figure. The kind then waited for another such epoch, though no merge was due.
-  `merges-after-a-day` replaces it, with the same assertions and without the interruption, so no run has seen merges abandoned. That change has had no second reader.
+  `merges-after-a-day` replaces it, with the same assertions and without the interruption, so no run has seen merges abandoned. [A second reader](#a-second-reading-of-the-last-changes-to-tests) has judged that change.
   Seed 7611 tried it on `serve`, whose shards the checker does not know. Its day had only 1,500 mentions a shard. The kind now needs a cluster.
-- **Seed 7612 is open, and `merges-after-a-day` has never passed.** Its day had 6,000 mentions a shard, as in seed 7608, and no epoch merged within 115 s.
+- **Seed 7612 failed too.** [Later runs](#why-one-day-is-followed-by-no-merges) correct our guess here. Its day had 6,000 mentions a shard, as in seed 7608, and no epoch merged within 115 s.
   By the code, a day leaves merges only if it writes 2 MiB a shard, which is 350 bytes for each of those mentions. So the day was probably too small, but the record has no bytes to show that.
 - In seed 7603 the warehouse reached 122 of 132 epochs, with 21,137 added, 5,272 moved, 449 revised and 94 erased mentions.
 - **Not tried:** P235, P239, P242 to P244, P246, P250, P254, P255, P257 to P260, P262 and P263. A salvage after a split. `old-version-after-the-migration` since it asks about membership, and the controls of both new cases. Days of 3% in a row at a million mentions; one of 36,000 was struck. No bug was planted for the new checks; their tests alter a record.
@@ -432,3 +432,46 @@ It needs root and six cores. Give it new seeds, and judge a failure before you r
     checker/check local --seed 7610 $FINAL --nodes 4 --kinds entity-decisions-and-power-loss,restore-last-backup
 
 The first took 16 minutes, and the second 3.
+
+## The final check at `fba028c1`
+
+Another reader, who wrote none of the product or the checker, ran these once each, two at a time on ten cores. The whole of `./test` shared the machine, at a load average of up to 220, so speed was not judged.
+
+| seed | what | nodes | faults | requests | acknowledged | epochs | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7701 | the first command above | 5 | 18 | 63,758 | 113,078 | 257 | No violation |
+| 7702 | the second | 4 | 5 | 5,441 | 4,507 | 8 | No violation |
+| 7703 | `merges-after-a-day`, after 14 days of 10,000 mentions | 3 | 2 | 13,010 | 303,421 | 105 | No violation |
+| 7704 | the same, after one day of 15,000 | 3 | 1 | 10,855 | 46,052 | 31 | **Failed on `progress`,** as expected, since no epoch merged. No other violation |
+
+Seed 7701 restored the last backup and an earlier one, both under kills. In seed 7702, decisions on entities bound 32 and 91 mentions, and held through a loss of power. So did an erasure and a revocation after them, and a restored backup had the same bindings.
+**Not tried:** such decisions while other clients write, or in a split of the network. The checker makes them only after its clients have stopped.
+
+### Why one day is followed by no merges
+
+    DAYS="--nodes 3 --shards 1 --mentions 20 --queries 10 --follow-every 1 --jobs 3 --stall 0 --stream-every 3600 --export-every 3600"
+    DAYS="$DAYS --set idle-search=off --set server-java-options=-XX:TieredStopAtLevel=1 --kinds merges-after-a-day"
+    checker/check local --seed 7703 $DAYS --base 160000 --backlog 40000 --timeout 300
+    checker/check local --seed 7704 $DAYS --base 30000 --backlog 20000 --timeout 200
+
+No option sets the size of the day, so a throwaway script replaced the kind's one `burst` by those days. Its assertions were unchanged.
+
+**The kind is wrong to expect merges after any one day.** Writing 2 MiB a shard only makes the idle distributor look for merges. It publishes an epoch only if one is due, which takes a deep tier, or 30% of garbage on ample disks.
+
+- In seed 7703 each day wrote 3.9 to 12 MB, and merged nothing. The small epochs between them first merged after the sixth day. Epoch 98 came 50 s after the last write's, took 97 ms, and kept the mentions, entities and score. Its export verified.
+- Seed 7704 was meant to tell the two explanations apart. Its day wrote 5.5 MB, and no epoch merged within 200 s. The log has no failed or abandoned merges. But a refit followed the day and rewrote the derived tables, so this run is weaker evidence than the code.
+
+As committed, the kind still sends one day, and so can fail on a sound service. It should send days until merges are due. No run of the checker has seen merges abandoned.
+
+### A second reading of the last changes to tests
+
+| test | verdict |
+| --- | --- |
+| `changes_are_kept` | Looser only by what the manual and P238 allow. Only `base-under-kills` records a base, so all other runs are judged as before. An `earliest` after the base's due epoch still fails, and a test shows that |
+| `merges-after-a-day` | **Less strict** than `merges-interrupted`. Its assertions are the same, but nothing interrupts the merges. `CHECKS.md` says so |
+| `VoterFaultsTest` | As strict. The new session only writes the set-up, and the faults and the assertion are the same. The test of a leader without followers calls another method, and still expects a refusal |
+| `SilentLeaderCheckTest` | Stricter. The old one demanded the bug, that a candidate who hears only itself deposes the leader. Now two voters of five must not depose it, and three must, on the same 200 seeds |
+| `purge-after-lost-list` | Unchanged, and it held on seed 77. The product changed: a purge gives up an unreadable list of losses after 35 s of waiting, and not 75. So a shorter outage can cost that report, but no data. The comment on `Purger.LIST_ATTEMPTS` still says "over a minute" |
+| `BlobFaultsTest`, both reports | **Slightly less strict.** The first report may now lack a lost file. The final set must still be exact |
+| `StorageFaultsTest`, a write that is lost before its third disk | **Narrower.** It is as strict for a model, but no longer loses a segment. In `./test` only `ReplicaScenariosTest` does that, on simulated nodes, since `disks-replaced-in-a-long-epoch` is not in `ci.txt` |
+| `RestoreTest`, in `845cc621` | As strict. Its exact counts rose by one, for the decision on entities that the trail now has |
