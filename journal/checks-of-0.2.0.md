@@ -422,6 +422,23 @@ The commands of seeds 7607 and 7610 are [below](#a-final-check-of-20-minutes).
 - In seed 7603 the warehouse reached 122 of 132 epochs, with 21,137 added, 5,272 moved, 449 revised and 94 erased mentions.
 - **Not tried:** P235, P239, P242 to P244, P246, P250, P254, P255, P257 to P260, P262 and P263. A salvage after a split. `old-version-after-the-migration` since it asks about membership, and the controls of both new cases. Days of 3% in a row at a million mentions; one of 36,000 was struck. No bug was planted for the new checks; their tests alter a record.
 
+## The cases outside `./test`, on the replica store
+
+Of 309, 221 ran at `ff31d33f` or `a815ba49`, on seed 1, mostly with the quick compiler, at a load of up to 220. **216 held at once,** 21 of them on clusters.
+The 88 that were not reached are mostly those on clusters, on Spark, and with large inputs.
+
+| the other five | result | at `17fa6628` |
+| --- | --- | --- |
+| `rotten-large-row` | **Not judged, and open.** The damaged file was not merged in 80 parts of 10,000 revisions. Probably each counts as a day, and puts its merges off until an idle time that never comes. That was not confirmed | Holds, after 37 parts |
+| `chain-outgrows-heap` | **Failed:** no epoch in 45 s. It held in a second run, at the later commit, which does not explain the first. The load is the likely cause | Failed alike |
+| `old-segment-without-a-footer` | Not judged. The file that it damages is from before the upgrade, and all 2,000 mentions are still read | The same |
+| `slice-replaces-a-table` | Fails, [by design](bug-slice-replaces-a-backup.md) | The same |
+| `promises-of-serve` | Nothing was broken. It was stopped after ten minutes while it added 10,000 users, and `idling` and `quarantining` did not run | Not run |
+
+Three changed tests had a second reader. `ResidentEpochsTest` had left out only a new table, and now compares that too, but for its times.
+The stalling server in `test_commands.py` is as strict: it only accepts `?hold=true`.
+`NodeSpeedsTest` is as strict on a heavy shard, but **less strict** on a slow node, which has 20 stages to show where it had one. That follows the new rule. It has no test of starved or absent nodes.
+
 ## A final check of 20 minutes
 
 It needs root and six cores. Give it new seeds, and judge a failure before you run it again.
