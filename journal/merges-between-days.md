@@ -80,3 +80,8 @@ But a day touches most pages of nearly every table. It read 2% less for 7% more 
 - Copies that a node only keeps for others, and spilled mail, still pass through the page cache.
 - **`cold-start-under-overload` is still at its limit:** one run held with 120 s, and one failed. A quarter of the starts' CPU loads classes, and a quarter compiles. With `-XX:CompileThresholdScaling=5` it held with 111 s.
   With one class-data archive for all of a node's JVMs it held with **72 s.** That archive has 85 MB, and takes 19 s to make from a list of 11,800 lines. It is valid for one JDK and one set of jars only, so a release cannot bring it. We have not built a way to make it on the user's machine.
+
+## What it costs a steady feed
+
+A small epoch now exceeds its budget only at 29 layers, so stacks under churn grow deeper. With eight other sequences of lots, `ShardTest`'s churn passed its bound of 24 layers in three, and at `17fa6628` in none. We raised that bound to 36.
+Three more of the eight ended early on both versions, since they passed its bound on bytes by up to 1.5%. So that test depends on its lots, which change with every new table.
