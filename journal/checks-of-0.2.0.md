@@ -464,6 +464,8 @@ Another reader, who wrote none of the product or the checker, ran these once eac
 Seed 7701 restored the last backup and an earlier one, both under kills. In seed 7702, decisions on entities bound 32 and 91 mentions, and held through a loss of power. So did an erasure and a revocation after them, and a restored backup had the same bindings.
 **Not tried:** such decisions while other clients write, or in a split of the network. The checker makes them only after its clients have stopped.
 
+`promises-of-a-cluster` held at `845cc621`, in a network of its own. A first start had ended at its imports, for lack of pandas.
+
 ### Why one day is followed by no merges
 
     DAYS="--nodes 3 --shards 1 --mentions 20 --queries 10 --follow-every 1 --jobs 3 --stall 0 --stream-every 3600 --export-every 3600"
