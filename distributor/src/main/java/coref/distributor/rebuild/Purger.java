@@ -43,7 +43,7 @@ public final class Purger {
   /** A step writes this share of the shards, or more if they are small. */
   private static final int STEPS = 8;
 
-  /** Its nodes may only be restarting, so it is tried for over a minute. */
+  /** Its nodes may only be restarting, so it is tried for over half a minute. */
   private static final int LIST_ATTEMPTS = 3;
 
   /** For tests, whose shards are all small. */
