@@ -50,3 +50,60 @@ None of these was measured by itself.
 `c5a76956`, with 500,000 mentions a node. Seeds had four cores, and the six gateways that took the 2,000 queries a second had three. The cluster formed in a minute, and late first packets did no harm that we saw.
 A load's epoch cost 440 µs a mention, against 315 on 64 nodes. The last 2% of the surveys held all others up for half a minute, and ingest made 1,200 transactions a second. So clients no longer wait for the last few, and send larger requests when they are many.
 A day of 4 million took 28 s, and 58 s with the distributor's node and two others killed and one slowed. No query failed. Two of the 270 sums of `verify` were still missing when we gave the cluster back.
+
+## 500 nodes
+
+[The results](../docs/results.md#500-real-machines) have the set-up and the figures. The first try, at `96544b8b`, stopped after ten minutes on [a bug in the index of values](bug-first-entry-of-a-tail.md). The second used the same VMs.
+
+### The load
+
+Sorting and the surveys took four minutes. An epoch of 154 million then took 127 to 177 s, or 430 to 610 µs of wall time × cores a mention. Two things cost about eight minutes more:
+
+- **Two of the eleven epochs were done again in halves,** and took 321 and 367 s. In each, one task of `UpdateQueryIndexStage` passed its 378 MB, in the last stage but one. The hot name's list is the likely cause, since it has one shard; the log does not name the shard.
+- **Two VMs were lost within five seconds,** for a cause that we do not know. Epochs went on without them. Their clients were gone too, so we sent those parts again from other nodes, and their parts of the days as well.
+
+### A day, against the roofline
+
+The second day's epoch took 146 s, for 100,000 mentions a node.
+
+| | seconds | µs a mention on each node |
+| --- | --- | --- |
+| the roofline | 1.8 | 18 |
+| a mean node's tasks | 50 | 500 |
+| waiting for two single tasks of `InitialClusteringStage` | 54 | 540 |
+| all other waiting: slower nodes, and mail | 42 | 420 |
+
+**So skew is now the largest cost, and smaller runs hid it.** Shard 258 took 46 and 35 s on the two days, nearly all of it CPU, in the stage that follows `SendExpansionsStage`. Shard 689 took 23 s when attaching.
+On 64 nodes the slowest tasks of those stages took 2 and 3 s. We take them for very large entities that are taken apart, but did not find out which. Without them the day would have been near 100 s.
+Next come the stragglers: even without a heavy task, a stage lasts 1.6 to 2.3 times a mean node's share. Writing segments is down to 10 s.
+
+Barriers, connections and voters held. A voter used a quarter of a core on average, and a whole one while all clients sent at once. ZooKeeper had 400 transactions a second during the load, and 113 during the days.
+The check ran on 468 nodes, without the seeds, those that were struck, and the 22 slowest. It does not report the worst false merge.
+Recall fell from .942 at 232 million to .929. In a sample, the model's loss grew from .034 to .044, and the search's from .018 to .019.
+
+**The feed missed its aim sixfold.** It lasted only 20 s, and so had two epochs. The first had 840 mentions, and took 66 stages and 23 s; the second took 12 s. We did not see a steady state.
+
+### On paper: 1,000 nodes, and 2,000 with 30 billion
+
+None of this was run. At 1,000 nodes each has the same work, so a day of 100 million should take about 100 s plus its heaviest tasks. If those grow with the corpus, as they did from 64 nodes to 500, that makes about 210 s.
+On 2,000 machines, 30 billion are 15 million a node, which needs about 30 GB of disk without the reserve, and five times the memory for the same share of page cache. A day of 100 million is then 50,000 a node, or about 50 s.
+What breaks first, in this order:
+
+1. The heaviest task, which would take a quarter of an hour. It has to be divided, or spread over days.
+2. A hot name's posting list, which one shard holds.
+3. The five voters, since each hears every request of every gateway. Ingest from 2,000 clients at once would need about four cores on each.
+4. The distributor's lists of files, and the 34 bits of a short entity id, which 8 billion entities would half fill.
+
+## On one machine
+
+The benchmark on 24 nodes, with seed 4313, in turn and three times each. All runs verified.
+
+| | `17fa6628` | `7fda83f4` |
+| --- | --- | --- |
+| the load, s | 97.0, 81.0, 80.3 | 67.0, 67.1, 66.0 |
+| both days, s | 24.6, 22.8, 23.8 | **25.3, 25.0, 25.2** |
+| their CPU, s | 518, 476, 493 | 548, 543, 545 |
+| queries' p99, ms | 39, 31, 35 | **55, 50, 53** |
+
+**The days got slower here.** These nodes have no merges to save, and each day now writes the log of changes. The load also ends sooner after its last mentions, which leaves the servers less time to warm up.
+That explains only a part. With `--warm-up 30 --no-verify`, the days took 24.5, 23.6 and 21.4 s before, and 41.8, 24.3 and 22.8 s after, with a p99 of 30, 31 and 27 ms against 72, 39 and 40. Other tenants slowed the first pair. We have not found which change costs the rest.
