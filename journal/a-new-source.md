@@ -15,7 +15,7 @@ Its everyday names and words look rare there. Authors' names, sent to a register
 A name is capped at 6 nats below the prior. The identifier and the birth date count, and the first of a house, a full postcode, a phone and an email: under febrl3's lenient model, two of those merged couples, at a precision of .69 against .996. Other values and all text do not.
 Beside a person's whole birth date or a company's identifier the name keeps its weight. We first capped it there too, and reconciliation then failed to match a row by name and date to six records that had been added by hand.
 
-In a small corpus the prior is under 6 nats, so that cap left the name nothing, and 30 letters with a bank's name and address stayed apart from its 200 filings by 0.9 nats (`cases/prolific-loses-its-name`).
+In a small corpus the prior is under 6 nats, so that cap left the name nothing, and 30 letters with a bank's name and address stayed apart from its 200 filings by 0.9 nats (`cases/accuracy/prolific-loses-its-name`).
 A name may now always weigh a third of the prior. That changes nothing where the prior is over 9 nats. The figures below are from before.
 
 ## What is a new source

@@ -2,7 +2,7 @@
 
 **The problem.** A first load cost almost six times the CPU of `resolve` (R). Each epoch was a random share of the corpus, so it found, read and rewrote entities of earlier epochs.
 And the first model had seen a fifteenth, so [the load ended in a refit](loading-a-base.md#why-the-refit-is-back). The [bulk load](bulk-load.md) avoided both by acknowledging everything first,
-and was [removed](bug-bulk-load-holds-epochs.md) because it published no epoch meanwhile and reserved too little disk.
+and was [removed](bugs/refits/bulk-load-holds-epochs.md) because it published no epoch meanwhile and reserved too little disk.
 
 **What we built.** `coref ingest --base` does before the first request what the bulk load did after the last. Each client samples its files and sorts them by a hash of the name on its own disk.
 It uploads a *survey*: its share of the training sample, the same for each source that it finds, and its counts of words. The distributor merges the surveys and fits the first model to them.

@@ -1,6 +1,6 @@
 # Loading a base in one epoch
 
-**This [has been removed](bug-bulk-load-holds-epochs.md).**
+**This [has been removed](bugs/refits/bulk-load-holds-epochs.md).**
 
 **The problem.** A node should load its 3 million mentions in 12 minutes. Eight nodes took 19, and 32 took 33 and then 20 more for a refit. An ordinary load has two costs that resolving a file does not have.
 Each of its fifteen epochs is a random share of the corpus, so it finds, reads and rewrites entities that earlier epochs wrote. And its first model has seen a fifteenth, so it

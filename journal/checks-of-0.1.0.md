@@ -29,9 +29,9 @@ These verdicts speak of these runs alone, and of no later fix, such as that of t
 
 - **`promises-of-serve` (seed 5504) did not finish.** It was stopped for want of time, before any try of `idling` and `quarantining`. Its 49 tries until then had held.
 - **With a full temporary folder, `coref salvage` replaces an earlier list that it could not save.** It says so, and names the count, but the list of 2,591 lost mentions was gone.
-  That was `unsaved-list-is-replaced` with a full file system as its folder: it failed twice, a third run was cut off by its time limit, and the control held. The case itself, with a missing folder, held. [That has been mended since](bug-interrupted-salvage-loses-its-list.md).
+  That was `unsaved-list-is-replaced` with a full file system as its folder: it failed twice, a third run was cut off by its time limit, and the control held. The case itself, with a missing folder, held. [That has been mended since](bugs/salvage/interrupted-salvage-loses-its-list.md).
 - Seed 5601 ran at `b1eb09c6`, after the worker's fix, on three nodes: 4 faults, 13,287 requests, 6,414 acknowledged mentions and 23 epochs. Neither judge found a violation.
-- **`overloaded-machine` failed in its cold start, in all three runs of that day,** with other jobs on the machine. Twice [a worker was ended](bug-slow-worker-is-ended.md), and once the distributor resigned too.
+- **`overloaded-machine` failed in its cold start, in all three runs of that day,** with other jobs on the machine. Twice [a worker was ended](bugs/clusters/slow-worker-is-ended.md), and once the distributor resigned too.
   After that fix, one of Spark's masters ended and was restarted, and the first epoch came after 566 s. No run was followed to its end. That is part of the last known issue.
 - In seed 5501, 67 of 1,451 queries failed on the larger side of the split, which refused requests in its first 8 s. The second judge read that record up to its salvage.
 - No seed was repeated, and no check was changed. The clusters ran servers and executors without the optimizing compiler, on 32 shared cores.
@@ -196,7 +196,7 @@ The runs took the faults that [the check before](#the-check-at-38ab2221) had lef
 - At `9a29fad8`, on seed 6, 139 of the 140 held, and none failed. The slowest, `many-tokens`, had not ended when this was written.
   The later fixes are of `coref salvage`, `export`, placeholders, zones in Parquet and a worker's start.
 - At `c4d7a5b8`, on seed 5, the 87 that need no cluster all held, and at `b0324ac2`, on seed 4, the four that install Python packages.
-- At `0fd1b586`, on seed 4, 47 of the other 48 held. `random-histories` failed, for [a bug](bug-overruled-same-in-no-gain.md) that was then mended, and has held since on seeds 4, 6101 and 6102.
+- At `0fd1b586`, on seed 4, 47 of the other 48 held. `random-histories` failed, for [a bug](bugs/decisions/overruled-same-in-no-gain.md) that was then mended, and has held since on seeds 4, 6101 and 6102.
 - At `38ab2221`, on seed 4, `outweighed-decision` was not judged, as at `3a1c9726`.
 
 ## The check at `38ab2221`
@@ -359,12 +359,12 @@ These verdicts speak of these runs alone, and the checks below tried much of wha
 ## The check at `c6c337ef`
 
 It ran on 6 January 2027, on `c6c337ef`: eight runs, with 61 faults, 394,780 requests, 466,526 acknowledged mentions and 1,701 epochs. Every node was its own processes, network and disk.
-Two scripts tried promises that the checker has no client for: `cases/promises-of-serve` and `cases/promises-of-a-cluster`.
+Two scripts tried promises that the checker has no client for: `cases/promises/promises-of-serve` and `cases/promises/promises-of-a-cluster`.
 Nothing acknowledged was lost, but for what a salvage gave up and counted, and no answer was wrong. **Two limits on time were passed:**
 
 - **P13 and P93, six times in seeds 3401 to 3403.** Mentions waited 122 to 171 s for an epoch, where the checker allows 120. The epochs went on by themselves. The VM's 32 cores had a load of 130 to 170,
   and five of the waits were cold starts. The longest has a cause of its own: Spark asked to replace both executors just as its master ended, and then gave them no task.
-  [The remedy for that](bug-executor-never-removed.md) needs another executor that works, so the distributor resigned after 60 s, and its successor began cold.
+  [The remedy for that](bugs/clusters/executor-never-removed.md) needs another executor that works, so the distributor resigned after 60 s, and its successor began cold.
 - **P159.** An upload that stops gets its 408 after 121 s, but its connection is closed only after 242 s.
 
 These verdicts speak of these runs alone, which had no cuts or splits. [The known issues](#the-known-issues) break further promises. P159 and the idle executors have been mended since.
@@ -505,7 +505,7 @@ Nothing acknowledged was lost, but for what a salvage gave up and counted. **Thr
 
 - **P65, in plain use.** For two seconds after a right was given, other nodes answered `/v1/me` and listed conflicts without it (`new-right-not-yet-seen`). Mended in I, where the case and both runs hold.
 - **P53 and P134, open in I.** An erasure reached the log but got a 503, so no gateway kept it as an order. Snapshots published it. A salvage then lost its segment and listed the id as `maybe-erased`,
-  and the mention was stored when it was sent again. `salvage-forgets-unanswered-erasure` repeats it on `serve`. [Mended since](bug-salvage-forgets-unanswered-erasure.md).
+  and the mention was stored when it was sent again. `salvage-forgets-unanswered-erasure` repeats it on `serve`. [Mended since](bugs/salvage/salvage-forgets-unanswered-erasure.md).
 
 These verdicts speak of these runs alone. The [known issues](../docs/limits.md) break further promises, in circumstances that the runs do not bring about: see [their list](#the-known-issues).
 
@@ -513,7 +513,7 @@ These verdicts speak of these runs alone. The [known issues](../docs/limits.md) 
 | --- | --- |
 | **violated** | P53, P134 (seed 3106); P65 (seeds 3104 and 3105, mended since) |
 | held | P1, P3, P5 to P9, P11 to P18, P22 to P24, P26 to P30, P32, P33, P35 to P37, P41, P43, P46 to P52, P54 to P56, P59, P61, P66, P67, P71, P72, P75, P86, P87, P89, P92, P95, P96, P100, P102, P110, P123, P128, P129, P140 |
-| held, as far as tried | P2 (cuts, splits and two nodes left); P4, P97, P104 (replaced founders); P10 (the time is only a figure); P19 (two wrong clocks); P25 (not in every order); P34 (the 410 came up to 341 s late, since each new distributor counted the retention anew: [mended since](bug-retention-starts-again.md)); P38 (the sum only); P39, P40 (cities only); P42 (one answer in an epoch); P44 (a minority is not ready); P57, P116 (purges); P62 (logs and the trail); P63, P64, P68, P70, P143, P144 (personal tokens, no proxy); P73 (two emptied disks); P76 (under load); P77 (decisions taken away); P84 (one salvage); P90 (splits); P91 (the supervisor killed); P93, P131 (epochs were up to 112 s late); P98 (`lost-voters`); P101 (one full disk); P108 (a hung server); P109 (`serve`); P126 (replaced seeds); P130 (64 files); P141 (case, accents and order); P142 (author and note); P147 (erasures); P157 (two hung servers) |
+| held, as far as tried | P2 (cuts, splits and two nodes left); P4, P97, P104 (replaced founders); P10 (the time is only a figure); P19 (two wrong clocks); P25 (not in every order); P34 (the 410 came up to 341 s late, since each new distributor counted the retention anew: [mended since](bugs/epochs/retention-starts-again.md)); P38 (the sum only); P39, P40 (cities only); P42 (one answer in an epoch); P44 (a minority is not ready); P57, P116 (purges); P62 (logs and the trail); P63, P64, P68, P70, P143, P144 (personal tokens, no proxy); P73 (two emptied disks); P76 (under load); P77 (decisions taken away); P84 (one salvage); P90 (splits); P91 (the supervisor killed); P93, P131 (epochs were up to 112 s late); P98 (`lost-voters`); P101 (one full disk); P108 (a hung server); P109 (`serve`); P126 (replaced seeds); P130 (64 files); P141 (case, accents and order); P142 (author and note); P147 (erasures); P157 (two hung servers) |
 | not tried | P20, P21, P31, P45, P58, P60, P69, P74, P78 to P83, P85, P88, P94, P99, P103, P105, P106, P111 to P115, P117 to P122, P124, P125, P127, P132, P133, P135 to P139, P145, P146, P148 to P156, P158 to P162 |
 | moot | P107 |
 
@@ -586,7 +586,7 @@ Where a salvage has lost the feed of changes too, retired ids still answer 404, 
 | G | Salvage: an assignment that no entity confirms is listed, or given up if its entity denies it |
 
 - **"Held" says only that these runs did not break it,** and many promises were tried only during the fixes, on older code. Most kinds ran once. "Not tried" speaks of the checker: [the cases](../cases/README.md) and the modules' tests cover many of those.
-- **Seed 7101's break of P86 [is mended](bug-salvage-moves-survivors.md) in G, and that seed was not run again.** The salvages of 2902 and 2905 were much smaller than those that had failed, and do not test that fix.
+- **Seed 7101's break of P86 [is mended](bugs/salvage/salvage-moves-survivors.md) in G, and that seed was not run again.** The salvages of 2902 and 2905 were much smaller than those that had failed, and do not test that fix.
   The checker did not yet read the list's new `maybe-moved` lines.
 - Seeds 2902 and 2905 were cut down to their salvages for lack of time, and seed 2907 (`huge-entity`) did not run.
   So these kinds had never run: `seeds-replaced`, `empty-disks-without-margin`, `lost-voter-declared`, `hang-voter`, `hang-two-servers`, `freeze-disk-of-node`,
@@ -615,7 +615,7 @@ It ran on the same day, while the code changed: 11 judged runs, with 111 faults 
 
 | seed | code | nodes | faults | requests | acknowledged | epochs | violated |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 2803 | A | 5 | 14 | 81,209 | 41,507 | 88 | **available**: erasing a mistyped id got 503, three times of five. [Mended](bug-erasing-a-waiting-mention.md) in B |
+| 2803 | A | 5 | 14 | 81,209 | 41,507 | 88 | **available**: erasing a mistyped id got 503, three times of five. [Mended](bugs/erasure/erasing-a-waiting-mention.md) in B |
 | 1 | A | 5 | 8 | 28,171 | 8,378 | 46 | nothing. This is `checker/test` |
 | 2805 | B | 3 |  |  |  |  | not judged: stopped before its first fault, to teach the checker `lost-voters` for two empty voters of three |
 | 2806 | B | 3 | 9 | 68,768 | 19,377 | 28 | **progress**, by the checker's mistake: `most-disks-old` waited for acknowledgements with its own writers silenced. Its last six faults did not run |
@@ -687,7 +687,7 @@ We gave these limits then:
 - Most kinds ran once or twice. [Earlier commits](#before-stock-spark) had bugs that took 550 faults to find, so a clean run does not show that none is left.
 - The nodes of each run shared one machine. The checks on eight real machines are from before stock Spark.
 - The checker's corpora have 1.2 million mentions at most, and its bulk loads 100,000. Bugs 17, 18 and 21 need far more, and were found by [the benchmarks](../bench/README.md).
-- One case was known and open, and is [mended now](bug-rotten-voter-snapshot.md): a leader of ZooKeeper whose tree was wrong could hand that tree to enough followers to
+- One case was known and open, and is [mended now](bugs/voters/rotten-voter-snapshot.md): a leader of ZooKeeper whose tree was wrong could hand that tree to enough followers to
   [outvote the right one](voters-that-are-new-or-wrong.md).
 
 The checker can fail: at `6cdf22f`, `checker/check planted` caught a planted bug for each of the five promises, and one in decisions. At `6416dc7a`, after the checks had learned to excuse erased mentions,
@@ -733,9 +733,9 @@ Spark's masters, workers, executors or driver were the target of 47 faults, and 
 
 - **Seed 1602** found bugs 29 and 30, but its list of kinds was not kept. So this is not the same run: it has the kinds that those bugs need, twice. Both are rare races, and the evidence for their mending is mostly their own tests.
 - **Seed 1818** takes every copy of a ledger away and puts one back. It chose a bookie that still had the file, though the ledger had been rebuilt elsewhere, and coref asks only a ledger's three bookies.
-  Epochs went on as soon as we copied the file to one of those. So the status could say that no copy was left while a former bookie had one: [a bug, mended much later](bug-former-bookie.md).
+  Epochs went on as soon as we copied the file to one of those. So the status could say that no copy was left while a former bookie had one: [a bug, mended much later](bugs/salvage/former-bookie.md).
 - **Seed 1102** no longer stops the epochs (bug 31), since entities then kept to a limit on their size. That is below the size that the checker wanted. Seed 1822 met the unchanged check with nodes of 12 GiB and the
-  same heap for the gateways. On nodes of 4 GiB the checker then asked for 4,000 mentions, which hid [a bug](bug-large-entities-merge.md). It now asks for 99% of the 20,000.
+  same heap for the gateways. On nodes of 4 GiB the checker then asked for 4,000 mentions, which hid [a bug](bugs/accuracy/large-entities-merge.md). It now asks for 99% of the 20,000.
 
 ### The lost check at `aac46ab`, and bug 31
 
@@ -772,7 +772,7 @@ planted ones were rightly released. It now throws on both. Bug 29 is a rare race
 learned that it was deposed. When two nodes were then cut off, the executors were replaced under the second id, and the driver refused them every block.
 `distributor.log` says `Client app-... not authorized to read stream`, and the status `Failed to get broadcast_...`. Every attempt at the epoch failed for six minutes, the last
 of them after the cut was healed. Queries went on. We then killed the distributor by hand: epochs resumed within 31 s, and the record showed nothing lost or wrong.
-By its code it would have resigned after 15 minutes. It then did so after two stages in a row failed with that message. That was tested with a thrown message, not with the race. [A watchdog has replaced it](bug-driver-registered-twice.md).
+By its code it would have resigned after 15 minutes. It then did so after two stages in a row failed with that message. That was tested with a thrown message, not with the race. [A watchdog has replaced it](bugs/spark/driver-registered-twice.md).
 
 ## The check at `962b518`
 
@@ -812,7 +812,7 @@ Seed 1402 has the four `idle-*` kinds and no decisions. None of the five promise
 
 ## Bugs found
 
-These are the bugs before the review of `3a1c9726`. [Its own](../cases/README.md) each have a page in the journal.
+These are the bugs before the review of `3a1c9726`. [Its own](bugs/README.md) each have a page in the journal.
 
 | | what | mended |
 | --- | --- | --- |
@@ -848,7 +848,7 @@ These are the bugs before the review of `3a1c9726`. [Its own](../cases/README.md
 | 30 | **A deposed Spark master registered the driver a second time, and epochs stopped** once the executors were replaced. [See above](#the-check-at-1ab99ba) | `63b5d85` |
 | 31 | **Decisions on huge entities ran a stage out of memory,** and after that was mended, a merge of two such entities held an epoch up for five minutes (seed 1102) | `b253cf74`, `20e8b95a` |
 | 32 | **After a salvage and the sending of the sources, the score differed from the export's by one decision's weight** (seed 1807) | `7b94aaed` |
-| 33 | A salvage that lost erasures brought 10 mentions back, and then reported 1,977 lost mentions for 1,987 (seed 1845, just before the check at `3434d469`) | [much later](bug-salvage-revives-erased.md) |
+| 33 | A salvage that lost erasures brought 10 mentions back, and then reported 1,977 lost mentions for 1,987 (seed 1845, just before the check at `3434d469`) | [much later](bugs/salvage/salvage-revives-erased.md) |
 
 The checker's own mistakes are in [the journal](an-outside-check.md).
 

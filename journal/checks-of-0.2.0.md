@@ -89,7 +89,7 @@ Another reader, who also wrote none of the product, read the tests that changed 
 | `promises-of-serve`, `UpgradeTest` | Both ask for a gap of over 100,000 epochs, and the case also for no more than the runbook's formula allows. Both hold |
 | the planted bugs | `checker/test` checks that every patch applies. They were not run |
 
-**A wrong guess.** The first `late-tries` asked that a repeated removal stop a late one, as the old case's control said, and failed. That control also fails at `66293c16`: it was left from a fix that was [undone](bug-late-removal.md#given-up).
+**A wrong guess.** The first `late-tries` asked that a repeated removal stop a late one, as the old case's control said, and failed. That control also fails at `66293c16`: it was left from a fix that was [undone](bugs/users/late-removal.md#given-up).
 No document promises it, so the check went.
 
 **"Reconciled gain" in `random-histories`: the check was wrong.** It asked that a query score just as the stored mention does, which [a new source](a-new-source.md) rightly does not.
@@ -98,8 +98,8 @@ The case then ends in a refit, and asks each such mention again with no allowanc
 
 | run at `93e34b01` or just after | verdict |
 | --- | --- |
-| `SEED=1 BASE=3000 STEPS=25 cases/random-histories` | Holds. Five mentions differed, and agreed after the refit |
-| `SEED=2 BASE=3000 STEPS=40 cases/random-histories` | **Fails,** 41 times, on "hit by a name that it lacks". No gain differed after the refit |
+| `SEED=1 BASE=3000 STEPS=25 cases/promises/random-histories` | Holds. Five mentions differed, and agreed after the refit |
+| `SEED=2 BASE=3000 STEPS=40 cases/promises/random-histories` | **Fails,** 41 times, on "hit by a name that it lacks". No gain differed after the refit |
 
 In the first example of that failure, a search for similar names to "T. Jozidibe" listed "Vuzitopu Hekahi Ltd", with a score of 74. By the code, the two words fold to one sound but for their first letters, and count as another romanization.
 The other 40 were not looked at. The check is older than the search by sound, and would also refuse "Qadhafi" for "Gaddafi". But these two words are no romanizations of one name, so the check was not widened to let them pass.
@@ -107,7 +107,7 @@ It stays failing on that seed, and [the limits](../docs/limits.md#queries) say s
 
 ### The control of the founders' copies
 
-| `CONTROL=1 cases/old-copies-of-the-founders`, at `2b9d5abe` | verdict |
+| `CONTROL=1 cases/voters/old-copies-of-the-founders`, at `2b9d5abe` | verdict |
 | --- | --- |
 | with `lost-voters` still set when the two founders return from their copies | **Fails: they served epoch 1 after epoch 2** |
 | with that setting removed first, as the operations guide says | Holds. They served nothing for 180 s |
@@ -432,7 +432,7 @@ The 88 that were not reached are mostly those on clusters, on Spark, and with la
 | `rotten-large-row` | **Not judged, and open.** The damaged file was not merged in 80 parts of 10,000 revisions. Probably each counts as a day, and puts its merges off until an idle time that never comes. That was not confirmed | Holds, after 37 parts |
 | `chain-outgrows-heap` | **Failed:** no epoch in 45 s. It held in a second run, at the later commit, which does not explain the first. The load is the likely cause | Failed alike |
 | `old-segment-without-a-footer` | Not judged. The file that it damages is from before the upgrade, and all 2,000 mentions are still read | The same |
-| `slice-replaces-a-table` | Fails, [by design](bug-slice-replaces-a-backup.md) | The same |
+| `slice-replaces-a-table` | Fails, [by design](bugs/backups/slice-replaces-a-backup.md) | The same |
 | `promises-of-serve` | Nothing was broken. It was stopped after ten minutes while it added 10,000 users, and `idling` and `quarantining` did not run | Not run |
 
 Three changed tests had a second reader. `ResidentEpochsTest` had left out only a new table, and now compares that too, but for its times.

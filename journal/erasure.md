@@ -1,6 +1,6 @@
 # Erasure: a tombstone, and a purge that is the one rebuild
 
-**A purge [now goes in steps](bug-purge-holds-epochs.md), between the epochs.**
+**A purge [now goes in steps](bugs/erasure/purge-holds-epochs.md), between the epochs.**
 
 A court can order a mention removed, and coref could not do it. An operator who tried the nearest thing, a revision named `REDACTED`, still found the old address in the log,
 a segment and a blob, and `/v1/conflicts` went on serving the old name. Everything was built on "nothing is ever deleted". [What it does now](../docs/erasure.md).
@@ -65,7 +65,7 @@ and then nowhere. A model holds only hashes, so it is compared, byte by byte, wi
 | Mentions whose entity id is the same afterwards | all but one | all |
 
 So a purge costs most of a load, whether it is for one erasure or for thousands, and needs the disk twice. With the default deadline that is at most once in 15 days. For billions of mentions it would hold up the epochs
-for up to an hour (extrapolated from the target for a load). [Since then](bug-purge-holds-epochs.md) a purge goes slice by slice beside the epochs.
+for up to an hour (extrapolated from the target for a load). [Since then](bugs/erasure/purge-holds-epochs.md) a purge goes slice by slice beside the epochs.
 
 **When nothing is erased,** an epoch runs no further stage, and makes one more look-up for each new mention, in a table that has no rows. `74830582` and its parent ran side by side on the same loaded machine, as
 `coref serve --threads 2 --idle-search off`, with `coref ingest --wait` for each file of `coref generate --mentions 400000 --days 8 --day-mentions 12000 --seed 1819`. The difference is within the noise:
@@ -84,4 +84,4 @@ those by itself. Keeping each erased id on a second shard would mend both.
 A bookie refuses a late blob by the epoch in its id. A stream's id is random, so it cannot refuse a late append to a stream that a purge has deleted ([the limit](../docs/erasure.md#what-remains)).
 Fencing would not last, since a bookie forgets a deleted ledger's fence. Putting the number of the last purge into a stream's id would mend it.
 
-On a service that is never idle, a mistyped id gets a 503 for ever and not a 404, since each request waits anew for the mentions before it. (Since [mended](bug-erasing-a-waiting-mention.md).)
+On a service that is never idle, a mistyped id gets a 503 for ever and not a 404, since each request waits anew for the mentions before it. (Since [mended](bugs/erasure/erasing-a-waiting-mention.md).)

@@ -99,9 +99,9 @@ On three local nodes, with a base of 2.25 million in fifteen epochs or in bulk (
 | bulk load | -.009 | -.018 | |
 | ordinary load and refit, at `820cea6f` | | **-.022** | |
 | the same, with the change below | | **-.0204** | -.013 |
-| the same, after [a day learned to part false merges](bug-late-evidence.md) | -.012 | -.018 | -.010 |
+| the same, after [a day learned to part false merges](bugs/accuracy/late-evidence.md) | -.012 | -.018 | -.010 |
 
-The last row passes, with every other check of the benchmark (one run each: 1803 at `c6c337ef`, the others with [costs by source](bug-decided-pair-draws-strangers.md)). What follows is from before it.
+The last row passes, with every other check of the benchmark (one run each: 1803 at `c6c337ef`, the others with [costs by source](bugs/decisions/decided-pair-draws-strangers.md)). What follows is from before it.
 
 **One seed missed the gate of .02.** The rest is not the load's doing. Under one and the same model, three days end .015 to .018 below resolving from scratch (three seeds, bases of 400,000 and a million).
 Most cases that we read are a father and a son who were one entity. The day identifies both; one new mention joins the four old ones, and the other stays alone. Our model scores that about as it does the truth: of the cases

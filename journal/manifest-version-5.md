@@ -5,8 +5,8 @@
 Five pieces of later work each wanted a field in the manifest: segments that belong to their shard, online splitting, upgrades without downtime, rebuilds beside the epochs, and backups.
 Five changes of format would have meant five readers of old data and five sets of fixtures. So the format changed once, before any of them.
 
-Two faults of the salvage needed a field too. No block named its segment, so [another file's rows could pass for lost ones](bug-one-bit-costs-an-entry.md#given-up),
-and [a copy that had grown was given up](bug-longer-copy-is-given-up.md) because it looked like another segment's start.
+Two faults of the salvage needed a field too. No block named its segment, so [another file's rows could pass for lost ones](bugs/salvage/one-bit-costs-an-entry.md#given-up),
+and [a copy that had grown was given up](bugs/salvage/longer-copy-is-given-up.md) because it looked like another segment's start.
 
 ## What is in it
 

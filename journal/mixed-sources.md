@@ -49,7 +49,7 @@ thought it done. Now every key is a start too, a layout goes where its mentions'
 ## Entities across sources
 
 The score must depend on the set of mentions alone. So an entity counts its mentions by source, and two values differ at the costs of the stricter of their sources.
-(The costs of the majority [drew strangers](bug-decided-pair-draws-strangers.md).) Each source has its own prior, and a name has a weight in each. A link between two is judged by the
+(The costs of the majority [drew strangers](bugs/decisions/decided-pair-draws-strangers.md).) Each source has its own prior, and a name has a weight in each. A link between two is judged by the
 larger source, which has more strangers. This is tested for exactness and on single pairs. **It was not measured** on sources that are told apart and yet share many entities.
 
 ## Limits

@@ -16,7 +16,7 @@ It cannot, so such a node has to stop trusting what it knows. The options:
 | A watch on the table of users | nothing | accepts until its session notices, and a paused process accepts on waking | not built: it gives no bound |
 | Signed tokens that expire | nothing | accepts until the token expires | not built: feeds need long-lived tokens, and wall clocks would decide |
 | Read the table with the epoch's lease | two rounds in place of one whenever there is no lease, as while an epoch is published | refuses with its queries | not built: it changes the code behind promise 3 |
-| **A lease of its own, renewed in the background** | nothing | refuses after 5 s | chosen, and [later replaced](bug-suspended-machine.md) by the first |
+| **A lease of its own, renewed in the background** | nothing | refuses after 5 s | chosen, and [later replaced](bugs/clusters/suspended-machine.md) by the first |
 
 A gateway trusts its copy for 5 seconds from the start of the quorum round that confirmed it. The revoking gateway waits 5.5 seconds before it answers. So the promise needs
 no clock to state: once the request is answered, no node accepts the token. Grants need no wait, because a gateway that is about to refuse reads the newest table first.

@@ -2,8 +2,8 @@
 
 ## The problem
 
-Two of three voters could give the third's vote away while it was down. If those two later went back to old copies of their disks, and the third returned, the three were a quorum of the past (`cases/old-copies-of-the-founders`).
-[No rule at the start can tell that from a loss of power](bug-replaced-voter-returns.md#given-up), and it lay within the bounds that the operations guide promises.
+Two of three voters could give the third's vote away while it was down. If those two later went back to old copies of their disks, and the third returned, the three were a quorum of the past (`cases/voters/old-copies-of-the-founders`).
+[No rule at the start can tell that from a loss of power](bugs/voters/replaced-voter-returns.md#given-up), and it lay within the bounds that the operations guide promises.
 
 ## The decision
 

@@ -1,7 +1,7 @@
 # One epoch settles a day
 
 **The problem.** On 64 nodes a day took four epochs and 115 stages. The last three took 42% of the time for 0.13% of the gain, and the fourth *lost* 29 nats.
-Two kinds of work called for them. The entities that an epoch's last round changed had yet to probe, and [that made a snapshot unsettled](bug-settled-too-early.md).
+Two kinds of work called for them. The entities that an epoch's last round changed had yet to probe, and [that made a snapshot unsettled](bugs/epochs/settled-too-early.md).
 And mentions that were marked for expansion waited for the next epoch, whose search could mark more, three times over. Each such epoch settles ids, updates the query index, writes and publishes again.
 
 ## What we built

@@ -1,6 +1,6 @@
 # Reading the newest epoch: a round for each request, or a lease
 
-The lease has been removed, since [a hidden pause leaves it in force](bug-suspended-machine.md). Every request now waits for a round.
+The lease has been removed, since [a hidden pause leaves it in force](bugs/clusters/suspended-machine.md). Every request now waits for a round.
 
 ## The problem
 

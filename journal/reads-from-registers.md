@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each request must use the newest epoch and the newest table of users. Since [leases failed on a suspended machine](bug-suspended-machine.md), a gateway proved each with a ZooKeeper transaction.
+Each request must use the newest epoch and the newest table of users. Since [leases failed on a suspended machine](bugs/clusters/suspended-machine.md), a gateway proved each with a ZooKeeper transaction.
 An analyst's 500 searches made ZooKeeper log 1,136 transactions. They all pass through one leader and every voter's disk, at any size of cluster. And while the leader was silent, queries failed for about four seconds.
 
 The least that any design without a clock needs is one message to a majority and back, begun after the request. That takes no disk and no leader.
@@ -40,7 +40,7 @@ They were reasoned through or planted in the model. None was built.
 - `RegisterModelTest` visits every state of four machines, two commits and a change of voters: about a million for each order of the two. It finds all five planted bugs. A first version with three commits and a slow load on every machine had not ended after ten minutes.
   The rules were argued first, and the model was written beside the code. It found nothing new.
 - `RegisterSimulationTest` runs the real classes on a simulated network and clock, with restarts, suspensions, lost messages, dead writers, changes of voters and writes that are lost with two disks. It finds all six planted bugs.
-- `RegisterFaultsTest` uses real voters. `cases/queries-during-an-election` pauses and then kills the leader under a steady feed: none of 2,077 searches failed.
+- `RegisterFaultsTest` uses real voters. `cases/voters/queries-during-an-election` pauses and then kills the leader under a steady feed: none of 2,077 searches failed.
 
 ## What it gains
 

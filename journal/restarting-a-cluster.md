@@ -28,8 +28,8 @@ One run each, with all nodes on three cores of a busy machine, a feed of 20 ment
 
 | | steps | took | longest wait of a mention | requests that failed at all nodes |
 | --- | --- | --- | --- | --- |
-| 6 nodes in 3 zones (`cases/restart-by-zones`) | 3 | 195 s | 10 s | 0 of 2,609 |
-| 8 nodes without zones (`cases/growth-under-load`) | 8 | under 300 s | 19 s | 0 of 4,307 |
+| 6 nodes in 3 zones (`cases/clusters/restart-by-zones`) | 3 | 195 s | 10 s | 0 of 2,609 |
+| 8 nodes without zones (`cases/clusters/growth-under-load`) | 8 | under 300 s | 19 s | 0 of 4,307 |
 
 ## What went wrong
 

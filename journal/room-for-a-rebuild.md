@@ -2,7 +2,7 @@
 
 ## The problem
 
-A rebuild writes the derived tables beside the old ones, and [in a cluster the old ones cannot go first](bug-rebuild-on-a-full-disk.md#given-up). Ingest filled the disks to their last 512 MiB all the same.
+A rebuild writes the derived tables beside the old ones, and [in a cluster the old ones cannot go first](bugs/disks/rebuild-on-a-full-disk.md#given-up). Ingest filled the disks to their last 512 MiB all the same.
 So a cluster that looked healthy could stop all epochs at its next upgrade or lost file. Nothing checked first: the upgrade claimed each folder, and only then ran out of room.
 
 ## How much it takes

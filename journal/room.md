@@ -61,4 +61,4 @@ were still acknowledged and resolved, and no attempt failed. When the ballast wa
 
 The 10 KiB are an estimate for ordinary mentions: mail, the log, and three copies of what they rewrite. An epoch of a load took 7. A cut that needs far more, on a disk that is nearly full, or a foreign
 file that takes the room after the acknowledgement, still stops the epochs until the retention ends or a node is added.
-[What was mended later, and what remains](bug-rebuild-on-a-full-disk.md).
+[What was mended later, and what remains](bugs/disks/rebuild-on-a-full-disk.md).

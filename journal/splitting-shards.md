@@ -41,9 +41,9 @@ One run each, on three cores of a busy machine, so the times are upper bounds. H
 | --- | --- |
 | `coref cluster split` on `serve` with 424,000 mentions | 1.5 s, with the command's own start |
 | A base of 400,000 mentions that split by itself from 3 to 24 shards while it was loaded, and four days | `verify` passed. The score was within 0.001% of a run that was split once, after the second day, and the folder had 389 MB against 387 |
-| `cases/split-survives-kills`: the distributor, its node, and all nodes, each killed within 0.8 s of a request | The splits came after 3, 7 and 42 s. No id, score or change differed |
-| `cases/growth-under-load`: 4 to 8 nodes, 4 to 32 shards, a restart and two drains | None of 6,147 requests failed at all nodes. The longest wait of a mention was 19 s |
-| `SPLITS=1 cases/random-histories`, two seeds, 12 requests for a split among purges, refits and kills | No difference in 27,000 answers |
+| `cases/clusters/split-survives-kills`: the distributor, its node, and all nodes, each killed within 0.8 s of a request | The splits came after 3, 7 and 42 s. No id, score or change differed |
+| `cases/clusters/growth-under-load`: 4 to 8 nodes, 4 to 32 shards, a restart and two drains | None of 6,147 requests failed at all nodes. The longest wait of a mention was 19 s |
+| `SPLITS=1 cases/promises/random-histories`, two seeds, 12 requests for a split among purges, refits and kills | No difference in 27,000 answers |
 | `ResidentClusterTest`: an erasure and a purge after two splits | The name is in no decoded row or frame on any disk |
 | A backup right after a split | It copied 3 KB of 4.9 MB. A restore after three splits had the same ids and the same feed |
 

@@ -53,7 +53,7 @@ A day of 4 million took 28 s, and 58 s with the distributor's node and two other
 
 ## 500 nodes
 
-[The results](../docs/results.md#500-real-machines) have the set-up and the figures. The first try, at `96544b8b`, stopped after ten minutes on [a bug in the index of values](bug-first-entry-of-a-tail.md). The second used the same VMs.
+[The results](../docs/results.md#500-real-machines) have the set-up and the figures. The first try, at `96544b8b`, stopped after ten minutes on [a bug in the index of values](bugs/queries/first-entry-of-a-tail.md). The second used the same VMs.
 
 ### The load
 

@@ -10,7 +10,7 @@
 
 The same with `e5955414`, after the last fix: the load took 24.2 s (21.4 to 28.4) before and 26.6 s (25.1 to 27.7) after, and the days 15.5 s (15.1 to 17.5) and 17.0 s (16.9 to 17.6). That is a tenth more, and within the spread.
 
-A cluster pays more: for each added stage, for the third disk, and since [each query asks the voters](bug-suspended-machine.md). `3a1c9726` and `c6c337ef` ran in turn, three times each, on such a VM, with 2,000 queries a second:
+A cluster pays more: for each added stage, for the third disk, and since [each query asks the voters](bugs/clusters/suspended-machine.md). `3a1c9726` and `c6c337ef` ran in turn, three times each, on such a VM, with 2,000 queries a second:
 `coref bench --nodes 5 --cores 4 --memory 6144 --mentions 200000 --days 4 --day-mentions 6000 --seed 1819 --no-verify`. The voters' share grows with the queries of all nodes, and no larger cluster was timed.
 
 | median (range) | before | after |
@@ -23,7 +23,7 @@ A cluster pays more: for each added stage, for the third disk, and since [each q
 | B-cubed precision, recall | .9753, .9663 | .9752, .9660 |
 
 Accuracy did not pay. This is B-cubed F1 on the whole sets, by `bench/accuracy DATA --held-out --generated 1000000`; patentsview and gleif were not at hand.
-`30a1e7ec` read lists of birth dates in [a way that was then undone](bug-list-of-identifiers.md#given-up); on other input the model is the same:
+`30a1e7ec` read lists of birth dates in [a way that was then undone](bugs/accuracy/list-of-identifiers.md#given-up); on other input the model is the same:
 
 | | `3a1c9726` | `30a1e7ec` |
 | --- | --- | --- |

@@ -77,7 +77,8 @@ def case_jobs() -> Iterator[Job]:
     for line in (ROOT / "cases/ci.txt").read_text(encoding="utf-8").splitlines():
         if line and not line.startswith("#"):
             name = line.split()[0]
-            starts_cluster = "cluster" in (ROOT / "cases" / name).read_text(encoding="utf-8").lower()
+            (script,) = ROOT.glob(f"cases/*/{name}")
+            starts_cluster = "cluster" in script.read_text(encoding="utf-8").lower()
             yield Job(f"cases/{name}", ["cases/test", name], cores=CLUSTER_CORES if starts_cluster else 1)
 
 

@@ -29,7 +29,7 @@ import java.util.Objects;
  * those bits, which {@link SourceClustering} learns. Source 0 is the type's largest.
  *
  * <p>Two registers may have the same keys. So the commonest {@linkplain Mention#feed feeds} have a
- * bit each too, if that shows more sources. See journal/bug-one-number-across-sources.md.
+ * bit each too, if that shows more sources. See journal/bugs/accuracy/one-number-across-sources.md.
  */
 public final class SourceClassifier {
   /**

@@ -63,7 +63,7 @@ public final class InputOptions implements Serializable {
 
   // Lets a table without ids be read. Off, since such an id names another row once the file is
   // edited or its name is used again. Turn it on if no column identifies a row. No gain was
-  // measured. See journal/tables-in.md and journal/bug-tomorrows-file.md.
+  // measured. See journal/tables-in.md and journal/bugs/tables/tomorrows-file.md.
   @Option(names = "--number-rows", description = "For a table without ids: uses FILE:LINE.")
   boolean numbered;
 

@@ -24,7 +24,7 @@ public final class PurgeCommand implements Callable<Integer> {
 
   // Shows that the bytes are gone. Off, since a purge rewrites the data and waits for nodes that
   // are down. Turn it on before you confirm that no disk has them. No gain was measured. See
-  // journal/erasure.md and journal/bug-purge-waits-for-weeks.md.
+  // journal/erasure.md and journal/bugs/erasure/purge-waits-for-weeks.md.
   @Option(names = "--wait", description = "Returns once the erasures so far have left every disk.")
   boolean wait;
 

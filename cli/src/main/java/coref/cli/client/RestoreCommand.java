@@ -49,7 +49,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   // Lets several machines share the upload (gain not measured). Off, so that a missing slice is an
   // error and is not waited for. Turn it on if the slices lie on different machines. See
-  // journal/one-rebuild.md and journal/bug-slices-of-two-epochs.md.
+  // journal/one-rebuild.md and journal/bugs/restores/slices-of-two-epochs.md.
   @Option(
       names = "--some-slices",
       description =
@@ -64,7 +64,7 @@ public final class RestoreCommand implements Callable<Integer> {
   long above;
 
   // The way out when the epochs' numbers end. Off, since clients then see numbers again that they
-  // have seen before. It gains no speed, and nothing was measured. See journal/bug-last-epochs.md.
+  // have seen before. It gains no speed, and nothing was measured. See journal/bugs/restores/last-epochs.md.
   @Option(
       names = "--renumber",
       description =
@@ -73,7 +73,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   // Spares the clients new tokens. Off, since an export cannot know of a later revocation. Turn it
   // on only if you know that there was none. No gain was measured. See
-  // journal/bug-restore-revives-shared-tokens.md.
+  // journal/bugs/restores/restore-revives-shared-tokens.md.
   @Option(
       names = "--keep-shared-tokens",
       description =

@@ -42,7 +42,7 @@ public final class SalvageCommand implements Callable<Integer> {
 
   // Lets the epochs go on without waiting for those nodes. Off, since it gives up for good what
   // they may bring back. Turn it on only if their disks are destroyed. No gain was measured. See
-  // journal/lost-ledgers.md and journal/bug-salvage-outruns-consent.md.
+  // journal/lost-ledgers.md and journal/bugs/salvage/salvage-outruns-consent.md.
   @Option(
       names = "--nodes-are-gone",
       description = "Also gives up ledgers that nodes which are down may still have.")
@@ -58,7 +58,7 @@ public final class SalvageCommand implements Callable<Integer> {
 
   // Lets the salvage go on although old erasures and revocations may be undone. Off, since erased
   // text could be served again. Turn it on only if there is no backup. No gain was measured. See
-  // journal/bug-salvage-revives-erased.md.
+  // journal/bugs/salvage/salvage-revives-erased.md.
   @Option(
       names = "--without-backup",
       description = "Goes on even if old erasures and revocations may be undone.")

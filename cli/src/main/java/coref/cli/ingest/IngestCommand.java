@@ -94,7 +94,7 @@ public final class IngestCommand implements Callable<Integer> {
 
   // Saves one reading of the input (not measured), and a pipe's size in temporary disk. Off, since
   // a bad line then leaves the input partly stored. Turn it on for a large feed that is known to be
-  // good. See journal/bug-small-slips-of-the-commands.md.
+  // good. See journal/bugs/commands/small-slips-of-the-commands.md.
   @Option(
       names = "--no-check",
       description = "Checks only the ids of tables first. Lines before a bad one may be stored.")

@@ -16,7 +16,7 @@ import java.util.Arrays;
 /**
  * Tells which of an entity's sources share more than an identifier with another of them. Two
  * registers may give one number to two companies, so across sources an identifier counts only where
- * something else agrees too. See journal/bug-one-number-across-sources.md.
+ * something else agrees too. See journal/bugs/accuracy/one-number-across-sources.md.
  *
  * <p>Each mention with an identifier has a few <i>facts</i>: parts of its names, its year of birth,
  * and its heaviest values. This counts the mentions of each fact in each source.

@@ -1,7 +1,0 @@
-# Three kills in one epoch let a placeholder merge strangers
-
-- **Showed:** `kills-hide-a-placeholder`, found by a tester of the core. 500 people under one name were 328 entities in a settled snapshot.
-- **Cause:** the third failure has the cut taken in isolated passes, whose mentions were never counted for common values.
-- **Fix:** they are counted. The epoch's last pass lists what has surged, and takes apart what it has fused. The isolated passes still do not amend the model, since that might be what fails.
-- **Test:** `CommonValuesTest.placeholdersThatComeInAnEpochThatHasKeptFailingAreListedByItsLastPass`, and the case.
-- **Cost:** a scan of the sketches at the end of such an epoch. A kill in that last pass only has it [repeated](bug-kills-end-a-merge.md). If it fails for good, the value is listed when it is next used, or by the next refit.

@@ -1,0 +1,372 @@
+# Bugs
+
+One file for each bug that was mended after [the review of `3a1c9726`](review-of-3a1c9726.md): how it showed, its cause, the fix, its test, and what it cost.
+The folders have the themes of [the cases](../../cases/README.md). The bugs that remain are [stated limits](../../docs/limits.md).
+
+## Accuracy
+
+- [Thousands of one company's filings in one epoch stayed apart](accuracy/busy-company.md)
+- [In a vast corpus a placeholder identifier merged strangers](accuracy/common-values-at-size.md)
+- [Large entities never merged, and stopped growing](accuracy/large-entities-merge.md)
+- [A day did not part a false merge](accuracy/late-evidence.md)
+- [A list of identifiers contradicted its own items](accuracy/list-of-identifiers.md)
+- [Rows of over 8 KB got a model that was fitted to nothing](accuracy/long-rows.md)
+- [A company with many trading names fell into entities of 63](accuracy/many-trading-names.md)
+- [A merge in steps left a false merge behind, and large entities kept the epochs going](accuracy/merge-in-steps.md)
+- ["-" was the rarest of names](accuracy/nameless.md)
+- [New columns merged people with different names](accuracy/new-columns.md)
+- [Two companies that share only an identifier are merged](accuracy/one-number-across-sources.md)
+- [A person without an identifier stopped growing](accuracy/person-stops-growing.md)
+- [A placeholder at the head of a list hid the birth date after it](accuracy/placeholder-hides-a-date.md)
+- [A placeholder in lists of dates made its whole year count as none](accuracy/placeholder-spoils-its-year.md)
+- [A prolific entity lost its name](accuracy/prolific-loses-its-name.md)
+- [A person who files often fell apart](accuracy/prolific-person.md)
+- [Taking a mention from an entity could leave a wrong score](accuracy/rare-values-keep-a-link.md)
+- [One value from two sources counted as two](accuracy/renamed-across-sources.md)
+- [Bad mentions spoiled an identifier for good](accuracy/spoiled-identifier.md)
+- [A company's score went wrong when its stem turned common](accuracy/stem-turns-common.md)
+- [Filings that each named another branch left their company](accuracy/thousands-of-branches.md)
+
+## Backups
+
+- [`verify` passed an export whose trail was cut short](backups/damaged-audit-file.md)
+- [One decision could make every export fail](backups/decision-stops-backups.md)
+- [A timed export of a new, empty service replaced the only backup](backups/empty-service-replaces-backup.md)
+- [An export never ended while searches were logged](backups/export-chases-the-trail.md)
+- [`export` deleted a user's own files](backups/export-deletes-files.md)
+- [Two overlapping exports destroyed the backup](backups/exports-at-once.md)
+- [A stopped export left no export, and none was synced](backups/interrupted-export.md)
+- [A proxy's page in JSON passed for the end of the audit trail](backups/json-page-cuts-the-trail.md)
+- [An export replaced the last copy of lost audit entries](backups/lost-trail-replaces-its-backup.md)
+- [An export without the audit trail replaced a backup that had it](backups/no-audit-replaces-a-backup.md)
+- [A proxy's maintenance page was saved as part of a backup](backups/page-in-a-backup.md)
+- [An export kept replaced revisions that were cut short](backups/right-ends-during-an-export.md)
+- [An export replaced a backup by less than a backup](backups/slice-replaces-a-backup.md)
+- [An export never ended over a slow link](backups/slow-downlink.md)
+
+## Clusters
+
+- [`cluster down` through a link stopped nothing](clusters/cluster-down-by-a-link.md)
+- [A cluster failed in a folder with an accent, and wrote outside one with a comma](clusters/cluster-folder-names.md)
+- [A copy of a cluster's folder ran on the original's data](clusters/copied-cluster.md)
+- [Copies waited up to a quarter of an hour to move to a new zone](clusters/copies-wait-for-a-zone.md)
+- [A drain waited for ever for a node that was back in service](clusters/drain-waits-for-ever.md)
+- [Two drains at once left two nodes in service](clusters/drains-at-once.md)
+- [A drain never ended if the node lost its files meanwhile](clusters/emptied-while-draining.md)
+- [Epochs stopped for good after a fault had healed, and the status said that all was well](clusters/executor-never-removed.md)
+- [From about a billion mentions, no bookie survived its start](clusters/many-ledgers-restart.md)
+- [The status, or a scrape of the metrics, ended a large cluster's gateway](clusters/many-ledgers-status.md)
+- [One hung supervisor stopped the epochs for good](clusters/paused-supervisor.md)
+- [`cluster up` on an existing folder ignored its settings](clusters/settings-are-ignored.md)
+- [A hung shard server was never given up](clusters/silent-servers.md)
+- [A worker that started slowly was ended as it registered](clusters/slow-worker-is-ended.md)
+- [A suspended machine kept its leases on the epoch and the tokens](clusters/suspended-machine.md)
+- [A second node with another's id stored data that no drain or purge knew of](clusters/two-nodes-one-id.md)
+
+## Commands
+
+- [`--out /dev/stdout >> FILE` destroyed the file](commands/appended-output.md)
+- [The Python client took an answer that broke off in its head for an empty one](commands/cut-in-the-head.md)
+- [`resolve FOLDER` passed over a link that led nowhere](commands/dead-link-in-a-folder.md)
+- [A proxy's maintenance page counted as an erasure or a revocation](commands/maintenance-page.md)
+- [A locale that is not installed garbled names](commands/missing-locale.md)
+- [`resolve --out` wrote over its input](commands/out-is-an-input.md)
+- [`--out X.parquet/` without Spark wrote TSV over the file X.parquet](commands/out-with-a-slash.md)
+- [A result that could not be written gave exit 0](commands/output-on-a-full-disk.md)
+- [The Python client never left a node that answered 429](commands/python-stays-at-429.md)
+- [The Python client never left a node whose certificate had expired](commands/python-stays-at-a-bad-certificate.md)
+- [Repeating a failed `ingest` of a frame left rows out](commands/repeated-call-skips-rows.md)
+- [Too high a revision passed the check of `ingest`](commands/revision-passes-the-check.md)
+- [Slips of the commands](commands/slips-of-commands.md)
+- [Smaller slips of the commands](commands/small-slips-of-the-commands.md)
+- [`evaluate` took Müller and Möller for one entity](commands/truth-in-another-encoding.md)
+- [With two silent nodes, a command gave up before it had tried the others](commands/two-silent-urls.md)
+
+## Decisions
+
+- [A long chain of "same" held up the epochs](decisions/chain-outgrows-heap.md)
+- [Compare did not show a colleague's decision on the very pair](decisions/compare-hides-a-decision.md)
+- [The page called different values equal](decisions/compare-says-equal.md)
+- [The pages showed one attribute as two](decisions/compare-splits-a-key.md)
+- [Revoking and deciding again were applied out of order](decisions/decided-again-under-load.md)
+- [A decision that was made again was listed last](decisions/decided-again.md)
+- [Strangers joined an entity that a "same" made](decisions/decided-pair-draws-strangers.md)
+- [Two long chains stayed apart after their "different" was revoked](decisions/long-chains-stay-apart.md)
+- [Acknowledged notes of decisions were not stored](decisions/notes-of-decisions.md)
+- [Later evidence broke a decision](decisions/outweighed-decision.md)
+- [An alternative's gain left out an overruled "same"](decisions/overruled-same-in-no-gain.md)
+- [A decision got a 200, and was then revoked for the limit of 10,000](decisions/room-after-revoking.md)
+- [A page said "Nothing was saved" of a decision that stood](decisions/saved-after-all.md)
+
+## Disks
+
+- [One damaged file of derived data stopped the epochs of `serve`](disks/damaged-derived-file.md)
+- [A damaged entry log was never freed, and no purge ended on its node](disks/damaged-entry-log.md)
+- [A bookie deleted on the word of any ZooKeeper, and of its own index](disks/deleting-on-doubt.md)
+- [A copy that no reader could get counted as whole](disks/forgetful-bookie-index.md)
+- [One disk that stopped answering stopped the epochs for good](disks/frozen-disk.md)
+- [A distributor with a full disk kept its post for a quarter of an hour](disks/full-disk-keeps-post.md)
+- [One bit in a bookie's index, and it deleted its intact segments](disks/index-deletes-segments.md)
+- [A lost file put a day of sound mentions in quarantine](disks/lost-file-quarantines.md)
+- [A paused gateway's late append left erased bytes](disks/paused-append.md)
+- [A ledger could name one bookie twice](disks/paused-rebuild.md)
+- [On a nearly full disk, lost derived tables were never made again](disks/rebuild-on-a-full-disk.md)
+- [Recovery splits an epoch for lack of room, and then needs more](disks/recovery-splits-for-room.md)
+- [Short revisions of long mentions needed more disk than was set aside](disks/revisions-outgrow-their-room.md)
+- [A bookie was called whole, and then collected its live copies](disks/rotten-entry-log.md)
+- [A flipped length in its journal kept a bookie down for good](disks/rotten-journal.md)
+- [A bad bit in a large row made the epochs fail, with nothing listed as lost](disks/rotten-large-row.md)
+- [`serve` took damage at the end of its log for a torn write](disks/rotten-log-end.md)
+- [The loss of one small file took `serve` back in time](disks/small-files-of-serve.md)
+- [`serve` could call a sound file corrupt for good](disks/sound-file-called-corrupt.md)
+- [Nodes that started on each other's disks erased the cluster](disks/swapped-disks.md)
+- [Two unloadable bookies of four, or one of three, never started again](disks/unloadable-bookies.md)
+
+## Epochs
+
+- [The backlog could say 0 for an epoch that lacked the mentions](epochs/backlog-of-an-older-epoch.md)
+- [A machine that flapped got innocent mentions quarantined](epochs/flapping-machine-quarantines.md)
+- [An entity that grew by revisions stopped all epochs](epochs/grown-by-revisions.md)
+- [A test of lasting ids failed on one seed in forty](epochs/ids-test-without-their-settling.md)
+- [Three kills in one epoch left a merge half done](epochs/kills-end-a-merge.md)
+- [Three kills in one epoch let a placeholder merge strangers](epochs/kills-hide-a-placeholder.md)
+- [Many attribute keys exhausted the heap in the fit](epochs/many-keys.md)
+- [Orderly stops put a sound mention into quarantine](epochs/orderly-stops-quarantine.md)
+- [A repeat with its nested keys in another order was a conflict](epochs/repeat-in-another-layout.md)
+- [A conflict's winner depended on the layout in which it came first](epochs/repeat-of-a-replaced-conflict.md)
+- [Each new distributor began the retention again](epochs/retention-starts-again.md)
+- [`settled` was said while probes were carried over, and a refit was given up without a word](epochs/settled-too-early.md)
+- [The smaller part of a split kept the id](epochs/smaller-part-keeps-id.md)
+- [A steady feed ran `serve` out of open files](epochs/steady-feed-open-files.md)
+- [A gateway counted a trimmed stream as waiting](epochs/trimmed-stream-in-the-backlog.md)
+
+## Erasure
+
+- [A chain counted decisions that an erasure had deleted](erasure/chain-counts-erased-decisions.md)
+- [Several large chains of "same" kept every purge from finishing](erasure/chain-stops-a-purge.md)
+- [An erased entity's id could be given to a stranger](erasure/erased-id-names-a-stranger.md)
+- [Erased text could stay in error messages and in temporary files](erasure/erased-text-left-over.md)
+- [Entities went on showing the text of erased and corrected mentions](erasure/erased-value-shown.md)
+- [A waiting mention could not be erased, and a mistyped id got no 404](erasure/erasing-a-waiting-mention.md)
+- [Erasing an id with many bodies stopped all epochs](erasure/erasing-many-conflicts.md)
+- [An erasure among many revisions left other decisions unchecked](erasure/erasure-among-many-revisions.md)
+- [Erasing a mention with far-reaching decisions stopped all epochs](erasure/erasure-stops-epochs.md)
+- [A new file's numbered rows vanished under the ids of erased ones](erasure/file-after-its-erasure.md)
+- [A late decision's note could lie on the disks uncounted](erasure/note-after-its-purge.md)
+- [A note on a mention that a salvage had lost could not be erased](erasure/note-on-a-lost-mention.md)
+- [Once an old salvage's list was lost, no purge could succeed](erasure/purge-after-lost-list.md)
+- [`purge --wait` returned while the log held an erased line that was sent again](erasure/purge-before-the-resent-epoch.md)
+- [A wrong wall clock started a purge, and a purge's back-off was forgotten](erasure/purge-by-the-wall-clock.md)
+- [A purge dropped the search that an epoch had carried over](erasure/purge-drops-carried-search.md)
+- [No epoch was published during a purge, which also needed the disk twice](erasure/purge-holds-epochs.md)
+- [A purge reported done while an aborted restore's copy stayed](erasure/purge-misses-aborted-restore.md)
+- [`purge --wait` hung if anybody erased meanwhile](erasure/purge-waits-for-weeks.md)
+- [An erasure that was acknowledged during a restore missed the restored epoch](erasure/restore-skips-erasure.md)
+
+## Queries
+
+- [Of two `--attr` with one key, the first was dropped](queries/attr-given-twice.md)
+- [A search for a crowded name missed its largest entities, and a bearer of the value](queries/crowded-name-search.md)
+- [The fix of `mandate-is-no-date` missed dates with a time or a zone](queries/date-with-other-digits.md)
+- [Similar names were missed within the documented bounds](queries/dead-names-hide-live.md)
+- [An empty body got a 500 on a cluster](queries/empty-body-at-a-cluster.md)
+- [A posting list's first tail entry removed another list's](queries/first-entry-of-a-tail.md)
+- ["SMITH, J. R." was not "J. R. Smith"](queries/initials-in-any-order.md)
+- [`ShareClass` and `share_class` were two keys](queries/keys-without-punctuation.md)
+- [A key of over 50,000 bytes made its entity unreadable](queries/long-key-hides-entity.md)
+- [`attr.mandate=MD-2019-0052` found every reference of 2019](queries/mandate-is-no-date.md)
+- [The fix of `names-with-other-marks` lost other pairings](queries/names-split-otherwise.md)
+- [A search missed names with other apostrophes, vowel points, or a space after a Chinese surname](queries/names-with-other-marks.md)
+- [A narrowed search returned an entity that lacks the value](queries/narrowing-by-a-strangers-value.md)
+- [`attr.birth_date=` narrowed nothing](queries/narrowing-by-nothing.md)
+- [A reconciliation query with several values for a property found nobody](queries/reconcile-several-values.md)
+- [`attr.mandate=FR-2019-42` found the bearer of `UK-2019-42`](queries/reference-with-other-letters.md)
+- [`search --json` rounded the numbers of unknown fields](queries/search-json-changes-numbers.md)
+- [`coref search` mixed two epochs under the heading of one](queries/search-over-epochs.md)
+- [A Chinese name with its surname set apart was not found by its syllables](queries/surname-set-apart.md)
+
+## Refits
+
+- [No epoch was published during a bulk load](refits/bulk-load-holds-epochs.md)
+- [A fit that outgrew the heap was repeated for ever](refits/fit-outgrows-heap.md)
+- [A load that was sent twice kept a model of twice the corpus](refits/fit-to-repeats.md)
+- [A purge took the place of a refit that was due](refits/purge-cancels-a-refit.md)
+- [A purge fitted for ever, and empty epochs never stopped](refits/purge-fits-for-ever.md)
+- [An upgrade, or the loss of the model, dropped a refit](refits/rebuild-drops-a-refit.md)
+- [A refit that had begun rescoring stopped the epochs on a nearly full disk](refits/rescoring-without-room.md)
+- [A source that arrived during a refit never got its own](refits/source-arrives-during-a-refit.md)
+- [A source that arrived while a refit was on trial got none of its own](refits/source-arrives-during-a-trial.md)
+- [A small corpus of long mentions was refitted at once, and ran out of memory](refits/wide-corpus-refitted-at-once.md)
+
+## Restores
+
+- [An aborted restore left its export's audit trail and restrictions](restores/abort-keeps-the-trail.md)
+- [An abort missed a claim that it could not read](restores/abort-misses-the-claim.md)
+- [A restore was published after its abort was confirmed](restores/aborted-restore-is-published.md)
+- [`restore --above` was ignored on a second run](restores/above-is-ignored.md)
+- [A reader's slice displaced an administrator's in a restore](restores/better-slice-is-skipped.md)
+- [A follower of the changes was not told of a restore](restores/changes-after-a-restore.md)
+- [Every attempt at a restore appended the whole audit trail again](restores/kill-doubles-the-trail.md)
+- [Near epoch 2^28 a service deleted its data, and from 2^27 its backups were refused](restores/last-epochs.md)
+- [A decision with very many notes stalled the epochs, and its export could not be restored](restores/long-decision-stops-a-restore.md)
+- [A restore or a purge hid a placeholder](restores/placeholder-across-a-restore.md)
+- [A restore revived shared tokens if the secret had changed after the export](restores/restore-after-a-new-secret.md)
+- [A command that joined a restore left the shared tokens valid](restores/restore-again-keeps-shared-tokens.md)
+- [A restore forgot what counted towards the next refit](restores/restore-forgets-the-counts.md)
+- [A restore that could not fit was repeated for ever](restores/restore-into-a-smaller-heap.md)
+- [A kill just after a restore lost the copy of its erasures](restores/restore-loses-its-orders.md)
+- [A restore put replaced revisions into the system's temporary folder](restores/restore-needs-tmp.md)
+- [A restore dropped the work that its snapshot had left](restores/restore-of-an-unsettled-epoch.md)
+- [A restore of over 3 TB was impossible](restores/restore-of-many-chunks.md)
+- [A restore stored entries of the trail twice](restores/restore-repeats-the-trail.md)
+- [A restore made revoked shared tokens valid again](restores/restore-revives-shared-tokens.md)
+- [Mentions that were acknowledged during a restore missed their epoch](restores/restore-skips-fresh.md)
+- [A slice that was sent again could lose its audit trail](restores/slice-sent-again-loses-its-trail.md)
+- [Slices of two epochs all exited 0, and restored nothing](restores/slices-of-two-epochs.md)
+- [An upload over a slow link never finished](restores/slow-uplink.md)
+
+## Salvage
+
+- [A salvage dropped mentions of which a copy had returned, and said that it gave up nothing](salvage/copy-returns-during-salvage.md)
+- [`serve` forgot a damaged segment within ten seconds](salvage/damage-leaves-the-list.md)
+- [`serve` ignored a missing file that was put back while it ran](salvage/file-put-back-is-ignored.md)
+- [The start of another segment in one copy's place spoils the other copies](salvage/foreign-copy-spoils-the-others.md)
+- [Data was offered for salvage while a running node had all of it](salvage/former-bookie.md)
+- [The list of an interrupted salvage was replaced unread](salvage/interrupted-salvage-loses-its-list.md)
+- [A salvage gives up a copy that is too long and has lost its end](salvage/longer-copy-is-given-up.md)
+- [A lost archive of the audit trail was never reported](salvage/lost-audit-archive.md)
+- [A cluster's salvage gives up 256 KiB for one bad bit](salvage/one-bit-costs-an-entry.md)
+- [A salvage takes the start of another segment for the lost one, and does not say so](salvage/part-of-another-segment.md)
+- [`coref salvage` said that nothing was lost, if `serve` had just restarted](salvage/restart-during-salvage.md)
+- [A salvage gave up what could still be read](salvage/salvage-drops-readable-rows.md)
+- [A salvage forgot an erasure that was published but never answered](salvage/salvage-forgets-unanswered-erasure.md)
+- [A salvage put mentions back into entities that they had left, and did not say so](salvage/salvage-moves-survivors.md)
+- [A salvage dropped the search that its snapshot had left](salvage/salvage-of-an-unsettled-epoch.md)
+- [A salvage gave up the data of a node that only restarted](salvage/salvage-outruns-consent.md)
+- [After a salvage or a restore, ids that had been served named other people](salvage/salvage-reuses-ids.md)
+- [A second salvage revived a decision that had raced the first](salvage/salvage-revives-a-late-decision.md)
+- [A salvage undid erasures and revocations](salvage/salvage-revives-erased.md)
+- [A salvage undid decisions and revisions, and reported no loss](salvage/salvage-undoes-corrections.md)
+- [A salvage gave up nodes that went down after its consent](salvage/salvage-with-nobody-gone.md)
+- [A salvage gave up a whole segment for its last bytes](salvage/salvage-without-a-footer.md)
+- [A second salvage hid what the first had given up](salvage/second-salvage-hides-the-first.md)
+- [A salvage that was never published revoked an acknowledged decision](salvage/unpublished-salvage-revokes.md)
+- [`ingest --wait` exited 0 after a salvage had given up its mentions](salvage/wait-outlives-salvage.md)
+
+## Security
+
+- [Bundled libraries had known advisories](security/bundled-libraries.md)
+- [Mentions and the audit trail were readable by every local account](security/data-readable-by-all.md)
+- [A feed's terminal escapes were printed raw](security/escapes-in-a-bad-line.md)
+- [A stranger's flood of new connections shut the others out](security/flood-of-connections.md)
+- [A client without a token could end a node's server](security/many-headers.md)
+- [One reader could close a node to everybody](security/reconcile-stalls-gateway.md)
+- [Without TLS, a stranger could pass a handshake on and make its own calls](security/relayed-handshake.md)
+- [92 bytes from a stranger ended a voter](security/stranger-ends-voters.md)
+- [The limits on connections made users pay for a flood](security/stranger-evicts-users.md)
+- [A stranger could take over ZooKeeper's sessions](security/stranger-keeps-session.md)
+- [A stranger could open ZooKeeper sessions](security/stranger-opens-session.md)
+- [An upload that stopped kept its connection for four minutes, and not two](security/timed-out-upload-stays-open.md)
+- [A weak secret could be guessed offline, at one HMAC a guess](security/weak-secret.md)
+
+## Spark
+
+- [On Spark, a glob in the folder `run{1}` read the files of `run1`](spark/braces-in-the-working-folder.md)
+- [A master that woke from a pause could still register a driver twice](spark/driver-registered-twice.md)
+- [A Spark master that was recovering was said to refuse a kill](spark/false-refusal-to-kill.md)
+- [The fix of `dead-link-in-a-folder` refused some of Hadoop's globs](spark/globs-of-hadoop.md)
+- [On Spark a row was lost to an overlapping id](spark/overlapping-ids-on-spark.md)
+- [An executor that Spark had forgotten stayed, and each stage waited for it](spark/passed-over-executor-stays.md)
+- [Spark launched 33,550 executors in a minute](spark/read-only-spark-folder.md)
+- [`resolve --spark` exited 0 with yesterday's output](spark/spark-in-cluster-mode.md)
+- [Two Spark jobs with one output folder both exited 0](spark/spark-jobs-at-once.md)
+- [Spark's pages asked for the admin token over plain HTTP](spark/spark-pages-in-clear.md)
+- [`--spark` replaced a link or a pipe](spark/spark-replaces-a-link.md)
+- [On Spark, a file whose name Java cannot decode was left out](spark/spark-skips-a-foreign-name.md)
+- [On Spark, `link/../file` meant another file](spark/spark-steps-out-of-a-link.md)
+- [A stranger could use up Spark's network memory](spark/stranger-fills-spark.md)
+- [After a restart of all nodes, Spark's workers restarted once more](spark/worker-loses-its-grace.md)
+
+## Tables
+
+- [Parquet compressed with Brotli was refused](tables/brotli-parquet.md)
+- [Birth dates in Oslo's or Amsterdam's zone moved back a day](tables/dates-in-merged-zones.md)
+- [A date from Parquet moved back a day](tables/dates-with-a-zone.md)
+- [Parquet with an empty page was refused](tables/empty-parquet-page.md)
+- [A frame and its Parquet gave different text, and some of Parquet's was wrong](tables/frames-and-parquet-differ.md)
+- [A damaged gzip file passed for a shorter one](tables/gzip-in-parts.md)
+- [`--ignore` left out only one of two columns of one name](tables/ignored-column-twice.md)
+- [A list of dates, or a half float, gave other text from a frame than from Parquet](tables/list-of-dates-in-a-frame.md)
+- [`resolve` lost the first line of a file with a byte order mark](tables/mark-at-a-cut.md)
+- [A column of dicts or a struct lost its attributes](tables/nested-columns.md)
+- [`--no-check` let one table displace another's rows](tables/no-check-skips-ids.md)
+- [A month or a year of NumPy was given a day](tables/numpy-month-gets-a-day.md)
+- [A column `revision` hid that the ids of two tables overlap](tables/overlapping-ids-with-revisions.md)
+- [Two ditto marks swallowed 600 rows](tables/quote-in-a-tsv.md)
+- [A numbered table was refused after one of its names had been corrected](tables/same-file-after-a-correction.md)
+- [A frame with sets in it made conflicts when it was sent again](tables/sets-in-a-frame.md)
+- [Line numbers that drifted, and other slips of tables and limits](tables/slips-of-tables-and-limits.md)
+- [A struct about somebody else lent a row its identifier](tables/struct-lends-its-identifier.md)
+- [An earlier file of the same name was overlooked while it waited at another node](tables/tomorrows-file-elsewhere.md)
+- [Tomorrow's file displaced today's rows](tables/tomorrows-file.md)
+- [In Python, a second numbered frame displaced the first](tables/tomorrows-frame.md)
+- [Polars' integers of 128 bits were stored as garbage](tables/wide-integers-of-polars.md)
+- [A date in a Parquet struct was read in another field's zone](tables/zone-of-a-neighbour.md)
+- [A date in a table of fastparquet moved back a day](tables/zone-of-fastparquet.md)
+
+## Upgrades
+
+- [A row was stored under another's id, which version 0.1 would have given it](upgrades/earlier-id-of-another-row.md)
+- [Personal tokens outlasted a secret that was changed with the upgrade](upgrades/new-secret-with-upgrade.md)
+- [A node that had missed the upgrade stopped the epochs](upgrades/node-of-the-old-version.md)
+- [A table that the older version had sent gave conflicts when it was sent again](upgrades/tables-sent-again.md)
+- [The fix of `repeat-of-a-replaced-conflict` ranked whole numbers anew](upgrades/third-body-after-an-upgrade.md)
+- [After an upgrade that was given up, the next one ignored revocations](upgrades/tickets-after-going-back.md)
+- [After going back, the old version could not read its audit trail](upgrades/trail-after-going-back.md)
+- [After an upgrade that was given up, the next one reported a loss and never began](upgrades/upgrade-after-going-back.md)
+- [An upgrade moved mentions of a settled snapshot](upgrades/upgrade-moves-mentions.md)
+- [An upgrade still moved a mention of a settled snapshot](upgrades/upgrade-takes-an-entity-apart.md)
+
+## Users
+
+- [The trail showed an entry that was on two disks, and then lost it](users/audit-entry-on-two-disks.md)
+- [One import made the audit trail unreadable for good](users/audit-import-blocks-trail.md)
+- [A reader could open an entity without `audit --about` showing it](users/audit-misses-entity.md)
+- [The right `read` alone got a body that a revision had replaced](users/corrected-body-in-conflicts.md)
+- [A failed append moved the cursors of `serve`'s audit trail](users/failed-append-moves-cursors.md)
+- [A mention's field `result` got into the audit trail](users/field-result-in-the-trail.md)
+- [The table of users kept every name that it ever had](users/former-names-pile-up.md)
+- [A grant that was taken back before it arrived still took effect](users/late-grant-never-repeated.md)
+- [A late try of `user remove` undoes a later grant](users/late-removal.md)
+- [A request that its client gave up undid a later revocation](users/late-request-undoes.md)
+- [Answered reads had no audit entry after a crash](users/logged-reads-and-a-crash.md)
+- [Users within the documented limit ran the voters out of memory](users/many-tokens.md)
+- [Some actions left no audit entry](users/missing-audit-entries.md)
+- [Just after a grant, other nodes answered by the old rights](users/new-right-not-yet-seen.md)
+- [A token that was listed as revoked worked again when its secret returned](users/old-secret-revives-tokens.md)
+- [The trail had a decision that was refused for its ticket](users/refused-decision-in-the-trail.md)
+- [A removed administrator could let themselves in again](users/removed-admin-returns.md)
+- [A confirmed revocation did not hold at one node, which then undid it everywhere](users/revocation-after-a-lost-one.md)
+- [A repeated `user set` returned while other nodes still accepted the right](users/right-taken-twice.md)
+- [The users could not be listed with a voter down, unless somebody had listed them before](users/saved-users-nobody-listed.md)
+- [The users could not be listed with a voter down, though their table was on three disks](users/saved-users-not-listed.md)
+- [A ticket that was lost with two disks outranked a later revocation](users/ticket-on-two-disks.md)
+- [Changing the secret did not end personal tokens](users/tokens-after-new-secret.md)
+
+## Voters
+
+- [A ZooKeeper client that was closed while it connected could end the JVM](voters/closed-client-ends-the-jvm.md)
+- [One stray disk, or one node with wrong seeds, destroyed a cluster](voters/disk-of-an-earlier-cluster.md)
+- [An election broke every running download](voters/election-breaks-downloads.md)
+- [Manifests outgrew ZooKeeper, and a long retention killed the voters](voters/large-manifests.md)
+- [`lost-voters` stayed in force, and could not help with two of four gone](voters/lost-voters.md)
+- [With the seeds replaced, one damaged list of voters kept the cluster down](voters/replaced-seeds.md)
+- [A replaced voter and two empty disks made a quorum of the past](voters/replaced-voter-returns.md)
+- [One flipped bit kept a voter out for a whole term](voters/rotten-accepted-epoch.md)
+- [One flipped bit in a follower's log stopped the cluster at its next election](voters/rotten-log-of-a-follower.md)
+- [One flipped bit in a voter's log made it lead with a tree of the past](voters/rotten-voter-log.md)
+- [One flipped bit in a voter's snapshot outvoted the right voter](voters/rotten-voter-snapshot.md)
+- [A flipped length could make a running follower forget an acknowledged write](voters/short-log-of-a-follower.md)
+- [With three voters, writes were on two disks](voters/two-of-three-disks.md)
+- [A write that was lost before its third disk was confirmed](voters/write-lost-before-its-third-disk.md)
+- [Replacing the seeds' machines founded a second cluster](voters/zone-of-the-seeds.md)
