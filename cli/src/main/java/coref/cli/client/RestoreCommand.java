@@ -64,7 +64,8 @@ public final class RestoreCommand implements Callable<Integer> {
   long above;
 
   // The way out when the epochs' numbers end. Off, since clients then see numbers again that they
-  // have seen before. It gains no speed, and nothing was measured. See journal/bugs/restores/last-epochs.md.
+  // have seen before. It gains no speed, and nothing was measured. See
+  // journal/bugs/restores/last-epochs.md.
   @Option(
       names = "--renumber",
       description =
