@@ -73,6 +73,12 @@ def _parser():
     run.add_argument("--mentions", type=int, default=Load.mentions, help="a second, in all")
     run.add_argument("--queries", type=int, default=Load.queries, help="a second, in all")
     run.add_argument("--decisions", type=float, default=Load.decisions, help="made or revoked a second, in all")
+    run.add_argument(
+        "--entity-analysts", type=int, default=Load.entity_analysts, help="clients that decide on whole entities"
+    )
+    run.add_argument(
+        "--logged-searches", type=float, default=Load.logged_searches, help="a second, in all; it switches logging on"
+    )
     run.add_argument("--erasures", type=float, default=Load.erasures, help="mentions erased a second, in all")
     run.add_argument("--stream-every", type=int, default=Load.stream_every, help="seconds between whole streams")
     run.add_argument("--export-every", type=int, default=Load.export_every, help="seconds between exports")

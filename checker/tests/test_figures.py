@@ -36,3 +36,14 @@ class Figures(unittest.TestCase):
         self.record.exchange("slow", "search", 503, node="lost")
         self.record["slow"]["end"] += 6
         self.assertEqual(6.5, self.measured()["minority_wait"])
+
+    def test_in_planned_work_a_failure_counts_unless_its_node_was_being_restarted(self):
+        self.record.exchange("restarted", "search", 503)
+        self.record.events["restart"] = {"event": "restart", "nodes": ["n1"], "start": 0, "end": self.record.now}
+        self.record.exchange("sound", "search", 503)
+        cost = figures.measure_maintenance(self.record.history(), self.fault)
+        self.assertEqual({"search 503": 1}, cost["failed"])
+
+    def test_a_mention_waits_until_the_epoch_in_which_it_is_due(self):
+        cost = figures.measure_maintenance(self.record.history(), {"start": 0, "end": 3})
+        self.assertEqual(self.record["latest 2"]["end"] - self.record["write a b"]["end"], cost["longest_wait"])

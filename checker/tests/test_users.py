@@ -53,3 +53,25 @@ class Users(AnalysisTest):
     def test_a_revocation_that_two_nodes_confirm(self):
         self.record.events["fault"] = {"event": "fault", "kind": "", "start": 0, "end": 99, "under_three": ["n1"]}
         self.noticed_by(durable.fewer_than_three_change_no_user)
+
+
+class LoggedSearches(AnalysisTest):
+    """A search is answered, and the trail has its entry twice."""
+
+    def setUp(self):
+        super().setUp()
+        self.record.read("logged", "logged-search", 3, reference="r", body={"entities": [{"id": "e1"}]})
+        entry = {"id": "1", "action": "search", "reference": "r", "details": {"entities": ["e1"]}}
+        self.entries = [entry, dict(entry)]
+        self.record.exchange("trail", "audit", 200, listing="trail", body={"entries": self.entries, "next": None})
+
+    def test_what_is_promised(self):
+        self.is_allowed()
+
+    def test_a_search_without_an_entry(self):
+        self.entries.clear()
+        self.noticed_by(users.each_answered_search_is_logged)
+
+    def test_two_ids_for_one_search(self):
+        self.entries[1]["id"] = "2"
+        self.noticed_by(users.each_answered_search_is_logged)

@@ -14,7 +14,10 @@ ALSO_ALLOWED = {
     "load": {429},
     "decide": {409, 429},
     "revoke": {429},
+    "decide-entities": {409, 429},
+    "revoke-entities": {429},
     "decision": {404},
+    "entity-decision": {404},
     "decisions": {404, 410, 429},
     "me": {401},
     "erase": {404, 429},
@@ -45,9 +48,10 @@ def statuses_are_documented(history):
             allowed = allowed - {200}
         if exchange["op"] == "explanation" and (exchange["id"].endswith(HUGE) or exchange["id"] in huge):
             allowed = allowed | {422}
-        if exchange["op"] in ("decide", "revoke"):
+        if exchange["op"] in ("decide", "revoke", "decide-entities"):
+            named = exchange["binding"]["apart"] if "binding" in exchange else exchange["ruling"][1:]
             epoch = history.newest_epoch_bound(exchange["end"])
-            if any(history.may_be_erased(mention_id, epoch) for mention_id in exchange["ruling"][1:]):
+            if any(history.may_be_erased(mention_id, epoch) for mention_id in named):
                 allowed = allowed | {410}
         if exchange["status"] not in allowed:
             yield Violation("api", f"status {exchange['status']}: {exchange.get('body')}", exchange)

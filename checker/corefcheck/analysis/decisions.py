@@ -7,7 +7,7 @@ import math
 from .history import REFUSED, Violation
 
 ABSENT, STANDING, REVOKED = "absent", "standing", "revoked"
-OUTCOME = {"decide": STANDING, "revoke": REVOKED}
+OUTCOME = {"decide": STANDING, "revoke": REVOKED, "decide-entities": STANDING, "revoke-entities": REVOKED}
 
 
 def each_decision_is_as_it_was_last_ruled(history):
@@ -18,13 +18,13 @@ def each_decision_is_as_it_was_last_ruled(history):
         if request["status"] not in REFUSED:
             requests[tuple(request["ruling"])].append((due.get(id(request), math.inf), request))
     for epoch, listed, complete, event in decision_views(history):
-        states = {ruling: _state(decision) for ruling, decision in listed.items()}
+        states = {ruling: state_of(decision) for ruling, decision in listed.items()}
         if complete:
             states = {**dict.fromkeys(requests, ABSENT), **states}
         for ruling, state in states.items():
             if not all(map(history.ours, ruling[1:])):
                 continue
-            allowed = _allowed(requests[ruling], epoch, history.first_seen[epoch])
+            allowed = allowed_states(requests[ruling], epoch, history.first_seen[epoch])
             if _may_be_erased(history, ruling, epoch):
                 allowed.add(ABSENT)
             if state not in allowed:
@@ -36,7 +36,7 @@ def _may_be_erased(history, ruling, epoch):
     return any(history.may_be_erased(mention_id, epoch) for mention_id in ruling[1:])
 
 
-def _allowed(requests, epoch, seen_at):
+def allowed_states(requests, epoch, seen_at):
     binding = [request for due, request in requests if due <= epoch]
     last_begun = max((request["start"] for request in binding), default=-math.inf)
     states = {
@@ -44,7 +44,7 @@ def _allowed(requests, epoch, seen_at):
         for _, request in requests
         if request["start"] < seen_at and (request["status"] != 200 or request["end"] >= last_begun)
     }
-    return states if any(request["op"] == "decide" for request in binding) else states | {ABSENT}
+    return states if any(OUTCOME[request["op"]] == STANDING for request in binding) else states | {ABSENT}
 
 
 def decisions_never_change_or_vanish(history):
@@ -81,10 +81,14 @@ def snapshots_obey_their_decisions(history):
 def contradictions_are_real_and_reported(history):
     """Else a service could excuse any decision that it does not obey, by calling it contradicted."""
     types = history.types
+    on_entities = {
+        epoch: [it for it in decisions if not it["mentions"] and state_of(it) == STANDING]
+        for epoch, decisions, _ in streamed_decisions(history)
+    }
     for epoch, listed, complete, event in decision_views(history):
         if not complete:
             continue
-        standing = {ruling: decision for ruling, decision in listed.items() if _state(decision) == STANDING}
+        standing = {ruling: decision for ruling, decision in listed.items() if state_of(decision) == STANDING}
         chains = _chains(ruling for ruling in standing if ruling[0] == "same")
         broken = {chains[one] for kind, one, other in standing if kind == "different" and other in chains.get(one, ())}
         for (kind, one, other), decision in standing.items():
@@ -98,9 +102,10 @@ def contradictions_are_real_and_reported(history):
                 right = not contradicted or excused
             if not right:
                 yield Violation("decisions", f"epoch {epoch} has {decision}, with the chain {sorted(chain)}", event)
+        counted = [*standing.values(), *on_entities[epoch]]
         counts = {
-            "decisions": len(standing),
-            "contradicted": sum(decision["status"] == "contradicted" for decision in standing.values()),
+            "decisions": len(counted),
+            "contradicted": sum(decision["status"] == "contradicted" for decision in counted),
         }
         if any(history.snapshots.get(epoch, counts)[name] != count for name, count in counts.items()):
             yield Violation("decisions", f"the snapshot is {history.snapshots[epoch]}, and lists {counts}", event)
@@ -111,7 +116,7 @@ def a_same_yields_only_where_it_must(history):
     for epoch, listed, complete, event in decision_views(history):
         if not complete or history.is_bisecting(epoch):
             continue
-        standing = {ruling: decision for ruling, decision in listed.items() if _state(decision) == STANDING}
+        standing = {ruling: decision for ruling, decision in listed.items() if state_of(decision) == STANDING}
         sames = [ruling for ruling in standing if ruling[0] == "same"]
         chains = _chains(ruling for ruling in sames if standing[ruling]["in_force"])
         for ruling in sames:
@@ -141,17 +146,22 @@ def decision_views(history):
             views.append((exchange["epoch"], listed, False, exchange))
     for exchange in history.answers("decisions-of"):
         views.append((exchange["epoch"], _by_ruling(exchange["body"]["decisions"]), False, exchange))
-    for slices in history.whole_listings("decisions"):
-        decisions = [json.loads(line) for part in slices for line in history.lines(part)]
-        views.append((slices[0]["epoch"], _by_ruling(decisions), True, slices[-1]))
+    views += [(epoch, _by_ruling(decisions), True, event) for epoch, decisions, event in streamed_decisions(history)]
     return sorted(views, key=lambda view: view[0])
 
 
+def streamed_decisions(history):
+    """(epoch, all of its decisions, the answer)."""
+    for slices in history.whole_listings("decisions"):
+        yield slices[0]["epoch"], [json.loads(line) for part in slices for line in history.lines(part)], slices[-1]
+
+
 def _by_ruling(decisions):
-    return {(decision["kind"], *sorted(decision["mentions"])): decision for decision in decisions}
+    """Those on whole entities name no mentions, and are for `entity_decisions.py`."""
+    return {(it["kind"], *sorted(it["mentions"])): it for it in decisions if it["mentions"]}
 
 
-def _state(decision):
+def state_of(decision):
     return ABSENT if decision is None else REVOKED if decision["status"] == "revoked" else STANDING
 
 

@@ -45,7 +45,7 @@ def no_conflict_is_dropped(history):
 
 def fewer_than_three_acknowledge_nothing(history):
     for fault in history.of("fault"):
-        for write in [*history.acknowledged, *history.rulings, *history.erasures]:
+        for write in [*history.acknowledged, *history.rulings, *history.entity_rulings, *history.erasures]:
             if (
                 write["status"] == 200
                 and write["node"] in fault.get("under_three", [])

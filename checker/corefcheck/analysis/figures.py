@@ -1,5 +1,7 @@
 """What each fault cost the clients of the other nodes, against the figures that we aim for."""
 
+import bisect
+import collections
 import itertools
 import math
 import statistics
@@ -48,6 +50,32 @@ def measure(history, fault):
         "ingest_pause": max((_longest_gap(times, start, end, following) for times in acknowledgements), default=0),
         "epoch_delay": max(0, epoch_gap - usual_epoch(history)),
         "minority_wait": max((query["end"] - query["start"] for query in cut_off), default=0),
+    }
+
+
+def measure_maintenance(history, period):
+    """What planned work cost. A node is sound unless it is being restarted, or has been drained and removed."""
+    away = [*history.of("restart"), *({**removal, "end": math.inf} for removal in history.of("removal"))]
+    requests = [
+        e
+        for e in history.exchanges
+        if period["start"] <= e["start"] <= period["end"]
+        and not any(e["node"] in it["nodes"] and it["start"] <= e["end"] and e["start"] <= it["end"] for it in away)
+    ]
+    failed = collections.Counter(f"{e['op']} {e['status']}" for e in requests if e["status"] in (None, 429, 503))
+    epochs = list(history.first_seen)
+    seen_by = list(itertools.accumulate(reversed(history.first_seen.values()), min))[::-1] + [math.inf]
+    waits = sorted(
+        seen_by[bisect.bisect_left(epochs, due)] - write["end"]
+        for due, write in history.with_due_epochs(history.writes)
+        if period["start"] <= write["end"] <= period["end"]
+    ) or [0]
+    return {
+        "seconds": period["end"] - period["start"],
+        "requests": len(requests),
+        "failed": dict(failed),
+        "median_wait": statistics.median(waits),
+        "longest_wait": waits[-1],
     }
 
 

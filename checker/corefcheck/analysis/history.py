@@ -15,7 +15,7 @@ REFUSED = range(400, 500)
 """After any of these statuses, nothing was stored."""
 
 WITHOUT_EPOCH = {"ingest", "decide", "revoke", "erase", "erase-unknown", "set-rights", "revoke-token", "me", "audit"}
-WITHOUT_EPOCH |= {"load"}
+WITHOUT_EPOCH |= {"load", "decide-entities", "revoke-entities"}
 
 BY_MENTION = {"mention", "explanation", "mention-history"}
 """They answer 410 for an erased mention."""
@@ -75,6 +75,7 @@ class History:
         self.loaded_ids = {version.id for write in self.loads for version in write["versions"]}
         """The rows of loads. `loads.py` judges which of their bodies wins, and that the others are kept."""
         self.rulings = self.requests("decide", "revoke")
+        self.entity_rulings = self.requests("decide-entities", "revoke-entities")
         self.erasures = [request for request in self.requests("erase") if not _was_erased_before(request)]
         self.answered = [e for e in self.exchanges if is_from_a_snapshot(e) and "epoch" in e]
         self.last_epoch = next((event["epoch"] for event in self.of("last")), None)

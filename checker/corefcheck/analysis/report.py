@@ -65,6 +65,7 @@ def analyse(record, outside_faults=(), jobs=1, open_bugs=()):
         "not_injected": [f"{event['kind']} ({event['why']})" for event in history.of("not-injected")],
         "usual_epoch": figures.usual_epoch(history),
         "faults_by_kind": dict(sorted(collections.Counter(fault["kind"] for fault in history.of("fault")).items())),
+        "maintenance": [figures.measure_maintenance(history, period) for period in history.of("maintenance")],
         "faults": [_judged(history, fault) for fault in history.of("fault")],
     }
     (record.folder / "result.json").write_text(json.dumps(result, indent=1))
@@ -97,6 +98,14 @@ def text(result):
             "Faults by kind: " + ", ".join(f"{kind} {count}" for kind, count in result["faults_by_kind"].items()),
             "",
         ]
+    for cost in result["maintenance"]:
+        lines += [
+            f"In {cost['seconds']:.0f} s of planned work, {sum(cost['failed'].values())} of {cost['requests']:,}"
+            f" requests failed at sound nodes: {cost['failed']}",
+            f"Until the epoch in which it was due, a mention waited {cost['median_wait']:.1f} s in the median,"
+            f" and {cost['longest_wait']:.1f} s at most.",
+            "",
+        ]
     for promise, found in result["violations"].items():
         lines.append(f"{promise:<14}" + (f"VIOLATED, {found['count']} times" if found["count"] else "no violation"))
         lines += [f"    {example}" for example in found["first"]]
@@ -115,6 +124,8 @@ def _evidence(history):
         "answered from a snapshot": len(history.answered),
         "mentions acknowledged": sum(len(write["versions"]) for write in history.acknowledged),
         "decisions made or revoked": sum(request["status"] == 200 for request in history.rulings),
+        "decisions on entities made or revoked": sum(request["status"] == 200 for request in history.entity_rulings),
+        "logged searches": len(history.answers("logged-search")),
         "erasures acknowledged": sum(request["status"] == 200 for request in history.erasures),
         "tokens revoked": sum(request["status"] == 200 for request in history.requests("revoke-token")),
         "epochs": len(history.first_seen),

@@ -6,6 +6,7 @@ import math
 from .history import Violation
 
 ACTIONS = {"decide": "decide", "revoke": "revoke_decision", "erase": "erase", "revoke-token": "revoke_token"}
+ACTIONS |= {"decide-entities": "decide", "revoke-entities": "revoke_decision"}
 
 
 def a_token_works_until_it_is_revoked(history):
@@ -32,7 +33,7 @@ def nothing_takes_effect_without_an_audit_entry(history):
         for request in history.requests(*ACTIONS):
             if request["status"] == 200 and since < request["start"] and request["end"] < pages[0]["start"]:
                 subject = _subject_of(request)
-                wanted[subject] = wanted[subject] + 1 if "ruling" in request else 1
+                wanted[subject] = wanted[subject] + 1 if "ruling" in request or "binding" in request else 1
         for subject in wanted - collections.Counter(map(_subject, entries)):
             yield Violation("users", f"the audit trail lacks an entry for {subject}", pages[-1])
 
@@ -68,6 +69,22 @@ def audit_entries_never_change_or_vanish(history):
         longest = entries
 
 
+def each_answered_search_is_logged(history):
+    """Its entry names the entities that it found. It may appear twice, but with one id."""
+    searches = {request["reference"]: request for request in history.requests("logged-search")}
+    for pages, entries in _trails(history) if searches else []:
+        logged = {}
+        for entry in entries:
+            if entry.get("reference") in searches and logged.setdefault(entry["reference"], entry) != entry:
+                yield Violation("users", f"one search has {entry} and {logged[entry['reference']]}", pages[-1])
+        for reference, search in searches.items():
+            if search["status"] == 200 and search["end"] < pages[0]["start"]:
+                entry, found = logged.get(reference), sorted(entity["id"] for entity in search["body"]["entities"])
+                if not entry or sorted(entry["details"].get("entities", [])) != found:
+                    detail = f"a search found {found}, and at {pages[0]['start']:.2f} s the trail has {entry}"
+                    yield Violation("users", detail, search)
+
+
 def _trails(history):
     """Each whole listing, with its entries. One client reads them, one after another."""
     listings = collections.defaultdict(list)
@@ -80,11 +97,15 @@ def _trails(history):
 
 
 def _subject_of(request):
+    if binding := request.get("binding"):
+        return ACTIONS[request["op"]], binding["kind"], *sorted(binding["entities"])
     return ACTIONS[request["op"]], *request.get("ruling", [request.get("id") or request.get("token_id")])
 
 
 def _subject(entry):
     details = entry["details"]
+    if "kind" in details and details.get("entities"):
+        return entry["action"], details["kind"], *sorted(details["entities"])
     if "mentions" in details:
         return entry["action"], details["kind"], *sorted(details["mentions"])
     return entry["action"], details.get("mention") or details.get("token")
@@ -96,4 +117,5 @@ CHECKS = [
     an_erasure_in_doubt_that_took_effect_has_an_entry,
     each_audit_entry_has_its_request,
     audit_entries_never_change_or_vanish,
+    each_answered_search_is_logged,
 ]

@@ -117,9 +117,10 @@ class Readers:
         if self._writers.sent:
             self._ask(url, partial(self.look_up, self._writers.pick(rng)["id"]))
 
-    def look_up(self, wanted, url):
+    def look_up(self, wanted, url, shared=True):
+        """Unless it is `shared`, no other client learns of the mention."""
         exchange = self._api.call(url, "mention", "/v1/mentions/" + quote(wanted, safe=""), id=wanted)
-        if exchange["status"] == 200:
+        if shared and exchange["status"] == 200:
             self.found.append(Found(wanted, exchange["body"]["mention"].type, exchange["body"]["entity"]))
         return exchange
 

@@ -11,11 +11,13 @@ from ..waiting import spawn, wait_for
 from .administrators import Administrators
 from .analysts import Analysts
 from .api import status_of
+from .entity_analysts import EntityAnalysts
 from .erasers import Erasers
 from .exports import export_and_verify
 from .followers import Followers
 from .inspectors import Inspectors
 from .loaders import Loaders
+from .logged_readers import LoggedReaders
 from .readers import Readers
 from .voters import compare_trees
 from .writers import Batch, Writers
@@ -34,6 +36,8 @@ class Load:
     mentions: int = 100
     queries: int = 80
     decisions: float = 2
+    entity_analysts: int = 0
+    logged_searches: float = 0
     erasures: float = 1
     stream_every: int = 8
     export_every: int = 60
@@ -58,6 +62,10 @@ class Workload:
         self._administrators = Administrators(api, self.readers, self.urls, self.prefix + "user")
         self._loaders = Loaders(api, self.writers, self.urls, self.prefix)
         self._followers = Followers(api, self.writers, self.readers, self.urls)
+        self._entity_analysts = EntityAnalysts(
+            api, self.writers, self.readers, self.erasers, self.urls, self._may_erase
+        )
+        self._logged_readers = LoggedReaders(api, self.writers, self.prefix + "logged")
         self._is_current = False
         self.erasing = False
         self.unsent_base = []
@@ -118,6 +126,13 @@ class Workload:
         if rate := self._load.loads:
             self._repeat("loads", 1 / rate, lambda rng: self._may_inspect() and self._loaders.step(rng))
             self._repeat("rows", 0.2 / rate, self._loaders.look_up)
+        for number in range(self._load.entity_analysts):
+            steps = self._entity_analysts.steps(random.Random(f"{self._seed} cases {number}"))
+            self._repeat(f"decide on entities {number}", 1, lambda _, steps=steps: self._may_inspect() and next(steps))
+            self._repeat(f"review entities {number}", 1, self._entity_analysts.ask)
+        if self._load.logged_searches:
+            sign_in = self._logged_readers.sign_in
+            self._repeat("log searches", 1, lambda rng: self._is_current and sign_in(rng.choice(self.urls)))
         self._repeat("streams", self._load.stream_every, self._stream)
         self._repeat("exports", self._load.export_every, self.export)
 
@@ -163,6 +178,12 @@ class Workload:
             spawn(self.record, self.readers.step, random.Random(rng.random()), url)
 
         self._repeat(f"read {url}", 1 / (self._load.queries * self._share), ask, url)
+
+        def search(rng):
+            spawn(self.record, self._logged_readers.search, random.Random(rng.random()), url)
+
+        if self._load.logged_searches:
+            self._repeat(f"search {url}", 1 / (self._load.logged_searches * self._share), search, url)
 
     def use_current_version(self):
         """Not before an upgrade, since older versions have no erasure and no users."""

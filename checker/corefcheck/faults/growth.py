@@ -3,13 +3,15 @@
 import contextlib
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from urllib.parse import urlencode
 
 from ..clients.api import status_of
+from ..testbed.node import Node
 from . import commands, hard_input, operations, purge, storage
 from .injector import Injector
-from .outages import kill_node, pause_role
+from .outages import cut_node, kill_node, pause_role
 from .timing import MOMENTS, await_moment
 
 
@@ -97,6 +99,40 @@ def grow_and_lose_disks(injector: Injector) -> None:
     operations.drain_and_remove(injector, injector.rng.choice(cluster.others(added)))
 
 
+def rebalance_under_faults(injector: Injector) -> None:
+    """While shards and files move to a new node, it is killed with the distributor, and then an old one is cut off."""
+    cluster = injector.cluster
+    injector.expect_copies()
+    leader, added = injector.node_with("distributor"), cluster.add()
+    injector.expect("a file moves to the new node", lambda: any(added.folder.glob("bookie/blobs/*")))
+    leader.signal(signal.SIGKILL, "distributor")
+    with kill_node(injector, added, None), injector.fault([added, leader], what="new node and distributor killed"):
+        time.sleep(1)
+    injector.expect("the new node is ready", cluster.ready)
+    injector.workload.add_node(added.url)
+    old = injector.rng.choice(cluster.others(added))
+    with cut_node(injector, old, None), injector.fault([old], what="cut off", minority=[old], under_three=[old]):
+        injector.await_progress_without(old)
+    injector.recover()
+    storage.empty_disk(injector, count=2)
+
+
+def grow_without_stopping(injector: Injector) -> None:
+    """The nodes double, the shards double twice, the cluster is restarted, and two nodes are drained. Nothing fails."""
+    cluster, start = injector.cluster, injector.record.now()
+    for _ in range(len(cluster.nodes)):
+        added = cluster.add()
+        with injector.fault([added], what="added", tolerated=True):
+            injector.expect("the new node is ready", cluster.ready)
+        injector.workload.add_node(added.url)
+    for _ in range(2):
+        double_shards(injector, no_fault)
+    restart_cluster(injector)
+    for node in injector.any_nodes(2):
+        operations.drain_and_remove(injector, node)
+    injector.record.add("maintenance", start=start, end=injector.record.now())
+
+
 def restart_cluster(injector: Injector) -> None:
     """One command gives every node new children. Epochs have to go on, and all but one node have to answer."""
     cluster, (via,) = injector.cluster, injector.any_nodes(1)
@@ -108,11 +144,35 @@ def restart_cluster(injector: Injector) -> None:
         unready.append(sum(status_of(node.url, "/readyz") != 200 for node in silent))
 
     command = [*via.on_node, *cluster.coref, "cluster", "restart", "--dir", via.folder, f"--timeout={injector.timeout}"]
-    with injector.fault(cluster.nodes, tolerated=True), injector.repeating(count_unready, pause=0.5):
+    with (
+        injector.fault(cluster.nodes, tolerated=True),
+        injector.repeating(count_unready, pause=0.5),
+        contextlib.ExitStack() as watching,
+    ):
+        for node in cluster.nodes:
+            watching.enter_context(_recording_restart(injector, node))
         done = subprocess.run(command, capture_output=True, text=True)
     injector.record.probe("progress", done.returncode == 0, f"coref cluster restart succeeds: {done.stderr[-500:]}")
     injector.record.probe("status", not before & _children(injector), "every process is a new one")
     injector.record.probe("available", max(unready) <= 1, f"{max(unready)} nodes were not ready at once")
+
+
+@contextlib.contextmanager
+def _recording_restart(injector: Injector, node: Node) -> Iterator[None]:
+    """Records the time from when its old server was last ready until its new one first was."""
+    old, times = node.roles().get("server"), {"start": injector.record.now()}
+
+    def look() -> None:
+        asked_at = injector.record.now()
+        if "end" not in times and status_of(node.url, "/readyz") == 200:
+            if (server := node.roles().get("server")) == old:
+                times["start"] = asked_at
+            elif server:
+                times["end"] = injector.record.now()
+
+    with injector.repeating(look, pause=0.5):
+        yield
+    injector.record.add("restart", nodes=[node.url], **{"end": injector.record.now(), **times})
 
 
 def _children(injector: Injector) -> set[int]:

@@ -46,6 +46,7 @@ def drain_and_remove(injector, leaving):
             drain.kill()
         injector.record.probe("progress", drain.returncode == 0, "coref cluster drain succeeds")
         injector.workload.remove_node(leaving.url)
+        injector.record.add("removal", nodes=[leaving.url], start=injector.record.now())
         cluster.remove(leaving)
     injector.expect_copies()
 
@@ -168,6 +169,17 @@ def large_epoch(injector):
     time.sleep(injector.rng.uniform(0.5, 5))
     with failure(injector, node, None), injector.fault([node], what=failure.__name__):
         injector.await_progress_without(node)
+
+
+def days_under_faults(injector):
+    """Days of 3% follow each other as fast as they are resolved, and each loses a node in another way."""
+    for failure in (kill_node, pause_node, cut_node):
+        node = injector.any_leader_or_node()
+        burst(injector, max(LARGE_EPOCH, int(0.03 * resolved(injector)) // injector.cluster.shards))
+        moment = await_moment(injector, "mid-round")
+        with failure(injector, node, None), injector.fault([node], moment=moment, what=failure.__name__):
+            injector.await_progress_without(node)
+        injector.expect("every node is ready", injector.cluster.ready)
 
 
 def power_loss_after_large_epoch(injector):
