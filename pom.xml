@@ -14,14 +14,21 @@
 
   <!-- A module may depend only on those above it: ArchitectureTest says so. -->
   <modules>
+    <module>dataflow</module>
     <module>model</module>
     <module>inference</module>
     <module>spark</module>
     <module>store</module>
     <module>query</module>
     <module>distributor</module>
-    <module>cluster</module>
+    <module>config</module>
+    <module>rpc</module>
+    <module>client</module>
     <module>server</module>
+    <module>coordination</module>
+    <module>replication</module>
+    <module>workers</module>
+    <module>node</module>
     <module>batch</module>
     <module>feeds</module>
     <module>tools</module>
@@ -35,6 +42,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <aws.version>2.61.10</aws.version>
+    <!-- That of BookKeeper. -->
+    <guava.version>32.0.1-jre</guava.version>
   </properties>
 
   <dependencyManagement>

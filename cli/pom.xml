@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>coref</groupId>
-      <artifactId>coref-server</artifactId>
+      <artifactId>coref-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -12,7 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>coref</groupId>
-      <artifactId>coref-cluster</artifactId>
+      <artifactId>coref-rpc</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>coref</groupId>
+      <artifactId>coref-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

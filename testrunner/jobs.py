@@ -12,6 +12,9 @@ CLUSTER_CORES = 3
 # Each method of these classes starts a cluster of its own, so they are divided into this many jobs.
 DIVIDED = {"StorageFaultsTest": 4, "VoterFaultsTest": 4, "IdentityTest": 2}
 
+# The modules whose tests connect as nodes do.
+WITH_TLS = {"rpc", "coordination", "replication", "workers", "node"}
+
 # They install packages, so they cannot run in a network of their own.
 ONLINE = {"test_release.py", "test_spark.py"}
 
@@ -61,7 +64,7 @@ def _junit(module: Path, selection: list[str]) -> list[str]:
     libraries = (module / "target/test-classpath").read_text(encoding="utf-8")
     class_path = f"{module}/target/test-classes:{module}/target/classes:{libraries}"
     # As in a node's processes: see NodeTls.
-    tls = ["-Dio.netty.handler.ssl.defaultEndpointVerificationAlgorithm=NONE"] if module.name == "cluster" else []
+    tls = ["-Dio.netty.handler.ssl.defaultEndpointVerificationAlgorithm=NONE"] if module.name in WITH_TLS else []
     launcher = ["org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner", "--disable-ansi-colors"]
     return ["java", "-ea", *tls, "-cp", class_path, *launcher, "--fail-if-no-tests", *selection]
 

@@ -1,19 +1,19 @@
 package coref.distributor;
 
 import com.sun.management.OperatingSystemMXBean;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Counters;
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Table;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.query.SearchRequest;
 import coref.query.SnapshotReader;

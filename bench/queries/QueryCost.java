@@ -2,7 +2,7 @@ package coref.tools.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.server.client.CorefClient;
+import coref.client.CorefClient;
 import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.corpus.spec.CorpusProfile;
 import coref.tools.corpus.spec.CorpusSpec;

@@ -6,7 +6,7 @@ import coref.model.Model;
 import coref.model.SourceClassifier;
 import coref.model.TrainingSample;
 import coref.model.TrainingSampleBySource;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.features.ParsedName;
 import coref.model.text.WordNormalizer;
 import coref.model.mentions.Mention;

@@ -1,4 +1,4 @@
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.text.WordNormalizer;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;

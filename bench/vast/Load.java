@@ -2,7 +2,7 @@ import coref.inference.batch.InMemoryResolver;
 import coref.inference.blocking.BlockMembers;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.inference.schema.InferenceTables;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Model;

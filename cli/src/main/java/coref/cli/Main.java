@@ -30,7 +30,7 @@ import coref.cli.tools.SearchLossCommand;
 import coref.cli.tuning.QuestionsCommand;
 import coref.cli.tuning.SuggestionsCommand;
 import coref.cli.tuning.TuneCommand;
-import coref.server.client.ErrorResponseException;
+import coref.client.ErrorResponseException;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

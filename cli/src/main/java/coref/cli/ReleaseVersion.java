@@ -1,6 +1,6 @@
 package coref.cli;
 
-import coref.cluster.config.Release;
+import coref.config.Release;
 import picocli.CommandLine.IVersionProvider;
 
 /** What {@code --version} prints. */

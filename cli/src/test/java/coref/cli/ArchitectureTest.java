@@ -11,8 +11,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Exchange;
+import coref.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
@@ -48,18 +48,25 @@ final class ArchitectureTest {
   /** Each framework stays in its module, and only the commands may use the tools. */
   @ParameterizedTest
   @CsvSource({
-    "model,       model",
-    "inference,   model inference",
-    "spark,       model inference spark",
-    "store,       model inference store",
-    "query,       model inference store query",
-    "distributor, model inference store query distributor",
-    "cluster,     model inference store distributor cluster bookkeeper zookeeper curator",
-    "server,      model inference store query distributor cluster server curator",
-    "batch,       model inference store spark batch",
-    "feeds,       model inference store feeds kafka",
-    "tools,       model inference store cluster server tools",
-    "cli,         model inference store query distributor cluster server batch feeds tools cli curator",
+    "dataflow,     dataflow",
+    "model,        dataflow model",
+    "inference,    dataflow model inference",
+    "spark,        dataflow model inference spark",
+    "store,        dataflow model inference store",
+    "query,        dataflow model inference store query",
+    "distributor,  dataflow model inference store query distributor",
+    "config,       dataflow model store distributor config",
+    "rpc,          dataflow model store config rpc",
+    "client,       dataflow model inference store query client",
+    "server,       dataflow model inference store query distributor rpc client server",
+    "coordination, dataflow model inference store config rpc zookeeper curator coordination",
+    "replication,  dataflow model inference store config rpc coordination bookkeeper zookeeper curator replication",
+    "workers,      dataflow model inference store distributor config rpc coordination replication curator workers",
+    "node,         dataflow model inference store query distributor config rpc client server coordination replication workers zookeeper curator node",
+    "batch,        dataflow model inference store spark batch",
+    "feeds,        dataflow model inference store kafka feeds",
+    "tools,        dataflow model inference store config rpc client node tools",
+    "cli,          dataflow model inference store query distributor config client server coordination replication node batch feeds tools cli",
   })
   void aModuleUsesOnlyWhatIsAboveIt(String module, String allowed) throws IOException {
     List<String> used = new ArrayList<>();
@@ -136,7 +143,8 @@ final class ArchitectureTest {
                 .filter(type -> !type.isAssignableTo(Throwable.class) && !type.isEnum())
                 .filter(
                     type ->
-                        type.getName().matches("coref.(model|inference|store|query|distributor).*"))
+                        type.getName()
+                            .matches("coref.(dataflow|model|inference|store|query|distributor).*"))
                 .flatMap(type -> type.getFields().stream())
                 .filter(field -> !field.getModifiers().contains(JavaModifier.STATIC))
                 .filter(field -> !field.getModifiers().contains(JavaModifier.TRANSIENT))
@@ -170,7 +178,8 @@ final class ArchitectureTest {
         .allSatisfy(
             (name, classes) -> {
               assertThat(classes).as(name).isLessThanOrEqualTo(MAX_CLASSES_PER_PACKAGE);
-              String module = name.split("\\.", -1)[1];
+              // The name of LedgerFolders is stored in clusters, so it cannot follow its module.
+              String module = name.split("\\.", -1)[1].replace("cluster", "replication");
               Path folder = Path.of("..", module, "src", "main", "java", name.replace('.', '/'));
               assertThat(folder.resolve("package-info.java")).exists();
             });

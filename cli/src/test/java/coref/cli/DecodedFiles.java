@@ -3,7 +3,7 @@ package coref.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.luben.zstd.ZstdInputStream;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.RowCursor;
 import coref.store.segment.SegmentReader;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.cli.options.NodeOptions;
-import coref.cluster.config.NodeConfig;
-import coref.cluster.node.LocalCluster;
+import coref.config.NodeConfig;
 import coref.model.mentions.BadInputException;
+import coref.node.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

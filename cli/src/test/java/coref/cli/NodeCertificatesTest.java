@@ -3,11 +3,11 @@ package coref.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.cluster.config.NodeConfig;
-import coref.cluster.node.LocalCluster;
-import coref.cluster.node.NodeSupervisor;
-import coref.cluster.tls.NodeTls;
+import coref.config.NodeConfig;
 import coref.model.mentions.BadInputException;
+import coref.node.LocalCluster;
+import coref.node.NodeSupervisor;
+import coref.rpc.tls.NodeTls;
 import coref.server.gateway.http.ListenAddress;
 import java.io.IOException;
 import java.nio.file.Files;

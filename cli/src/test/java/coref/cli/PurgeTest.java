@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cli.DecodedFiles.Hit;
+import coref.client.CorefClient;
+import coref.client.ExportClient;
 import coref.distributor.rebuild.Purger;
-import coref.server.client.CorefClient;
-import coref.server.client.ExportClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;

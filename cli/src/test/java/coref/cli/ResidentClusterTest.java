@@ -3,8 +3,8 @@ package coref.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.cluster.node.LocalCluster.NodeEntry;
-import coref.server.client.CorefClient;
+import coref.client.CorefClient;
+import coref.node.LocalCluster.NodeEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;

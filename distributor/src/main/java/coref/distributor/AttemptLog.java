@@ -1,6 +1,6 @@
 package coref.distributor;
 
-import coref.inference.dataflow.WorkerFailure;
+import coref.dataflow.WorkerFailure;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
 import coref.store.segment.CorruptSegmentException;

@@ -1,15 +1,15 @@
 package coref.distributor;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.KeyRange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.KeyRange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.stages.admission.MentionInput;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import java.util.LongSummaryStatistics;
 
 /**

@@ -1,7 +1,7 @@
 package coref.distributor;
 
+import coref.dataflow.KeyRange;
 import coref.inference.context.ShardOverflowException;
-import coref.inference.dataflow.KeyRange;
 import coref.store.DiskReserve;
 import coref.store.snapshot.EpochAttempts.BlamedScope;
 import coref.store.snapshot.PassScope;

@@ -2,10 +2,10 @@ package coref.distributor;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
+import coref.dataflow.Counters;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
 import coref.store.ThreadPools;
 import java.io.IOException;
 import java.io.UncheckedIOException;

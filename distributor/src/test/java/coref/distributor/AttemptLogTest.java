@@ -2,7 +2,7 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.KeyRange;
+import coref.dataflow.KeyRange;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
 import coref.store.snapshot.EpochAttempts.BlamedScope;

@@ -1,10 +1,10 @@
 package coref.distributor;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Counters;
+import coref.dataflow.Shard;
+import coref.dataflow.Table;
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ResolutionState;
-import coref.model.codec.Hashes;
 import coref.store.BlobStore;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;

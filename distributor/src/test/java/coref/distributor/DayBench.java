@@ -2,9 +2,9 @@ package coref.distributor;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 
+import coref.dataflow.Table;
 import coref.distributor.disk.GarbageCollector;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Table;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionFiles;
 import coref.store.log.IngestLog;

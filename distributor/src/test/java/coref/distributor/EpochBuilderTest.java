@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.Table;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RefitDiskSpace;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
 import coref.inference.pass.PassResult;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;

@@ -4,10 +4,10 @@ import static coref.store.StorageContract.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Table;
+import coref.dataflow.Workers;
 import coref.distributor.disk.GarbageCollector;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Table;
-import coref.inference.dataflow.Workers;
 import coref.inference.pass.PassResult;
 import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;

@@ -3,11 +3,11 @@ package coref.distributor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.dataflow.KeyRange;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.GarbageCollector;
 import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;

@@ -2,10 +2,10 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
 import coref.inference.sampler.SamplerSettings;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;

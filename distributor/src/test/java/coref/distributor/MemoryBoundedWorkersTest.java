@@ -3,11 +3,11 @@ package coref.distributor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.ShardOverflowException;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
 import coref.inference.schema.InferenceTables;
-import coref.model.codec.ByteReader;
 import coref.store.worker.MemoryBoundedWorkers;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.KeyRange;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.decisions.DecisionEvent;

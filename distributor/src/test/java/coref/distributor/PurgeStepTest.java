@@ -2,11 +2,11 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Stage;
 import coref.distributor.disk.GarbageCollector;
 import coref.distributor.rebuild.Purger;
 import coref.distributor.rebuild.RebuildPassExecutor;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;

@@ -3,14 +3,14 @@ package coref.distributor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
 import coref.distributor.rebuild.RebuildPassExecutor;
 import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ShardOverflowException;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;

@@ -3,10 +3,10 @@ package coref.distributor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Counters;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.store.TestSeeds;
 import coref.store.compaction.Compactor;

@@ -1,9 +1,9 @@
 package coref.inference;
 
+import coref.dataflow.Counters;
+import coref.dataflow.FusingWorkers;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.FusingWorkers;
 import coref.inference.stages.bindings.BindingStages;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.ExtractConstrainedStage;

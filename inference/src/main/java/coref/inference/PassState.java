@@ -1,12 +1,12 @@
 package coref.inference;
 
+import coref.dataflow.Counters;
+import coref.dataflow.FusingWorkers;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RoundContext;
 import coref.inference.context.RoundContext.BlockingMode;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.FusingWorkers;
 import coref.inference.pass.PassResult;
 import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;

@@ -5,10 +5,10 @@ import static coref.model.Decision.Kind.DIFFERENT;
 import static coref.model.Decision.Kind.SAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.RowReader;
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.InferenceSettings.PlacementStrategy;
-import coref.inference.dataflow.RowReader;
 import coref.inference.sampler.SamplerSettings;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;

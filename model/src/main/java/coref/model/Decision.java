@@ -2,9 +2,9 @@ package coref.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.model.factors.Bindings;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.BadInputException;

@@ -3,9 +3,9 @@ package coref.model;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeLimit;
 import coref.model.features.MentionAttributes;

@@ -1,7 +1,7 @@
 package coref.model;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.features.ParsedName;
 import coref.model.mentions.Mention;
 import java.util.List;

@@ -5,7 +5,7 @@ import static coref.model.TestRegister.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.comparison.FixedPoint;
 import coref.model.features.Features;
 import coref.model.mentions.BadInputException;

@@ -5,8 +5,8 @@ import static coref.model.TestRegister.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.comparison.FixedPoint;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;

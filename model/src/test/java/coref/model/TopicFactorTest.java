@@ -2,7 +2,7 @@ package coref.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.codec.ByteReader;
+import coref.dataflow.codec.ByteReader;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;

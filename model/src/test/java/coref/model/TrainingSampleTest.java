@@ -2,7 +2,7 @@ package coref.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.features.Features;
 import coref.model.features.TokenizedField;
 import coref.model.mentions.Mention;

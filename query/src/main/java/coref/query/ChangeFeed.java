@@ -3,8 +3,8 @@ package coref.query;
 import static coref.query.index.EntityChange.KINDS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.inference.dataflow.Sharding;
-import coref.model.codec.ByteReader;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.ByteReader;
 import coref.query.index.ChangeDirectory;
 import coref.query.index.ChangeHistory;
 import coref.query.index.EntityChange;

@@ -3,10 +3,10 @@ package coref.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.entities.StoredEntity;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.ByteWriter;
 import coref.query.index.EntityPreview;
 import coref.query.shard.EntitySummaryQuery;
 import coref.query.shard.ShardClient;

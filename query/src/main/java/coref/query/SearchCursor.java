@@ -1,6 +1,6 @@
 package coref.query;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.query.postings.ListPlace;
 import coref.query.results.PageCursor;
 

@@ -1,6 +1,6 @@
 package coref.query;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.index.AttributeTerms;

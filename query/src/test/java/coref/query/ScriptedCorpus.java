@@ -1,10 +1,12 @@
 package coref.query;
 
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.InMemoryWorkers;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
@@ -12,8 +14,6 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;

@@ -6,7 +6,7 @@ import static coref.query.ScriptedCorpus.entity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.model.features.AttributeKeys;

@@ -1,8 +1,8 @@
 package coref.spark;
 
-import coref.inference.dataflow.Packet;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.Packet;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;

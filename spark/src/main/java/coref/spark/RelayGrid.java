@@ -1,6 +1,6 @@
 package coref.spark;
 
-import coref.inference.dataflow.Packet;
+import coref.dataflow.Packet;
 import java.io.Serializable;
 
 /**

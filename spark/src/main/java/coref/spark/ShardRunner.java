@@ -1,8 +1,8 @@
 package coref.spark;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Packet;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Packet;
+import coref.dataflow.Stage;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.List;

@@ -1,6 +1,6 @@
 package coref.spark;
 
-import coref.inference.dataflow.Packet;
+import coref.dataflow.Packet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;

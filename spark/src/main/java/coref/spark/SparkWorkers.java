@@ -2,11 +2,11 @@ package coref.spark;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Packet;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
+import coref.dataflow.Counters;
+import coref.dataflow.Packet;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
 import coref.spark.ShuffleLayout.Delivery;
 import java.io.Serializable;
 import java.util.ArrayList;

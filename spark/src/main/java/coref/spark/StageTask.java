@@ -1,7 +1,7 @@
 package coref.spark;
 
-import coref.inference.dataflow.Packet;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Packet;
+import coref.dataflow.Stage;
 import coref.spark.ShuffleLayout.Delivery;
 import java.io.IOException;
 import java.util.Iterator;

@@ -1,6 +1,6 @@
 package coref.spark;
 
-import coref.inference.dataflow.Counters;
+import coref.dataflow.Counters;
 import java.io.Serializable;
 
 /**

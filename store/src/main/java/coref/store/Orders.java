@@ -2,10 +2,10 @@ package coref.store;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Provenance;

@@ -3,7 +3,7 @@ package coref.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.dataflow.KeyRange;
+import coref.dataflow.KeyRange;
 import coref.inference.schema.ResolutionState;
 import coref.model.mentions.Mention;
 import coref.store.log.Cut;

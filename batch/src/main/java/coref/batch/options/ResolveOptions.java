@@ -1,8 +1,8 @@
 package coref.batch.options;
 
+import coref.dataflow.Sharding;
 import coref.inference.batch.InputFile;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;

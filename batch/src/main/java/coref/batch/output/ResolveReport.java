@@ -2,10 +2,10 @@ package coref.batch.output;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.dataflow.Counters;
 import coref.inference.batch.BatchJob;
 import coref.inference.batch.SuspectedFalseMerge;
 import coref.inference.context.CounterNames;
-import coref.inference.dataflow.Counters;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.ResolutionState;
 import coref.model.mentions.Mention;

@@ -1,10 +1,10 @@
 package coref.batch.spark;
 
-import coref.inference.dataflow.BatchWorkers;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Packet;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.BatchWorkers;
+import coref.dataflow.Counters;
+import coref.dataflow.Packet;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
 import coref.spark.ShardRunner;
 import coref.spark.ShardState;
 import coref.spark.SparkWorkers;

@@ -2,10 +2,10 @@ package coref.batch.spark;
 
 import coref.batch.options.InputOptions;
 import coref.batch.tables.IdCollisionDetector;
+import coref.dataflow.codec.Hashes;
 import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
 import coref.inference.stages.admission.MentionInput;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package coref.cli.client;
 
 import coref.cli.options.ClientOptions;
-import coref.server.client.AuditClient;
-import coref.server.client.CorefClient;
+import coref.client.AuditClient;
+import coref.client.CorefClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package coref.cli.client;
 
 import coref.cli.options.ClientOptions;
-import coref.server.client.CorefClient;
+import coref.client.CorefClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.batch.output.SpreadsheetCells;
+import coref.client.MatchClient;
 import coref.model.mentions.Mention;
-import coref.server.client.MatchClient;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.List;

@@ -2,8 +2,8 @@ package coref.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
-import coref.server.client.CorefClient;
-import coref.server.client.EpochFailureMonitor;
+import coref.client.CorefClient;
+import coref.client.EpochFailureMonitor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
+import coref.client.BackupOrdersClient;
+import coref.client.CorefClient;
+import coref.client.ErrorResponseException;
 import coref.model.mentions.BadInputException;
-import coref.server.client.BackupOrdersClient;
-import coref.server.client.CorefClient;
-import coref.server.client.ErrorResponseException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;

@@ -1,14 +1,14 @@
 package coref.cli.client;
 
-import static coref.server.client.CorefClient.encode;
+import static coref.client.CorefClient.encode;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.client.CorefClient;
+import coref.client.ErrorResponseException;
 import coref.query.SearchRequest;
-import coref.server.client.CorefClient;
-import coref.server.client.ErrorResponseException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;

@@ -2,7 +2,7 @@ package coref.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
-import coref.server.client.CorefClient;
+import coref.client.CorefClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package coref.cli.demo;
 
 import coref.cli.options.OptionChecks;
-import coref.cluster.config.NodeConfig;
+import coref.config.NodeConfig;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.apache.logging.log4j.Level;

@@ -1,11 +1,11 @@
 package coref.cli.demo;
 
 import coref.cli.service.ClusterUpCommand;
-import coref.cluster.config.NodeConfig;
-import coref.cluster.node.LocalCluster;
-import coref.cluster.node.LocalCluster.ClusterFile;
-import coref.cluster.node.LocalCluster.Settings;
-import coref.server.client.CorefClient;
+import coref.client.CorefClient;
+import coref.config.NodeConfig;
+import coref.node.LocalCluster;
+import coref.node.LocalCluster.ClusterFile;
+import coref.node.LocalCluster.Settings;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
 import coref.store.DurableFiles;

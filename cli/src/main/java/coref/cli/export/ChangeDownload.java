@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.client.CorefClient;
+import coref.client.HeldSnapshot;
+import coref.client.ParallelTasks;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
-import coref.server.client.CorefClient;
-import coref.server.client.HeldSnapshot;
-import coref.server.client.ParallelTasks;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package coref.cli.export;
 
 import coref.batch.tables.ParquetOutput;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader;
 import coref.query.index.EntityPreview;

@@ -2,10 +2,10 @@ package coref.cli.export;
 
 import coref.batch.output.Destination;
 import coref.batch.tables.ParquetOutput;
+import coref.client.CorefClient;
+import coref.client.HeldSnapshot;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
-import coref.server.client.CorefClient;
-import coref.server.client.HeldSnapshot;
 import coref.store.ScratchPath;
 import java.io.IOException;
 import java.io.OutputStream;

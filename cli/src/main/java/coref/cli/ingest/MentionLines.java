@@ -1,13 +1,13 @@
 package coref.cli.ingest;
 
 import coref.batch.options.InputOptions;
+import coref.client.CorefClient;
+import coref.client.MentionCheck;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.FilingJson;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
-import coref.server.client.CorefClient;
-import coref.server.client.MentionCheck;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,12 +2,12 @@ package coref.cli.ingest;
 
 import coref.batch.options.InputOptions;
 import coref.batch.tables.IdCollisionDetector;
+import coref.client.CorefClient;
+import coref.client.ErrorResponseException;
+import coref.client.TableSample;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
-import coref.server.client.CorefClient;
-import coref.server.client.ErrorResponseException;
-import coref.server.client.TableSample;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package coref.cli.ingest;
 
+import coref.client.IngestClient;
 import coref.feeds.kafka.TopicReader;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
-import coref.server.client.IngestClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package coref.cli.options;
 
-import coref.cluster.config.NodeConfig;
-import coref.cluster.node.LocalCluster.Settings;
+import coref.config.NodeConfig;
 import coref.model.mentions.BadInputException;
+import coref.node.LocalCluster.Settings;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

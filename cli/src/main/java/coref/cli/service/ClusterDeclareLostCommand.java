@@ -2,8 +2,8 @@ package coref.cli.service;
 
 import static java.util.stream.Collectors.toSet;
 
-import coref.cluster.config.NodeAddress;
-import coref.cluster.zookeeper.LostVoters;
+import coref.config.NodeAddress;
+import coref.coordination.zookeeper.LostVoters;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package coref.cli.service;
 
-import coref.cluster.node.LocalCluster;
+import coref.node.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

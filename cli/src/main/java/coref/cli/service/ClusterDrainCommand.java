@@ -1,7 +1,7 @@
 package coref.cli.service;
 
-import coref.cluster.config.NodeConfig;
-import coref.cluster.storage.NodeDrain;
+import coref.config.NodeConfig;
+import coref.replication.storage.NodeDrain;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

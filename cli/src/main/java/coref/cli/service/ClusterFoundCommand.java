@@ -1,7 +1,7 @@
 package coref.cli.service;
 
-import coref.cluster.config.NodeConfig;
-import coref.cluster.zookeeper.Founding;
+import coref.config.NodeConfig;
+import coref.coordination.zookeeper.Founding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

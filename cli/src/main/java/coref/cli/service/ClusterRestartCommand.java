@@ -1,9 +1,9 @@
 package coref.cli.service;
 
 import coref.cli.options.OptionChecks;
-import coref.cluster.config.NodeConfig;
-import coref.cluster.restart.RemoteNodes;
-import coref.cluster.restart.RollingRestart;
+import coref.config.NodeConfig;
+import coref.node.restart.RemoteNodes;
+import coref.node.restart.RollingRestart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package coref.cli.service;
 
-import coref.cluster.config.ClusterSecret;
+import coref.config.ClusterSecret;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

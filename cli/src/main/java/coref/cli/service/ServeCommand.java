@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
-import coref.cluster.config.ClusterSecret;
-import coref.cluster.config.NodeAddress;
+import coref.config.ClusterSecret;
+import coref.config.NodeAddress;
+import coref.dataflow.Sharding;
 import coref.distributor.EpochLoop;
 import coref.distributor.maintenance.SplitTask;
-import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;

@@ -1,11 +1,12 @@
 package coref.cli.tools;
 
+import coref.dataflow.Counters;
+import coref.dataflow.codec.Hashes;
 import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.batch.LocalFile;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Counters;
 import coref.inference.moves.OwnedEntities;
 import coref.inference.moves.WorkCounter;
 import coref.inference.sampler.Sampler;
@@ -14,7 +15,6 @@ import coref.inference.schema.ResolutionState;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Model;
-import coref.model.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.MentionFiles;
 import coref.tools.bench.Baseline;

@@ -2,8 +2,8 @@ package coref.cli.tuning;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
+import coref.client.CorefClient;
 import coref.model.mentions.BadInputException;
-import coref.server.client.CorefClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;

@@ -2,9 +2,9 @@ package coref.cli.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.model.Model;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import java.util.Arrays;
 import java.util.List;

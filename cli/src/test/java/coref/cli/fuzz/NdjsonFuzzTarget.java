@@ -2,8 +2,8 @@ package coref.cli.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;

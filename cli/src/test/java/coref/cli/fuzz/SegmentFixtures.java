@@ -2,7 +2,7 @@ package coref.cli.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerRow;
 import coref.store.segment.RowCursor;

@@ -3,8 +3,8 @@ package coref.distributor.backup;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.inference.dataflow.Sharding;
-import coref.model.codec.Hashes;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.Hashes;
 import coref.store.backup.Backup;
 import coref.store.backup.LogPiece;
 import coref.store.backup.UploadTask;

@@ -1,7 +1,7 @@
 package coref.distributor.disk;
 
+import coref.dataflow.Workers;
 import coref.inference.context.RefitDiskSpace;
-import coref.inference.dataflow.Workers;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.DiskReserve;

@@ -1,11 +1,11 @@
 package coref.distributor.disk;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
 import coref.store.worker.TaskEnvironment;
 import java.util.ArrayList;
 import java.util.Collections;

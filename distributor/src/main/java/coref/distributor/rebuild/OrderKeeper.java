@@ -1,17 +1,17 @@
 package coref.distributor.rebuild;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.DecisionState;
-import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
 import coref.store.Orders;
 import coref.store.Storage;

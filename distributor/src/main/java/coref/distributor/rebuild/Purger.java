@@ -1,8 +1,8 @@
 package coref.distributor.rebuild;
 
+import coref.dataflow.Table;
 import coref.distributor.disk.DiskBudget;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;

@@ -1,6 +1,6 @@
 package coref.distributor.rebuild;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.log.Cut;

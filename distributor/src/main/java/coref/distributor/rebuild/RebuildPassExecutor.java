@@ -2,10 +2,10 @@ package coref.distributor.rebuild;
 
 import static java.util.stream.Collectors.toSet;
 
+import coref.dataflow.FusingWorkers;
 import coref.distributor.disk.DiskBudget;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
-import coref.inference.dataflow.FusingWorkers;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.query.index.PassPosition;

@@ -1,10 +1,11 @@
 package coref.distributor.rebuild;
 
+import coref.dataflow.Counters;
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ShardOverflowException;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.FusingWorkers;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
@@ -14,7 +15,6 @@ import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.inference.stages.refit.CorpusSize;
 import coref.model.Model;
-import coref.model.codec.ByteReader;
 import coref.model.mentions.BadInputException;
 import coref.store.export.ExportFile;
 import coref.store.export.LastFit;

@@ -1,17 +1,17 @@
 package coref.distributor.rebuild;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
-import coref.inference.dataflow.Workers;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Table;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.store.compaction.LostSegment;
 import coref.store.compaction.SurvivingRowRewriter;

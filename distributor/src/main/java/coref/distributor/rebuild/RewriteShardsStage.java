@@ -1,12 +1,12 @@
 package coref.distributor.rebuild;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
-import coref.inference.dataflow.Workers;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Table;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteWriter;
 import coref.store.compaction.SurvivingRowRewriter;
 import coref.store.compaction.SurvivingRows;
 import coref.store.lsm.SegmentCache;

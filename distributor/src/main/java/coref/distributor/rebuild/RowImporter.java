@@ -1,9 +1,11 @@
 package coref.distributor.rebuild;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
@@ -15,8 +17,6 @@ import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.MentionConstraints;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.store.export.ExportFile;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,10 +3,10 @@ package coref.distributor.rebuild;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Sharding;
 import coref.distributor.backup.BackupRepair;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Sharding;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;

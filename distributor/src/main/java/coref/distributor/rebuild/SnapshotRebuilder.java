@@ -1,8 +1,8 @@
 package coref.distributor.rebuild;
 
+import coref.dataflow.WorkerFailure;
 import coref.distributor.backup.BackupRestorer;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.WorkerFailure;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.admission.DropCarriedSearchStage;

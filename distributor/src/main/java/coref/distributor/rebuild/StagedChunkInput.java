@@ -1,7 +1,7 @@
 package coref.distributor.rebuild;
 
+import coref.dataflow.codec.ByteReader;
 import coref.inference.stages.admission.MentionInput;
-import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
 import coref.store.restore.StagedChunk;
 import coref.store.worker.TaskEnvironment;

@@ -2,7 +2,7 @@ package coref.distributor.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
 import coref.store.log.Cut;
 import coref.store.snapshot.EpochReport;

@@ -2,7 +2,7 @@ package coref.distributor.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;

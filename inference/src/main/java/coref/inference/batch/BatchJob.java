@@ -1,15 +1,15 @@
 package coref.inference.batch;
 
+import coref.dataflow.BatchWorkers;
+import coref.dataflow.Counters;
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
 import coref.inference.EpochResolver;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RecoveryPass;
-import coref.inference.dataflow.BatchWorkers;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
 import coref.inference.pass.PassResult;
 import coref.inference.pass.PassSpec;
 import coref.inference.pass.RefitAllowance;

@@ -1,13 +1,14 @@
 package coref.inference.batch;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.confidence.EntityCuts;
 import coref.inference.context.ModelStore;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
@@ -18,7 +19,6 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
 import coref.model.tuning.Odds;
 
 /** Fills {@link InferenceTables#CONFIDENCES} after a batch job. */

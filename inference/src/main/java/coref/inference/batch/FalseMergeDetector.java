@@ -1,11 +1,12 @@
 package coref.inference.batch;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.ModelStore;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
@@ -13,7 +14,6 @@ import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
 import coref.model.comparison.FixedPoint;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;

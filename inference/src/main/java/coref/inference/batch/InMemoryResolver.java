@@ -1,15 +1,15 @@
 package coref.inference.batch;
 
+import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
-import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.Model;
-import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;

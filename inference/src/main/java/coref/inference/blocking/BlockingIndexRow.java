@@ -1,10 +1,10 @@
 package coref.inference.blocking;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
 import coref.inference.blocking.BlockingKeyUpdates.Operation;
 import coref.inference.schema.EntityIds;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.factors.EntitySignature;
 import java.util.ArrayList;
 import java.util.Comparator;

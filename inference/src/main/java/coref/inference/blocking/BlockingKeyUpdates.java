@@ -1,12 +1,12 @@
 package coref.inference.blocking;
 
+import coref.dataflow.Exchange;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Exchange;
 import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.factors.EntitySignature;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package coref.inference.blocking;
 
-import coref.inference.dataflow.Exchange;
+import coref.dataflow.Exchange;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.MessageChannels;
-import coref.model.codec.ByteReader;
 import coref.model.factors.EntitySignature;
 
 /**

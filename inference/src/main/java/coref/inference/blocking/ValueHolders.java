@@ -1,14 +1,14 @@
 package coref.inference.blocking;
 
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
 import coref.inference.schema.InferenceTables;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;

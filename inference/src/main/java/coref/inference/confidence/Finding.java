@@ -1,8 +1,8 @@
 package coref.inference.confidence;
 
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.EntityMembers;
 import coref.inference.subentities.MoveUnit;
-import coref.model.codec.Hashes;
 import coref.model.tuning.Question;
 import coref.model.tuning.Tuning;
 import java.util.List;

@@ -1,6 +1,6 @@
 package coref.inference.confidence;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;

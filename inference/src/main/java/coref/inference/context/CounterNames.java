@@ -1,6 +1,6 @@
 package coref.inference.context;
 
-import coref.inference.dataflow.Counters;
+import coref.dataflow.Counters;
 import coref.inference.moves.WorkCounter;
 
 /** The names of the counters that stages report. */

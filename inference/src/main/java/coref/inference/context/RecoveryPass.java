@@ -1,6 +1,6 @@
 package coref.inference.context;
 
-import coref.inference.dataflow.KeyRange;
+import coref.dataflow.KeyRange;
 import java.io.Serializable;
 import java.util.List;
 

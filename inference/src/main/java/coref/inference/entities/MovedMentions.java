@@ -1,9 +1,9 @@
 package coref.inference.entities;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.ChunkReader;
 import coref.inference.schema.EntityIds;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.ChunkReader;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**

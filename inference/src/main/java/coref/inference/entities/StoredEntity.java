@@ -1,5 +1,8 @@
 package coref.inference.entities;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.ChunkReader;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.EntityMembers.MemberPage;
@@ -7,9 +10,6 @@ import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.ChunkReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

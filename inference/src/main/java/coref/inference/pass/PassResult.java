@@ -1,8 +1,8 @@
 package coref.inference.pass;
 
+import coref.dataflow.Counters;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RecoveryPass;
-import coref.inference.dataflow.Counters;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.decisions.DecisionStages;
 import java.util.List;

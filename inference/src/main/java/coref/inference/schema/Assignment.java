@@ -1,7 +1,7 @@
 package coref.inference.schema;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 
 /**
  * A mention's entity, and the page that lists it, or {@link EntityIds#NONE} if the entity itself

@@ -1,11 +1,11 @@
 package coref.inference.schema;
 
-import coref.inference.dataflow.KeyRange;
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.KeyRange;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 

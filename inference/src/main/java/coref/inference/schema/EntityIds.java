@@ -1,7 +1,7 @@
 package coref.inference.schema;
 
-import coref.inference.dataflow.Sharding;
-import coref.model.codec.Hashes;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.Hashes;
 import java.util.HexFormat;
 import java.util.function.LongPredicate;
 

@@ -1,7 +1,7 @@
 package coref.inference.schema;
 
-import coref.inference.dataflow.Table;
-import coref.inference.dataflow.Table.Kind;
+import coref.dataflow.Table;
+import coref.dataflow.Table.Kind;
 import java.util.List;
 
 /**

@@ -1,6 +1,6 @@
 package coref.inference.schema;
 
-import coref.inference.dataflow.Counters;
+import coref.dataflow.Counters;
 import java.io.Serializable;
 import java.util.Comparator;
 import java.util.Map;

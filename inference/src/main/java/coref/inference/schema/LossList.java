@@ -3,7 +3,7 @@ package coref.inference.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import coref.inference.dataflow.Counters;
+import coref.dataflow.Counters;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,9 +1,9 @@
 package coref.inference.schema;
 
-import coref.inference.dataflow.KeyRange;
-import coref.inference.dataflow.RowReader;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.KeyRange;
+import coref.dataflow.RowReader;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import java.util.function.LongConsumer;
 
 /**

@@ -1,12 +1,12 @@
 package coref.inference.subentities;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers.MemberPage;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;

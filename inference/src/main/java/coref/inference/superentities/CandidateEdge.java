@@ -1,8 +1,8 @@
 package coref.inference.superentities;
 
-import coref.inference.dataflow.Exchange;
+import coref.dataflow.Exchange;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.MessageChannels;
-import coref.model.codec.ByteReader;
 import coref.model.comparison.FixedPoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;

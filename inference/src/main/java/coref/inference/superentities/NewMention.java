@@ -1,12 +1,12 @@
 package coref.inference.superentities;
 
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.MemoryBudget;
+import coref.dataflow.Exchange;
+import coref.dataflow.MemoryBudget;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
 
 /** A new mention on its way to its first home. Its summary stays packed until it is sampled. */
 public record NewMention(long handle, long nameKey, long secondaryKey, byte[] summary) {

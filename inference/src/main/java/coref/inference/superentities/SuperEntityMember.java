@@ -1,12 +1,12 @@
 package coref.inference.superentities;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.CounterNames;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.MessageChannels;
-import coref.model.codec.ByteReader;
 
 /**
  * An entity that goes to the owner of a super-entity for one round.

@@ -1,11 +1,11 @@
 package coref.inference.updates;
 
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
 
 /** Writes the pages that list a collapsed sub-entity's mentions. */
 public final class MemberPageWriter {

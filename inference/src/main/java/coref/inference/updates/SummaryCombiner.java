@@ -1,8 +1,8 @@
 package coref.inference.updates;
 
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.subentities.MoveUnit;

@@ -1,6 +1,8 @@
 package coref.inference.updates;
 
-import coref.inference.dataflow.Exchange;
+import coref.dataflow.Exchange;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
@@ -10,8 +12,6 @@ import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package coref.inference.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.junit.jupiter.api.Test;

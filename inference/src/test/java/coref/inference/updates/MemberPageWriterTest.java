@@ -2,10 +2,10 @@ package coref.inference.updates;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.InMemoryWorkers;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.schema.ShardLookup;
 import org.junit.jupiter.api.Test;
 

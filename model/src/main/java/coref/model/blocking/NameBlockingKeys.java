@@ -1,7 +1,7 @@
 package coref.model.blocking;
 
+import coref.dataflow.codec.Hashes;
 import coref.model.blocking.BlockingKeys.Kind;
-import coref.model.codec.Hashes;
 import coref.model.comparison.ValueWords;
 import coref.model.comparison.WeightedValue;
 import coref.model.factors.FrequencyClass;

@@ -1,8 +1,8 @@
 package coref.model.comparison;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 
 /**
  * What the corpus says of the words of names: which are names in their own right, and which are

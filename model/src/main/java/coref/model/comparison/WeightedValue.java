@@ -1,8 +1,8 @@
 package coref.model.comparison;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import java.util.Arrays;
 
 /**

@@ -1,6 +1,6 @@
 package coref.model.factors;
 
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

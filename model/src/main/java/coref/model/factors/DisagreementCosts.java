@@ -1,7 +1,7 @@
 package coref.model.factors;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.FixedPoint;
 import coref.model.comparison.NameVocabulary;

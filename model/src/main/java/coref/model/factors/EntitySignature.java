@@ -1,6 +1,6 @@
 package coref.model.factors;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.FixedPoint;
 import coref.model.comparison.ValueWords;

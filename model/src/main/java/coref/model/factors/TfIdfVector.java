@@ -1,6 +1,6 @@
 package coref.model.factors;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.WeightedValue;
 import coref.model.features.Features;

@@ -1,7 +1,7 @@
 package coref.model.factors;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.comparison.ValueComparison;
 import coref.model.comparison.WeightedValue;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;

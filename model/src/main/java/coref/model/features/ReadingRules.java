@@ -1,7 +1,7 @@
 package coref.model.features;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package coref.model.fitting;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.comparison.NameVocabulary;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.WeightedValue;

@@ -1,6 +1,6 @@
 package coref.model.fitting;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.features.Features;
 import coref.model.features.TokenizedField;
 import java.util.Arrays;

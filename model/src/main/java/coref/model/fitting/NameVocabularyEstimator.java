@@ -1,6 +1,6 @@
 package coref.model.fitting;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.IdfTable;

@@ -1,8 +1,8 @@
 package coref.model.fitting;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.model.comparison.IdfKeys;
 import coref.model.factors.Weights;
 import coref.model.features.ParsedName;

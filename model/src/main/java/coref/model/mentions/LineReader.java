@@ -1,6 +1,6 @@
 package coref.model.mentions;
 
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;

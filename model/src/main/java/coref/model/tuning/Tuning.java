@@ -1,7 +1,7 @@
 package coref.model.tuning;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.util.Comparator;

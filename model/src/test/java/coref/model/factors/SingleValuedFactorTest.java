@@ -3,9 +3,9 @@ package coref.model.factors;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.TestRegister;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.FixedPoint;
 import coref.model.comparison.NameVocabulary;

@@ -2,8 +2,8 @@ package coref.model.fitting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.features.Features;
 import coref.model.features.NameEndings;
 import coref.model.features.ReadingRules;

@@ -1,17 +1,17 @@
 package coref.query.changelog;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.KeyRange;
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.KeyRange;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.BucketLog;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.MessageChannels;
-import coref.model.codec.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;

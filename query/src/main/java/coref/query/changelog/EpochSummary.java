@@ -1,10 +1,10 @@
 package coref.query.changelog;
 
-import coref.inference.dataflow.RowReader;
+import coref.dataflow.RowReader;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.BucketLog;
 import coref.inference.schema.IndexTables;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.store.snapshot.Manifest;
 import java.io.Serializable;
 import java.time.Instant;

@@ -1,12 +1,12 @@
 package coref.query.changelog;
 
-import coref.inference.dataflow.KeyRange;
+import coref.dataflow.KeyRange;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.MentionLog;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.TreeMap;

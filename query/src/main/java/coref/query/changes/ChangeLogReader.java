@@ -2,7 +2,7 @@ package coref.query.changes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.inference.dataflow.KeyRange;
+import coref.dataflow.KeyRange;
 import coref.query.changelog.EpochSummary;
 import coref.query.changelog.NetChanges;
 import coref.query.results.HandleRange;

@@ -1,10 +1,12 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
@@ -13,8 +15,6 @@ import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.query.index.NamePostingList.NameDelta;
 import coref.query.names.NameSpelling;

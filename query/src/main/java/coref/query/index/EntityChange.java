@@ -1,8 +1,8 @@
 package coref.query.index;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

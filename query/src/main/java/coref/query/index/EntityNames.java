@@ -1,9 +1,9 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Exchange;
+import coref.dataflow.Exchange;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.MessageChannels;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;

@@ -1,12 +1,12 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
+import coref.dataflow.Exchange;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.query.names.NameSpelling;
 import coref.query.names.TypeBit;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;

@@ -1,7 +1,7 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Shard;
+import coref.dataflow.Counters;
+import coref.dataflow.Shard;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;

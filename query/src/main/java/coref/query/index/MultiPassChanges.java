@@ -1,18 +1,18 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 
 /**
  * What the last snapshot said of all that an epoch of several passes has touched. Nobody sees the

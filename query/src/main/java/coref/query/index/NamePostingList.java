@@ -1,12 +1,12 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Exchange;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.IndexTables;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;

@@ -1,13 +1,13 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
+import coref.dataflow.Counters;
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.RowReader;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.ResolutionState;
-import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
 import coref.query.changelog.EntityLog;
 import coref.query.changelog.LogMentionsStage;

@@ -3,12 +3,12 @@ package coref.query.index;
 import static coref.query.postings.ListPlace.POSITIONS;
 import static coref.query.postings.ListPlace.POSITION_BITS;
 
-import coref.inference.dataflow.MemoryBudget;
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.MemoryBudget;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.IndexTables;
-import coref.model.codec.Hashes;
 import coref.query.postings.ListPlace;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;

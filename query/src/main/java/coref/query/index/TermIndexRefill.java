@@ -1,13 +1,13 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.MessageChannels;
-import coref.model.codec.ByteReader;
 
 /**
  * Fills the {@link TermIndex} of some shards anew from the entities' profiles. A purge needs that,

@@ -1,10 +1,10 @@
 package coref.query.index;
 
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.MessageChannels;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.query.names.TypeBit;
 import coref.query.postings.ListPlace;

@@ -2,8 +2,8 @@ package coref.query.links;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.EntityIds;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.query.CompletableFutures;
 import coref.query.SnapshotReader;

@@ -1,6 +1,6 @@
 package coref.query.names;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.comparison.WordComparison;
 import coref.model.features.NameWords;
 import coref.model.mentions.Mention;

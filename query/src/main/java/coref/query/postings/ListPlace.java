@@ -1,8 +1,8 @@
 package coref.query.postings;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 
 /** A place in the order of all lists: the most mentions first, and then by the member's hash. */
 public record ListPlace(long mentions, long hash) implements Comparable<ListPlace> {

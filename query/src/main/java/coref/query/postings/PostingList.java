@@ -1,9 +1,9 @@
 package coref.query.postings;
 
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

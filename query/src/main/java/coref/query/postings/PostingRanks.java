@@ -1,10 +1,10 @@
 package coref.query.postings;
 
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Table;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,6 @@
 package coref.query.postings;
 
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
 import coref.inference.schema.IndexTables;
 
 /** The kinds of list, and the tables in which each is kept. */

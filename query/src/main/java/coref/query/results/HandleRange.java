@@ -1,6 +1,6 @@
 package coref.query.results;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
 
 /** The mentions whose handles lie from {@code first} to {@code last}, both included. */

@@ -1,8 +1,8 @@
 package coref.query.results;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import java.util.Base64;
 

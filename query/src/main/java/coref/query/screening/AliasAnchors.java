@@ -1,6 +1,6 @@
 package coref.query.screening;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.model.mentions.Mention;
 import coref.query.index.NameIndexKey;
 import coref.query.names.SearchName;

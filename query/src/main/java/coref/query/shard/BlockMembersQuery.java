@@ -1,9 +1,9 @@
 package coref.query.shard;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.blocking.BlockMembers;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 
 /** The entities that the search's blocking index lists under a key. */
 public record BlockMembersQuery(long key) implements ShardQuery<BlockMembers> {

@@ -1,11 +1,11 @@
 package coref.query.shard;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.ChainSize;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 
 /** Whether a decision would extend a chain that is {@linkplain ChainSize over its limit}. */
 public record ChainLimitQuery(Decision decision) implements ShardQuery<Boolean> {

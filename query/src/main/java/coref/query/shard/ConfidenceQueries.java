@@ -1,11 +1,11 @@
 package coref.query.shard;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.query.index.EntityProfile;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;

@@ -1,11 +1,11 @@
 package coref.query.shard;
 
-import coref.inference.dataflow.RowReader;
+import coref.dataflow.RowReader;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.query.results.Conflict;
 import java.util.ArrayList;
 import java.util.List;

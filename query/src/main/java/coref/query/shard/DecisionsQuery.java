@@ -1,6 +1,8 @@
 package coref.query.shard;
 
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
@@ -9,8 +11,6 @@ import coref.inference.stages.decisions.DecisionState.Status;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.query.results.HandleRange;
 import coref.query.results.ResultPage;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

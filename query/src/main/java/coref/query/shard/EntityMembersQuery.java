@@ -1,11 +1,11 @@
 package coref.query.shard;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.ChunkReader;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.ChunkReader;
 import coref.query.index.EntityPreview;
 import coref.query.index.EntityProfile;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package coref.query.shard;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.query.index.EntityPreview;
 import coref.query.index.EntityProfile;
 import java.util.Optional;

@@ -3,13 +3,13 @@ package coref.query.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.mentions.MentionJson;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;

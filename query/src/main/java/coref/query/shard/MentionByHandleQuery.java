@@ -1,9 +1,9 @@
 package coref.query.shard;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 
 /** The mention with a handle that an entity lists, unless it has more bytes than are allowed. */

@@ -1,12 +1,12 @@
 package coref.query.shard;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.MentionConstraints;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.query.results.MentionErasedException;
 import coref.query.results.ResolvedMention;

@@ -1,11 +1,11 @@
 package coref.query.shard;
 
-import coref.inference.dataflow.RowReader;
+import coref.dataflow.RowReader;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 
 /**
  * A shard's side of {@link coref.query.SnapshotReader}. Each request costs a bounded number of

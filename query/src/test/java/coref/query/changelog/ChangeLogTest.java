@@ -2,10 +2,10 @@ package coref.query.changelog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.InMemoryWorkers;
-import coref.inference.dataflow.KeyRange;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Counters;
+import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.KeyRange;
+import coref.dataflow.Table;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;

@@ -2,8 +2,8 @@ package coref.query.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.InMemoryWorkers;
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.Sharding;
 import coref.inference.schema.IndexTables;
 import coref.model.mentions.Mention;
 import coref.query.postings.PostingList;

@@ -2,9 +2,9 @@ package coref.query.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Packet;
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Exchange;
+import coref.dataflow.Packet;
+import coref.dataflow.Sharding;
 import coref.inference.schema.MessageChannels;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;

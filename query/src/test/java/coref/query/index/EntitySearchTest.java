@@ -6,8 +6,8 @@ import static coref.query.ScriptedCorpus.entity;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Sharding;
+import coref.dataflow.Table;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.model.mentions.Mention;

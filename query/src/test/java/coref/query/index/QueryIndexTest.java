@@ -2,11 +2,11 @@ package coref.query.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.InMemoryWorkers;
 import coref.inference.EpochResolver;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.admission.MentionInput;

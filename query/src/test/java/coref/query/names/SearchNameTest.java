@@ -2,7 +2,7 @@ package coref.query.names;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValues;
 import coref.model.mentions.Mention;

@@ -2,7 +2,7 @@ package coref.query.postings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.InMemoryWorkers;
+import coref.dataflow.InMemoryWorkers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;

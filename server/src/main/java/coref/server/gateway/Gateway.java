@@ -8,8 +8,8 @@ import static coref.server.gateway.http.Right.INGEST;
 import static coref.server.gateway.http.Right.READ;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.rpc.EventLoop;
 import coref.query.SnapshotReader;
+import coref.rpc.EventLoop;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.access.Authenticator;
@@ -134,7 +134,7 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/entities/{id}/links", READ, links::links),
             Route.get("/v1/documents/{id}", READ, links::document),
             Route.get("/v1/search", READ, queries::search),
-            Route.post(MatchEndpoint.PATH, READ, matches::post),
+            Route.post("/v1/matches", READ, matches::post),
             Route.get("/v1/conflicts", READ, queries::conflicts),
             Route.get("/v1/mentions/{id}/explanation", READ, explanations::explain),
             Route.get("/v1/suggestions", READ, suggestions::list),

@@ -1,10 +1,10 @@
 package coref.server.local;
 
 import com.google.common.io.Closer;
-import coref.cluster.rpc.EventLoop;
 import coref.distributor.EpochLoop;
 import coref.distributor.backup.BackupSource;
 import coref.distributor.maintenance.SplitTask;
+import coref.rpc.EventLoop;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.Gateway;
 import coref.server.gateway.http.AccessTokens;

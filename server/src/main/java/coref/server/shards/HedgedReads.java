@@ -2,8 +2,8 @@ package coref.server.shards;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.cluster.rpc.BusyException;
-import coref.cluster.rpc.EventLoop;
+import coref.rpc.BusyException;
+import coref.rpc.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package coref.server.shards;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import coref.cluster.rpc.BusyException;
+import coref.rpc.BusyException;
 import coref.server.BoundedThreadPool;
 import java.time.Duration;
 import java.util.concurrent.Callable;

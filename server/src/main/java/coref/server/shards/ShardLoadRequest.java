@@ -1,7 +1,7 @@
 package coref.server.shards;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.store.snapshot.SegmentStacks;
 import coref.store.snapshot.StackDelta;
 import java.util.List;

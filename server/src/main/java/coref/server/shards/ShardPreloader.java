@@ -2,6 +2,7 @@ package coref.server.shards;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.store.ThreadPools;
 import coref.store.snapshot.Manifest;
 import java.util.Collection;
 import java.util.Optional;
@@ -10,7 +11,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import org.apache.curator.utils.ThreadUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,8 +25,7 @@ public final class ShardPreloader implements AutoCloseable {
   private final Supplier<Optional<Manifest>> newest;
   private final IntFunction<Collection<Integer>> shards;
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          ThreadUtils.newGenericThreadFactory("shard-preloader"));
+      Executors.newSingleThreadScheduledExecutor(ThreadPools.background("shard-preloader"));
   private volatile boolean caughtUp;
 
   /** The last argument says which of so many shards to keep, or null while that is not known. */

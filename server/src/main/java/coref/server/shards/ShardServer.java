@@ -7,6 +7,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import coref.query.shard.ShardQueryHandler;
 import coref.server.BoundedThreadPool;
+import coref.store.ThreadPools;
 import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochPointer;
@@ -28,7 +29,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
-import org.apache.curator.utils.ThreadUtils;
 
 /**
  * Answers from this node's copies of segments, and fetches first whatever it lacks. A view that
@@ -55,7 +55,7 @@ public final class ShardServer implements AutoCloseable {
   private final BoundedThreadPool streams =
       BoundedThreadPool.lowPriority("stream", Math.max(BoundedThreadPool.CORES / 2, 1));
   private final ScheduledExecutorService sweeper =
-      Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("views"));
+      Executors.newSingleThreadScheduledExecutor(ThreadPools.background("views"));
 
   /** A stack by its hash: all of it, or only the record. */
   private record Key(long stack, boolean record) {}

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.client.ExportClient;
+import coref.client.RestoreClient;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
 import coref.model.Decision.Kind;
@@ -14,8 +16,6 @@ import coref.model.Model;
 import coref.model.Summary;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.MentionJson;
-import coref.server.client.ExportClient;
-import coref.server.client.RestoreClient;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.client.RestoreClient;
 import coref.distributor.backup.BackupScheduler;
 import coref.distributor.backup.BackupSource;
 import coref.distributor.disk.GarbageCollector;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
-import coref.server.client.RestoreClient;
 import coref.server.shards.BackupUploader;
 import coref.store.DurableFiles;
 import coref.store.backup.Backup;

@@ -3,11 +3,11 @@ package coref.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.client.CorefClient;
+import coref.client.ErrorResponseException;
+import coref.client.RestoreClient;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
-import coref.server.client.CorefClient;
-import coref.server.client.ErrorResponseException;
-import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.store.export.ExportFile;
 import coref.store.log.IngestLog;

@@ -9,9 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.client.RestoreClient;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
-import coref.server.client.RestoreClient;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;

@@ -2,8 +2,8 @@ package coref.server.gateway;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import coref.server.client.CorefClient;
-import coref.server.client.ExportClient;
+import coref.client.CorefClient;
+import coref.client.ExportClient;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.ExportVerifier;

@@ -8,10 +8,10 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.cluster.rpc.EventLoop;
+import coref.client.CorefClient;
 import coref.distributor.EpochLoop;
 import coref.query.transport.ShardTransport;
-import coref.server.client.CorefClient;
+import coref.rpc.EventLoop;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.GatewayLimits;
@@ -59,7 +59,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.apache.bookkeeper.versioning.Versioned;
 
 /** A real gateway on a real socket and real files, whose parts a test can hold up or break. */
 final class GatewayFixture implements Deployment, AutoCloseable {

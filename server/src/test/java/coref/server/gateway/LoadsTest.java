@@ -6,11 +6,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.client.IngestClient.LineFormat;
+import coref.client.ListedConflicts;
+import coref.client.RestoreClient;
+import coref.client.TableSample;
 import coref.inference.batch.LocalFile;
-import coref.server.client.IngestClient.LineFormat;
-import coref.server.client.ListedConflicts;
-import coref.server.client.RestoreClient;
-import coref.server.client.TableSample;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;

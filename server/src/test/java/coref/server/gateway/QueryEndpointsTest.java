@@ -1,6 +1,6 @@
 package coref.server.gateway;
 
-import static coref.server.client.CorefClient.encode;
+import static coref.client.CorefClient.encode;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;

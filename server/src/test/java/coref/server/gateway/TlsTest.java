@@ -3,7 +3,7 @@ package coref.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import coref.cluster.rpc.PendingLogin;
+import coref.rpc.PendingLogin;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
 import io.netty.channel.embedded.EmbeddedChannel;

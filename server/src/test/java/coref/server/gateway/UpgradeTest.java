@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.client.CorefClient;
+import coref.client.ExportClient;
+import coref.client.RestoreClient;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.InferenceTables;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
-import coref.server.client.CorefClient;
-import coref.server.client.ExportClient;
-import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.store.BlobStore;
 import coref.store.Orders;

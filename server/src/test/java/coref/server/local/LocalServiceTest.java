@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.server.client.CorefClient;
+import coref.client.CorefClient;
 import coref.server.gateway.http.ListenAddress;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.SegmentCache;

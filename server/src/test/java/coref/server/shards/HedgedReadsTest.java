@@ -7,8 +7,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.cluster.rpc.BusyException;
-import coref.cluster.rpc.EventLoop;
+import coref.rpc.BusyException;
+import coref.rpc.EventLoop;
 import coref.server.shards.HedgedReads.Timeouts;
 import java.io.IOException;
 import java.time.Duration;

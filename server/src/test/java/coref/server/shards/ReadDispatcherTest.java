@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.cluster.rpc.BusyException;
+import coref.rpc.BusyException;
 import coref.server.BoundedThreadPool;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;

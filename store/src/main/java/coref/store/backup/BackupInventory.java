@@ -2,7 +2,7 @@ package coref.store.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;

@@ -1,12 +1,12 @@
 package coref.store.backup;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.store.log.Cut;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Segment;

@@ -1,7 +1,7 @@
 package coref.store.backup;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.store.log.IngestLog;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Segment;

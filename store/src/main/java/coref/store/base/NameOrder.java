@@ -1,6 +1,6 @@
 package coref.store.base;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.features.ParsedName;
 import coref.model.mentions.Mention;
 import coref.model.text.WordNormalizer;

@@ -1,6 +1,6 @@
 package coref.store.changelog;
 
-import coref.inference.dataflow.Counters;
+import coref.dataflow.Counters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

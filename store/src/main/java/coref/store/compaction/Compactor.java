@@ -1,7 +1,7 @@
 package coref.store.compaction;
 
-import coref.inference.dataflow.Sharding;
-import coref.model.codec.Hashes;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.Hashes;
 import coref.store.ThreadPools;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.PreparedMerges;

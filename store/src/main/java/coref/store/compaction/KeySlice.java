@@ -1,7 +1,7 @@
 package coref.store.compaction;
 
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Sharding;
+import coref.dataflow.Table;
 import coref.store.segment.Layer;
 import coref.store.snapshot.Segment;
 import java.util.ArrayList;

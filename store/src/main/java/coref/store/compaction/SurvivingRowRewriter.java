@@ -1,6 +1,6 @@
 package coref.store.compaction;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;

@@ -1,7 +1,7 @@
 package coref.store.compaction;
 
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Table;
+import coref.dataflow.RowReader;
+import coref.dataflow.Table;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;

@@ -1,8 +1,8 @@
 package coref.store.export;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.Hashes;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,7 +1,7 @@
 package coref.store.export;
 
 import com.fasterxml.jackson.core.JacksonException;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;

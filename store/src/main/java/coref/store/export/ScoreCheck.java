@@ -1,8 +1,8 @@
 package coref.store.export;
 
+import coref.dataflow.codec.Hashes;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package coref.store.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.tuning.Tuning;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.Manifest;

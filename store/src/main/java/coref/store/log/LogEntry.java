@@ -1,8 +1,8 @@
 package coref.store.log;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.stages.decisions.DecisionEvent;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package coref.store.lsm;
 
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Table;
-import coref.model.codec.ChunkReader;
+import coref.dataflow.RowReader;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.Layer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

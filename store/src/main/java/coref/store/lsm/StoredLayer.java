@@ -1,7 +1,7 @@
 package coref.store.lsm;
 
-import coref.inference.dataflow.Table;
-import coref.model.codec.ChunkReader;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.HashedKey;
 import coref.store.segment.Layer;

@@ -2,7 +2,7 @@ package coref.store.restore;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
 import coref.store.export.ExportFile;
 import coref.store.export.LastFit;

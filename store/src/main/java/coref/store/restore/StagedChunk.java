@@ -2,10 +2,10 @@ package coref.store.restore;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.Zstd;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.EntityIds;
 import coref.inference.stages.decisions.DecisionState;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;

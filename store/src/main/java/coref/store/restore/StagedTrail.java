@@ -2,7 +2,7 @@ package coref.store.restore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.AccessStore.AuditRecord.Piece;
 import coref.store.Storage;

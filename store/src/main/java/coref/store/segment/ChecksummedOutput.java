@@ -1,6 +1,6 @@
 package coref.store.segment;
 
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.zip.CRC32C;

@@ -1,6 +1,6 @@
 package coref.store.segment;
 
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
 import coref.store.segment.SegmentBytes.Salt;
 import java.util.ArrayList;
 import java.util.Arrays;

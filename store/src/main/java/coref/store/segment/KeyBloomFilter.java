@@ -1,6 +1,6 @@
 package coref.store.segment;
 
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**

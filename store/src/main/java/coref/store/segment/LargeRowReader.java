@@ -1,7 +1,7 @@
 package coref.store.segment;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ChunkReader;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.SegmentBytes.Salt;
 import java.util.Iterator;
 import java.util.function.Function;

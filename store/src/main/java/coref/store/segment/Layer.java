@@ -1,7 +1,7 @@
 package coref.store.segment;
 
-import coref.inference.dataflow.Table;
-import coref.model.codec.ChunkReader;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ChunkReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

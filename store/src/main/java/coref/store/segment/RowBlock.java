@@ -1,9 +1,9 @@
 package coref.store.segment;
 
-import static coref.inference.dataflow.Sharding.SHORT_KEY_ZEROS;
+import static coref.dataflow.Sharding.SHORT_KEY_ZEROS;
 
-import coref.model.codec.ByteWriter;
-import coref.model.codec.ChunkReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.ChunkReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package coref.store.segment;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import java.security.SecureRandom;
 
 /** The bytes of a segment, in the heap or in a file. Thread-safe. */

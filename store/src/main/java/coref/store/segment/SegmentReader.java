@@ -1,9 +1,9 @@
 package coref.store.segment;
 
 import com.github.luben.zstd.ZstdException;
-import coref.inference.dataflow.Table;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ChunkReader;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.SegmentBytes.Salt;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package coref.store.segment;
 
-import coref.inference.dataflow.Table;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteWriter;
 import coref.store.segment.SegmentBytes.Salt;
 import java.io.IOException;
 import java.io.OutputStream;

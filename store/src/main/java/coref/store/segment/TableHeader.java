@@ -1,8 +1,8 @@
 package coref.store.segment;
 
-import coref.inference.dataflow.Table;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 
 /**
  * Where one table lies in a segment.

@@ -1,8 +1,8 @@
 package coref.store.segment;
 
 import com.github.luben.zstd.ZstdCompressCtx;
-import coref.inference.dataflow.Table;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteWriter;
 import coref.store.segment.SegmentBytes.Salt;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;

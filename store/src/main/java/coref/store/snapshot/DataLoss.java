@@ -2,8 +2,8 @@ package coref.store.snapshot;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;

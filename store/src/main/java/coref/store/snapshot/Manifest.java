@@ -1,6 +1,6 @@
 package coref.store.snapshot;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
 import coref.store.changelog.ChangeLogState;
 import coref.store.log.Cut;

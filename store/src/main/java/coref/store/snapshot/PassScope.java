@@ -1,6 +1,6 @@
 package coref.store.snapshot;
 
-import coref.inference.dataflow.KeyRange;
+import coref.dataflow.KeyRange;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package coref.store.snapshot;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.store.changelog.ChangeLogState;
 import coref.store.log.Cut;
 import java.security.SecureRandom;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *     that. It only tells one service from another
  * @param restore the one that filled the service, or null
  * @param salvage the last one, or null
- * @param keyParts as in {@link coref.inference.dataflow.Sharding}, or 0 until a manifest sets it
+ * @param keyParts as in {@link coref.dataflow.Sharding}, or 0 until a manifest sets it
  * @param changeLog null until an epoch sets it: see {@link Manifest#changeLog}
  * @param splits the epochs at whose end the shards were doubled, in order
  */

@@ -1,8 +1,8 @@
 package coref.store.snapshot;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.stages.decisions.DecisionEvent;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.store.log.LogEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

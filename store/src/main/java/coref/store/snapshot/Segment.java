@@ -1,7 +1,7 @@
 package coref.store.snapshot;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.store.segment.SegmentBytes.Salt;
 import java.io.Serializable;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package coref.store.snapshot;
 
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;

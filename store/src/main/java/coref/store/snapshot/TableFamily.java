@@ -1,6 +1,6 @@
 package coref.store.snapshot;
 
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import java.util.List;

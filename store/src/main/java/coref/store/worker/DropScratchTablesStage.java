@@ -1,10 +1,10 @@
 package coref.store.worker;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Table;
 
 /** Ends an epoch whose writes go into no segments, and so stay beneath the next epoch's. */
 public record DropScratchTablesStage() implements Stage {

@@ -1,9 +1,9 @@
 package coref.store.worker;
 
-import coref.inference.dataflow.MemoryBudget;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.dataflow.MemoryBudget;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Table;
 import coref.store.lsm.LayerStack;
 import coref.store.segment.Layer;
 import coref.store.segment.MergedCursor;

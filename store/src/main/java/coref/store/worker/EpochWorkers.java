@@ -1,6 +1,6 @@
 package coref.store.worker;
 
-import coref.inference.dataflow.Workers;
+import coref.dataflow.Workers;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package coref.store.worker;
 
-import coref.inference.dataflow.RowChunks;
-import coref.inference.dataflow.Table;
+import coref.dataflow.RowChunks;
+import coref.dataflow.Table;
 import coref.store.segment.Layer;
 import coref.store.segment.RowCursor;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

@@ -1,11 +1,11 @@
 package coref.store.worker;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.MemoryBudget;
-import coref.inference.dataflow.Packet;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.MemoryBudget;
+import coref.dataflow.Packet;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
 import coref.store.lsm.ShardView;
 import coref.store.segment.Layer;
 import coref.store.snapshot.Segment;

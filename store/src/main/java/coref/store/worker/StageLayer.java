@@ -1,6 +1,6 @@
 package coref.store.worker;
 
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerRow;
 import coref.store.segment.RowCursor;

@@ -1,9 +1,9 @@
 package coref.store.worker;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Packet;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Packet;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
 import coref.store.ThreadPools;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.Manifest;

@@ -3,8 +3,8 @@ package coref.store.compaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Sharding;
+import coref.dataflow.Table;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.SegmentCache;

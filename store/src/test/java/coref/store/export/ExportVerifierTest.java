@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Model;

@@ -2,7 +2,7 @@ package coref.store.export;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.model.codec.ByteReader;
+import coref.dataflow.codec.ByteReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

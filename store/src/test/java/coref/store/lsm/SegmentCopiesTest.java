@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
 import coref.store.BlobStore;
 import coref.store.segment.DamagedSegment;
 import coref.store.segment.SegmentBytes.Salt;

@@ -1,6 +1,6 @@
 package coref.store.segment;
 
-import coref.inference.dataflow.Table;
+import coref.dataflow.Table;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.LayerStack;

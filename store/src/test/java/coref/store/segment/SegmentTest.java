@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.ChunkReader;
+import coref.dataflow.Sharding;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.ChunkReader;
 import coref.store.TestSeeds;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.ByteArrayOutputStream;

@@ -3,7 +3,7 @@ package coref.store.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
 import coref.store.log.Cut;
 import java.io.IOException;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchRuntimeException;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.SegmentCache;
 import coref.store.segment.CorruptSegmentException;

@@ -2,9 +2,9 @@ package coref.tools.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.client.CorefClient;
+import coref.client.ErrorResponseException;
 import coref.model.mentions.MentionJson;
-import coref.server.client.CorefClient;
-import coref.server.client.ErrorResponseException;
 import coref.tools.corpus.CorpusPart;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package coref.tools.bench;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import coref.server.client.CorefClient;
-import coref.server.client.ParallelTasks;
+import coref.client.CorefClient;
+import coref.client.ParallelTasks;
 import coref.tools.corpus.CorpusPart;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;

@@ -2,8 +2,8 @@ package coref.tools.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.cluster.config.NodeConfig;
-import coref.cluster.node.LocalCluster;
+import coref.config.NodeConfig;
+import coref.node.LocalCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

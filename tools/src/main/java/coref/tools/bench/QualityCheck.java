@@ -1,9 +1,9 @@
 package coref.tools.bench;
 
+import coref.dataflow.codec.Hashes;
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.EntityIds;
-import coref.model.codec.Hashes;
 import coref.tools.corpus.GroundTruth;
 import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.evaluation.DayEvaluation;

@@ -2,7 +2,7 @@ package coref.tools.bench;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.rpc.EventLoop;
+import coref.rpc.EventLoop;
 import io.vertx.core.AsyncResult;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;

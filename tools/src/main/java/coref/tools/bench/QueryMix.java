@@ -1,9 +1,9 @@
 package coref.tools.bench;
 
-import static coref.server.client.CorefClient.encode;
+import static coref.client.CorefClient.encode;
 
+import coref.client.CorefClient;
 import coref.model.mentions.Mention;
-import coref.server.client.CorefClient;
 import coref.tools.bench.BenchQuery.Kind;
 import coref.tools.corpus.GeneratedQuery;
 import coref.tools.corpus.LabeledMention;

@@ -1,14 +1,14 @@
 package coref.tools.bench;
 
-import static coref.server.client.CorefClient.encode;
+import static coref.client.CorefClient.encode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.client.CorefClient;
+import coref.client.ParallelTasks;
 import coref.model.Model;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
-import coref.server.client.CorefClient;
-import coref.server.client.ParallelTasks;
 import coref.tools.evaluation.SearchLoss;
 import coref.tools.evaluation.SearchLossMeter;
 import coref.tools.evaluation.SearchLossMeter.Fragment;

@@ -1,6 +1,6 @@
 package coref.tools.bench;
 
-import coref.server.client.CorefClient;
+import coref.client.CorefClient;
 import coref.tools.corpus.CorpusPart;
 import java.net.URI;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package coref.tools.evaluation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package coref.tools.evaluation;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.tools.corpus.CorpusPart;
 import coref.tools.corpus.GroundTruth;

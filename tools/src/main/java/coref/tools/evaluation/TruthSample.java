@@ -1,6 +1,6 @@
 package coref.tools.evaluation;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.tools.corpus.SyntheticCorpus;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import coref.client.ParallelTasks;
 import coref.model.mentions.BadInputException;
-import coref.server.client.ParallelTasks;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
 import coref.tools.corpus.CorpusPart;

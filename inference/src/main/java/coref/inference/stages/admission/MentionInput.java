@@ -1,9 +1,9 @@
 package coref.inference.stages.admission;
 
-import coref.inference.dataflow.KeyRange;
+import coref.dataflow.KeyRange;
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import java.io.Serializable;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import java.util.Arrays;

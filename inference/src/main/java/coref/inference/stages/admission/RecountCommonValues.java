@@ -1,12 +1,13 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.context.ModelStore;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
@@ -15,7 +16,6 @@ import coref.inference.stages.admission.DetectCommonValuesStage.PartialSketch;
 import coref.model.CommonValues;
 import coref.model.Model;
 import coref.model.ValueOccurrence;
-import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

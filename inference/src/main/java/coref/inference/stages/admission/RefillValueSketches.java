@@ -1,11 +1,11 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
 import coref.inference.context.ModelStore;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.schema.ShardLookup;

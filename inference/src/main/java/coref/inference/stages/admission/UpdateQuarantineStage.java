@@ -1,12 +1,12 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.MessageChannels;

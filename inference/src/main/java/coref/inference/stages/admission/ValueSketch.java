@@ -1,7 +1,7 @@
 package coref.inference.stages.admission;
 
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 

@@ -1,12 +1,12 @@
 package coref.inference.stages.attach;
 
+import coref.dataflow.Exchange;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.Hashes;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Sharding;
 import coref.inference.superentities.NewMention;
 import coref.inference.superentities.RandomPlacementStage;
-import coref.model.codec.Hashes;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;

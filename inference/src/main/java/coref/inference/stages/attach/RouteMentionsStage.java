@@ -1,10 +1,12 @@
 package coref.inference.stages.attach;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
@@ -12,8 +14,6 @@ import coref.inference.subentities.MoveUnit;
 import coref.inference.superentities.CandidateEdge;
 import coref.inference.superentities.NewMention;
 import coref.inference.superentities.SuperEntityMember;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collections;

@@ -1,11 +1,12 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
@@ -16,7 +17,6 @@ import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.ErasedBindings;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
 import coref.model.factors.Bindings;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;

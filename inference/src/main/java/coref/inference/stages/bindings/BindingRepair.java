@@ -1,9 +1,10 @@
 package coref.inference.stages.bindings;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.MessageChannels;
@@ -11,7 +12,6 @@ import coref.inference.stages.decisions.BindingQueue;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
 import coref.model.factors.Bindings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;

@@ -1,12 +1,12 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Counters;
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.Workers;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.rounds.Rounds;
-import coref.model.codec.ByteReader;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,10 +1,10 @@
 package coref.inference.stages.bindings;
 
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.InferenceTables;
 import coref.inference.stages.decisions.MentionConstraints;
-import coref.model.codec.ByteReader;
 import coref.model.factors.Bindings;
 import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,14 +1,14 @@
 package coref.inference.stages.bindings;
 
-import coref.inference.dataflow.KeyRange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.KeyRange;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.MentionLog;
-import coref.model.codec.ByteReader;
 
 /** Where a shard's mentions were in an earlier snapshot, from what the epochs since have noted. */
 final class EarlierEntities {

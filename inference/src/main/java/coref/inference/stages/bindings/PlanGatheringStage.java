@@ -1,10 +1,12 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
 import coref.inference.stages.bindings.CheckBindings.Holding;
 import coref.inference.stages.decisions.BindingQueue;
@@ -14,8 +16,6 @@ import coref.inference.stages.decisions.DecisionState.Extent;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.DecisionStoreWriter;
 import coref.inference.stages.decisions.UnionFind;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.factors.Bindings;
 import java.util.ArrayList;
 import java.util.Arrays;

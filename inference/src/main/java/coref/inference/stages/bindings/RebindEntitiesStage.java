@@ -1,11 +1,12 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
@@ -21,7 +22,6 @@ import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
 import coref.model.factors.Bindings;
 import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.longs.LongList;

@@ -1,17 +1,17 @@
 package coref.inference.stages.bindings;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.stages.decisions.BindingQueue;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.DecisionStoreWriter;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.factors.ConstraintFactor;
 import java.util.Arrays;
 import java.util.List;

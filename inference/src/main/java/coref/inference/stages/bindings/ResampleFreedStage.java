@@ -1,17 +1,17 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityWorker;
-import coref.model.codec.ByteReader;
 import coref.model.factors.Bindings;
 import java.util.ArrayList;
 import java.util.List;

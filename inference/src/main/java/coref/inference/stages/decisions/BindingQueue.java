@@ -1,11 +1,11 @@
 package coref.inference.stages.decisions;
 
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.factors.Bindings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;

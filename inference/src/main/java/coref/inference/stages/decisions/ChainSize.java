@@ -1,11 +1,11 @@
 package coref.inference.stages.decisions;
 
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -2,16 +2,16 @@ package coref.inference.stages.decisions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.dataflow.Counters;
+import coref.dataflow.KeyRange;
+import coref.dataflow.Shard;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.KeyRange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Workers;
 import coref.inference.schema.InferenceTables;
 import coref.model.Decision;
-import coref.model.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package coref.inference.stages.decisions;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.stages.decisions.DecisionEvent.Attribution;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

@@ -1,11 +1,11 @@
 package coref.inference.stages.decisions;
 
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.RowReader;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.InferenceTables;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
-import coref.model.codec.Hashes;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;

@@ -1,11 +1,11 @@
 package coref.inference.stages.decisions;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Shard;
+import coref.dataflow.Counters;
+import coref.dataflow.Shard;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
 import coref.inference.stages.decisions.DecisionState.Status;
 import coref.model.Decision;
-import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package coref.inference.stages.decisions;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
 import coref.inference.schema.MessageChannels;
 import coref.model.factors.Bindings;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;

@@ -1,10 +1,12 @@
 package coref.inference.stages.decisions;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.MessageChannels;
@@ -12,8 +14,6 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.updates.SummaryRevision;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.factors.ConstraintFactor;
 
 /**

@@ -1,6 +1,6 @@
 package coref.inference.stages.decisions;
 
-import coref.inference.dataflow.Exchange;
+import coref.dataflow.Exchange;
 import coref.model.Decision;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;

@@ -2,7 +2,7 @@ package coref.inference.stages.decisions;
 
 import static java.util.stream.Collectors.toCollection;
 
-import coref.inference.dataflow.Exchange;
+import coref.dataflow.Exchange;
 import coref.inference.schema.EntityIds;
 import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
 import coref.model.factors.Bindings;

@@ -1,9 +1,9 @@
 package coref.inference.stages.decisions;
 
-import coref.inference.dataflow.Exchange;
+import coref.dataflow.Exchange;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.MessageChannels;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import java.util.function.Consumer;
 
 /**

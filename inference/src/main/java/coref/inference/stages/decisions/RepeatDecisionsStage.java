@@ -1,13 +1,13 @@
 package coref.inference.stages.decisions;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package coref.inference.stages.decisions;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
 import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
 import coref.inference.stages.decisions.RecheckStaleDecisionsStage.Progress;

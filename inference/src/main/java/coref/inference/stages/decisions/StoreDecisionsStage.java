@@ -1,15 +1,15 @@
 package coref.inference.stages.decisions;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.CounterNames;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
-import coref.model.codec.ByteWriter;
 import coref.model.factors.Bindings;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

@@ -1,12 +1,12 @@
 package coref.inference.stages.erasure;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.Table;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,10 +1,10 @@
 package coref.inference.stages.erasure;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
 import coref.inference.stages.attach.InitialClusteringStage;
 import coref.inference.superentities.SuperEntityWorker;

@@ -1,15 +1,15 @@
 package coref.inference.stages.fitting;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
 import coref.model.SourceClassifier;
 import coref.model.TrainingSampleBySource;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.model.features.ParsedName;
 import coref.model.fitting.WordCounts;
 import coref.model.fitting.WordCounts.WordCounter;

@@ -1,10 +1,10 @@
 package coref.inference.stages.fitting;
 
+import coref.dataflow.Counters;
+import coref.dataflow.codec.Hashes;
 import coref.inference.context.ModelStore;
-import coref.inference.dataflow.Counters;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.model.Model;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import java.util.Map;
 import java.util.Set;

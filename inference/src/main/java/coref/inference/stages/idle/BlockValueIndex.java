@@ -1,7 +1,7 @@
 package coref.inference.stages.idle;
 
+import coref.dataflow.codec.Hashes;
 import coref.model.Summary;
-import coref.model.codec.Hashes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,17 +1,17 @@
 package coref.inference.stages.idle;
 
+import coref.dataflow.Counters;
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.Hashes;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.Stage;
 import coref.inference.pass.PassResult;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.rounds.Rounds;
-import coref.model.codec.Hashes;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 

@@ -1,18 +1,18 @@
 package coref.inference.stages.idle;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.Hashes;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.idle.ScoreBlocksStage.BlockMember;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
-import coref.model.codec.ByteReader;
-import coref.model.codec.Hashes;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -1,16 +1,16 @@
 package coref.inference.stages.idle;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.blocking.CandidatePairs;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.ByteReader;
 import coref.model.comparison.FixedPoint;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,11 +1,13 @@
 package coref.inference.stages.rebuild;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
@@ -13,8 +15,6 @@ import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.inference.stages.admission.UnresolvedBodies;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 
 /**
  * Stores the bodies of an export, without resolving them. The mentions have to come before their

@@ -1,18 +1,18 @@
 package coref.inference.stages.rebuild;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.KeyRange;
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.context.CounterNames;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.KeyRange;
-import coref.inference.dataflow.RowReader;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LongMentions;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.stages.admission.UpdateQuarantineStage;
-import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
 
 /** Counts what the record holds. Ordinary epochs keep these counts by adding their changes. */

@@ -2,15 +2,15 @@ package coref.inference.stages.rebuild;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.dataflow.Counters;
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RoundContext;
 import coref.inference.context.ShardOverflowException;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Workers;
 import coref.inference.schema.LongMentions;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;

@@ -1,12 +1,12 @@
 package coref.inference.stages.rebuild;
 
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Table;
+import coref.dataflow.Counters;
+import coref.dataflow.Shard;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Serializable;

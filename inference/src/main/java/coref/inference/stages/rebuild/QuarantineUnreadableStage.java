@@ -2,11 +2,11 @@ package coref.inference.stages.rebuild;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
 import coref.inference.context.ModelStore;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ShardLookup;

@@ -1,12 +1,15 @@
 package coref.inference.stages.rebuild;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
@@ -15,9 +18,6 @@ import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.updates.SummaryCombiner;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
 import java.util.Arrays;
 
 /**

@@ -2,7 +2,7 @@ package coref.inference.stages.refit;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.inference.dataflow.WorkerFailure;
+import coref.dataflow.WorkerFailure;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.fitting.NewSourceDetector;
 import coref.inference.stages.fitting.RefitTrial;

@@ -1,10 +1,10 @@
 package coref.inference.stages.refit;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Workers;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Workers;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.admission.RecountCommonValues;

@@ -1,13 +1,13 @@
 package coref.inference.stages.refit;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Workers;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.context.RefitDiskSpace;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Workers;
 import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;

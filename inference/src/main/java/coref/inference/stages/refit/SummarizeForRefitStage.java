@@ -1,12 +1,13 @@
 package coref.inference.stages.refit;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.Hashes;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.context.RoundContext;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
@@ -18,7 +19,6 @@ import coref.inference.updates.SummaryCombiner;
 import coref.inference.updates.SummaryRevision;
 import coref.model.Model;
 import coref.model.Summary;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import java.util.Set;
 

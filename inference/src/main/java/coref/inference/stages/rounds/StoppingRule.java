@@ -1,7 +1,7 @@
 package coref.inference.stages.rounds;
 
+import coref.dataflow.Counters;
 import coref.inference.context.CounterNames;
-import coref.inference.dataflow.Counters;
 import java.util.List;
 
 /**

@@ -3,10 +3,10 @@ package coref.inference.stages.admission;
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Counters;
+import coref.dataflow.InMemoryWorkers;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.InMemoryWorkers;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;

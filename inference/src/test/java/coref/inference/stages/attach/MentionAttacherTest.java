@@ -4,6 +4,7 @@ import static coref.inference.TestPopulation.MODEL;
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Sharding;
 import coref.inference.InvariantChecker;
 import coref.inference.TestPopulation;
 import coref.inference.batch.InMemoryResolver;
@@ -13,7 +14,6 @@ import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
 import coref.inference.blocking.BlockingKeyUpdates.Operation;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Sharding;
 import coref.inference.pass.PassKind;
 import coref.inference.pass.PassSpec;
 import coref.inference.schema.MessageChannels;

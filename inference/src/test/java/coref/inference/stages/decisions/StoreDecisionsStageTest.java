@@ -2,8 +2,8 @@ package coref.inference.stages.decisions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.inference.dataflow.InMemoryWorkers;
-import coref.inference.dataflow.Shard;
+import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.Shard;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.stages.decisions.DecisionEvent.Attribution;

@@ -2,10 +2,10 @@ package coref.inference.stages.fitting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Counters;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.ModelStore;
-import coref.inference.dataflow.Counters;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.model.Model;
 import coref.model.TrainingSample;

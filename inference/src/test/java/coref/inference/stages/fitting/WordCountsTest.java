@@ -2,8 +2,8 @@ package coref.inference.stages.fitting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.InMemoryWorkers;
 import coref.inference.TestPopulation;
-import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.model.Model;

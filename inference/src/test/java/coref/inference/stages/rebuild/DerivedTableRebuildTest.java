@@ -2,11 +2,11 @@ package coref.inference.stages.rebuild;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.InMemoryWorkers;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;

@@ -2,6 +2,10 @@ package coref.inference.stages.refit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.KeyRange;
+import coref.dataflow.Workers;
 import coref.inference.EpochResolver;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
@@ -9,10 +13,6 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RefitDiskSpace;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.InMemoryWorkers;
-import coref.inference.dataflow.KeyRange;
-import coref.inference.dataflow.Workers;
 import coref.inference.pass.PassSpec;
 import coref.inference.pass.RefitAllowance;
 import coref.inference.schema.ResolutionState;

@@ -3,6 +3,7 @@ package coref.server.gateway.analysis;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import coref.client.ApiConstants;
 import coref.model.mentions.Mention;
 import coref.query.CompletableFutures;
 import coref.query.screening.Screener;
@@ -32,9 +33,7 @@ public record MatchEndpoint(
     RequestBodyReceiver uploads,
     QueryEndpoints queries,
     ScoringExecutor scoring) {
-  public static final String PATH = "/v1/matches";
   public static final int MAX_ROWS = 1000;
-  public static final int MAX_BYTES = 2 << 20;
   public static final int DEFAULT_MATCHES = 5;
 
   /** So many rows of a request are screened at once. Each waits its turn behind other requests. */
@@ -43,7 +42,7 @@ public record MatchEndpoint(
   public CompletableFuture<ApiResponse> post(ApiRequest request) {
     int limit = request.limit(DEFAULT_MATCHES, Screener.MAX_MATCHES);
     return uploads
-        .receiveSmall(request, MAX_BYTES)
+        .receiveSmall(request, ApiConstants.MAX_MATCH_BYTES)
         .thenApplyAsync(MatchEndpoint::parse, scoring.executor())
         .thenCompose(rows -> epochs.readLatest(snapshot -> answer(request, snapshot, rows, limit)));
   }

@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import coref.store.ThreadPools;
 import coref.store.snapshot.EpochLeases;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import org.apache.curator.utils.ThreadUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +28,7 @@ public final class LeaseRenewer implements AutoCloseable {
   private final Set<Long> recent = ConcurrentHashMap.newKeySet();
 
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("leases"));
+      Executors.newSingleThreadScheduledExecutor(ThreadPools.background("leases"));
 
   public LeaseRenewer(EpochLeases leases) {
     this.leases = leases;

@@ -1,5 +1,6 @@
 package coref.server.gateway.base;
 
+import coref.client.ApiConstants;
 import coref.inference.schema.ResolutionState;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
@@ -24,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
  * them, and nothing shows that they are true, so all of this needs the admin right.
  */
 public final class BaseEndpoints implements AutoCloseable {
-  public static final int MAX_CHUNK_BYTES = 1 << 20;
 
   /** The backlog holds the epoch under way and the next, whose sizes vary a little. */
   private static final double EPOCH_SHARE = 0.48;
@@ -96,7 +96,7 @@ public final class BaseEndpoints implements AutoCloseable {
 
   private CompletableFuture<byte[]> bodyWhileEmpty(ApiRequest request) {
     return uploads
-        .receiveSmall(request, MAX_CHUNK_BYTES)
+        .receiveSmall(request, ApiConstants.MAX_BASE_CHUNK_BYTES)
         .thenCombine(
             epochs.latest(),
             (body, snapshot) -> {

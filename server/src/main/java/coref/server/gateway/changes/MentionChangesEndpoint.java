@@ -3,7 +3,8 @@ package coref.server.gateway.changes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import coref.inference.dataflow.KeyRange;
+import coref.client.ApiConstants;
+import coref.dataflow.KeyRange;
 import coref.inference.schema.EntityIds;
 import coref.query.changelog.EpochSummary;
 import coref.query.changes.ChangeLogReader;
@@ -95,7 +96,7 @@ public record MentionChangesEndpoint(
         .thenApply(
             first ->
                 first
-                    .withHeader(SnapshotSelector.HEADER, Long.toString(range.to()))
+                    .withHeader(ApiConstants.EPOCH_HEADER, Long.toString(range.to()))
                     .withHeader(FROM_HEADER, Long.toString(range.from()))
                     .withHeader(HISTORY_HEADER, snapshot.provenance().historyId()));
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.client.ApiConstants;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.query.results.MentionErasedException;
@@ -190,7 +191,7 @@ public final class ErasureEndpoints implements AutoCloseable {
     return new ProblemException(404, detail.formatted(id))
         .member("epoch", epoch)
         .toReply()
-        .withHeader(SnapshotSelector.HEADER, Long.toString(epoch));
+        .withHeader(ApiConstants.EPOCH_HEADER, Long.toString(epoch));
   }
 
   @Override

@@ -2,7 +2,7 @@ package coref.server.gateway.growth;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.inference.dataflow.Sharding;
+import coref.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;

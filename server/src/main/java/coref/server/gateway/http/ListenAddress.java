@@ -1,7 +1,7 @@
 package coref.server.gateway.http;
 
-import coref.cluster.tls.Identity;
 import coref.model.mentions.BadInputException;
+import coref.rpc.tls.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

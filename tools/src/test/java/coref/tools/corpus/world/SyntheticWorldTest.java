@@ -2,7 +2,7 @@ package coref.tools.corpus.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.codec.Hashes;
+import coref.dataflow.codec.Hashes;
 import coref.tools.corpus.world.Community.Kind;
 import coref.tools.corpus.world.Person.CommunityRole;
 import java.util.function.Function;

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>coref</groupId>
+    <artifactId>coref</artifactId>
+    <version>${revision}</version>
+  </parent>
+  <artifactId>coref-client</artifactId>
+  <description>The Java client of the HTTP API.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>coref</groupId>
+      <artifactId>coref-query</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+      <version>${guava.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,15 @@
+package coref.client;
+
+/** The names and limits of the HTTP API that the gateway and the client must agree on. */
+public final class ApiConstants {
+  /** Names the epoch of the snapshot that an answer comes from. */
+  public static final String EPOCH_HEADER = "Coref-Epoch";
+
+  /** The largest body of a request for matches. */
+  public static final int MAX_MATCH_BYTES = 2 << 20;
+
+  /** The largest chunk that a first load stages in one request. */
+  public static final int MAX_BASE_CHUNK_BYTES = 1 << 20;
+
+  private ApiConstants() {}
+}

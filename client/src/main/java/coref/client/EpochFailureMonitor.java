@@ -1,0 +1,58 @@
+package coref.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+
+/** Asks now and then whether epochs are failing, for a client that waits for one. */
+public final class EpochFailureMonitor {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final CorefClient client;
+  private final Duration timeout;
+  private long askedAt = System.nanoTime();
+  private long failingSince;
+  private long failingEpoch = -1;
+  private volatile String failure;
+
+  /** The timeout is for how long one epoch may keep failing. */
+  public EpochFailureMonitor(CorefClient client, Duration timeout) {
+    this.client = client;
+    this.timeout = timeout;
+  }
+
+  /** What is failing and why, or null. Any thread may ask. */
+  public String failure() {
+    return failure;
+  }
+
+  /** The {@code epochs} of a status in words, or null if they are not failing. */
+  public static String describe(JsonNode epochs) {
+    return epochs.path("failing").asBoolean()
+        ? "Epoch %s is failing (failed attempts since %s: %s): %s"
+            .formatted(
+                epochs.path("next"),
+                epochs.path("since").asText(),
+                epochs.path("failures"),
+                epochs.path("error").asText())
+        : null;
+  }
+
+  /** Throws once the timeout has passed. */
+  void check() throws IOException, InterruptedException {
+    long now = System.nanoTime();
+    if (now - askedAt < POLL_INTERVAL.toNanos()) {
+      return;
+    }
+    askedAt = now;
+    JsonNode epochs = client.get("/v1/status/epochs", "epochs").path("epochs");
+    failure = describe(epochs);
+    long epoch = failure == null ? -1 : epochs.path("next").asLong();
+    failingSince = epoch == failingEpoch ? failingSince : now;
+    failingEpoch = epoch;
+    if (failure != null && now - failingSince >= timeout.toNanos()) {
+      throw new IOException(
+          failure + ". The mentions are stored, and will be resolved once epochs succeed.");
+    }
+  }
+}

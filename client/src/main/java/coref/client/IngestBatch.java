@@ -1,0 +1,88 @@
+package coref.client;
+
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** As many lines as make one request, with their places in the files. */
+final class IngestBatch {
+  static final int BYTES = 1 << 20;
+
+  private static final int CLIENTS_PER_STEP = 300;
+  private static final int MAX_STEPS = 4;
+
+  private final List<Object> files = new ArrayList<>();
+  private final List<byte[]> lines = new ArrayList<>();
+  private final List<Long> numbers = new ArrayList<>();
+  private final boolean replacing;
+  private int bytes;
+
+  IngestBatch(boolean replacing) {
+    this.replacing = replacing;
+  }
+
+  /** Whether its lines replace the rows of earlier loads. */
+  boolean isReplacing() {
+    return replacing;
+  }
+
+  /** The file, or the stream, is what messages name. */
+  void add(Object file, long number, byte[] line) {
+    files.add(file);
+    lines.add(line);
+    numbers.add(number);
+    bytes += line.length;
+  }
+
+  /** Each request costs a transaction of ZooKeeper, so hundreds of clients send larger ones. */
+  static int bytesAmong(int clients) {
+    return BYTES * Math.max(1, Math.min(clients / CLIENTS_PER_STEP, MAX_STEPS));
+  }
+
+  boolean holds(int wantedBytes) {
+    return bytes >= wantedBytes;
+  }
+
+  List<byte[]> lines() {
+    return lines;
+  }
+
+  Object file(int index) {
+    return files.get(index);
+  }
+
+  long number(int index) {
+    return numbers.get(index);
+  }
+
+  /** Returns the lines' mentions. Throws for the first bad line, as a gateway would. */
+  List<Mention> check(CorefClient client) throws IOException, InterruptedException {
+    List<Mention> mentions = new ArrayList<>(lines.size());
+    MentionCheck service = new MentionCheck(client);
+    for (int i = 0; i < lines.size(); i++) {
+      try {
+        mentions.add(service.check(MentionJson.parse(lines.get(i), 0, lines.get(i).length)));
+      } catch (BadInputException e) {
+        throw badLine(i, e.getMessage());
+      }
+    }
+    return mentions;
+  }
+
+  BadInputException badLine(int index, String detail) {
+    return new BadInputException(file(index) + ":" + number(index) + ": " + detail);
+  }
+
+  byte[] body() {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    for (byte[] line : lines) {
+      body.writeBytes(line);
+      body.write('\n');
+    }
+    return body.toByteArray();
+  }
+}

@@ -1,0 +1,57 @@
+package coref.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Screens a list of any length, a request at a time, and passes on the answers in its order. */
+public final class MatchClient {
+  /** Few enough that a busy gateway answers before the client takes it for silent. */
+  private static final int ROWS_PER_REQUEST = 250;
+
+  /** Takes a row, and the API's line for it. */
+  public interface AnswerConsumer {
+    void accept(Mention row, JsonNode answer) throws IOException;
+  }
+
+  private final CorefClient client;
+  private final int limit;
+  private final AnswerConsumer answers;
+  private final List<Mention> rows = new ArrayList<>();
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+
+  public MatchClient(CorefClient client, int limit, AnswerConsumer answers) {
+    this.client = client;
+    this.limit = limit;
+    this.answers = answers;
+  }
+
+  public void add(Mention row) throws IOException, InterruptedException {
+    byte[] line = MentionJson.toBytes(row);
+    if (rows.size() == ROWS_PER_REQUEST
+        || body.size() + line.length >= ApiConstants.MAX_MATCH_BYTES) {
+      flush();
+    }
+    rows.add(row);
+    body.writeBytes(line);
+    body.write('\n');
+  }
+
+  /** Screens the rows that wait. */
+  public void flush() throws IOException, InterruptedException {
+    List<JsonNode> lines = client.postLines("/v1/matches?limit=" + limit, body.toByteArray());
+    if (lines.size() != rows.size()) {
+      throw new IOException(
+          "%d rows got %d answers; check the URL.".formatted(rows.size(), lines.size()));
+    }
+    for (int i = 0; i < lines.size(); i++) {
+      answers.accept(rows.get(i), lines.get(i));
+    }
+    rows.clear();
+    body.reset();
+  }
+}

@@ -1,5 +1,0 @@
-/**
- * What every process of a node is told: its {@link NodeConfig}, addresses, ports and the cluster's
- * secret.
- */
-package coref.cluster.config;

@@ -1,2 +1,0 @@
-/** What is added to the Netty servers of BookKeeper and Vert.x. See docs/patches.md. */
-package coref.cluster.patches.netty;

@@ -1,2 +1,0 @@
-/** Restarts all nodes of a cluster in turn, while it goes on serving. */
-package coref.cluster.restart;

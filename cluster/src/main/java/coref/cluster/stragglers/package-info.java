@@ -1,2 +1,0 @@
-/** Measures how long each node takes for its tasks, so that slower nodes get fewer shards. */
-package coref.cluster.stragglers;

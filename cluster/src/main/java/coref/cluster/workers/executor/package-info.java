@@ -1,6 +1,0 @@
-/**
- * A node's resident worker: one long-lived JVM, which keeps its shards' writes and mail during an
- * attempt, and sends mail straight to its peers. Begin with {@link
- * coref.cluster.workers.executor.Worker}.
- */
-package coref.cluster.workers.executor;

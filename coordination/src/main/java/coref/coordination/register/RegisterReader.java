@@ -1,0 +1,221 @@
+package coref.coordination.register;
+
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import coref.config.NodeAddress;
+import coref.coordination.register.RegisterValue.Version;
+import coref.coordination.zookeeper.VoterEnsemble;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Reads the registers. A <em>round</em> asks all voters for their versions, and ends as soon as a
+ * majority of some value's own voters have named that value. Any later round hears one of those,
+ * and registers only advance, so it finds no older value. Thread-safe.
+ */
+public final class RegisterReader {
+  private static final long READ_MILLIS = 1_800;
+
+  /** Enough for an election, without which the registers cannot load. */
+  private static final long ANNOUNCE_MILLIS = 4_000;
+
+  private static final long FIRST_RETRY_MILLIS = 5;
+  private static final long MAX_RETRY_MILLIS = 200;
+
+  /** A large value takes this long when all nodes fetch it. Asking more voters only adds load. */
+  private static final long FETCH_MILLIS = 300;
+
+  /** After so many failed rounds in a row the node is cut off, and keeps no request waiting. */
+  private static final int CUT_OFF_ROUNDS = 3;
+
+  private static final long CUT_OFF_MILLIS = 100;
+
+  /** Rounds do not wait for a slow voter, so their questions to it would pile up. */
+  private static final int MAX_UNANSWERED = 64;
+
+  /** A voter that is behind names an older value in each round. */
+  private static final int VALUES_CACHED = 8;
+
+  private final RegisterTransport transport;
+  private final Supplier<VoterEnsemble> knownVoters;
+  private final SharedCall<RegisterValue> reads = new SharedCall<>(() -> new Round(false).start());
+  private final EvictingQueue<RegisterValue> fetched = EvictingQueue.create(VALUES_CACHED);
+  private final Multiset<NodeAddress> unanswered = HashMultiset.create();
+  private final Set<NodeAddress> fetchingFrom = new HashSet<>();
+  private RegisterValue confirmed = RegisterValue.EMPTY;
+  private volatile RegisterValue lastRead = RegisterValue.EMPTY;
+  private int failedRounds;
+
+  /**
+   * @param knownVoters the newest list that the node has heard of. No value with an older one is
+   *     accepted, since it may come from a quorum of old disks
+   */
+  RegisterReader(RegisterTransport transport, Supplier<VoterEnsemble> knownVoters) {
+    this.transport = transport;
+    this.knownVoters = knownVoters;
+  }
+
+  /**
+   * A value at least as new as any that was read or announced, anywhere, before this call.
+   * Concurrent calls share a round.
+   */
+  public CompletableFuture<RegisterValue> read() {
+    return CompletableFuture.supplyAsync(this::nextRead, transport).thenCompose(read -> read);
+  }
+
+  /** What the last {@link #read} to succeed has found. */
+  public RegisterValue lastRead() {
+    return lastRead;
+  }
+
+  /** Makes every later read show all that ZooKeeper has committed before this call. */
+  public CompletableFuture<RegisterValue> announce() {
+    return CompletableFuture.supplyAsync(() -> new Round(true).start(), transport)
+        .thenCompose(round -> round);
+  }
+
+  private CompletableFuture<RegisterValue> nextRead() {
+    if (failedRounds < CUT_OFF_ROUNDS) {
+      return reads.next();
+    }
+    CompletableFuture<RegisterValue> read = reads.next().copy();
+    var unused = transport.schedule(CUT_OFF_MILLIS, () -> read.completeExceptionally(noMajority()));
+    return read;
+  }
+
+  private static IOException noMajority() {
+    return new IOException("No majority of ZooKeeper's voters confirms the newest epoch");
+  }
+
+  private Optional<RegisterValue> valueOf(Version version) {
+    return confirmed.version().equals(version)
+        ? Optional.of(confirmed)
+        : fetched.stream().filter(value -> value.version().equals(version)).findAny();
+  }
+
+  /** Counts only the answers to its own questions. */
+  private final class Round {
+    private final boolean reload;
+    private final CompletableFuture<RegisterValue> result = new CompletableFuture<>();
+    private final Set<NodeAddress> voters = new LinkedHashSet<>();
+    private final Set<NodeAddress> awaited = new HashSet<>();
+    private final Map<NodeAddress, Version> lastAnswers = new LinkedHashMap<>();
+    private final SetMultimap<Version, NodeAddress> holders = HashMultimap.create();
+
+    /** Each is fetched from one voter, and once that is late, from one more at each retry. */
+    private final Set<Version> fetching = new HashSet<>();
+
+    private long oldestVoters;
+    private Runnable cancelRetry;
+
+    Round(boolean reload) {
+      this.reload = reload;
+    }
+
+    CompletableFuture<RegisterValue> start() {
+      voters.addAll(confirmed.voters().voters());
+      askAll(0);
+      return result;
+    }
+
+    private void askAll(long waitedMillis) {
+      long left = (reload ? ANNOUNCE_MILLIS : READ_MILLIS) - waitedMillis;
+      if (left <= 0) {
+        failedRounds += reload ? 0 : 1;
+        result.completeExceptionally(noMajority());
+        return;
+      }
+      long pause =
+          Math.min(left, Math.min(Math.max(waitedMillis, FIRST_RETRY_MILLIS), MAX_RETRY_MILLIS));
+      cancelRetry = transport.schedule(pause, () -> askAll(waitedMillis + pause));
+      VoterEnsemble known = knownVoters.get();
+      oldestVoters = known.version();
+      voters.addAll(known.voters());
+      if (waitedMillis >= FETCH_MILLIS || fetchingFrom.isEmpty()) {
+        fetching.clear();
+      }
+      List.copyOf(voters).forEach(this::ask);
+    }
+
+    private void ask(NodeAddress voter) {
+      if (unanswered.count(voter) >= MAX_UNANSWERED || !awaited.add(voter)) {
+        return;
+      }
+      unanswered.add(voter);
+      var unused =
+          transport
+              .ask(voter, reload && !lastAnswers.containsKey(voter), aheadOf(voter))
+              .whenComplete(
+                  (version, failure) -> {
+                    unanswered.remove(voter);
+                    awaited.remove(voter);
+                    if (version != null && !result.isDone()) {
+                      heard(voter, version);
+                    }
+                  });
+    }
+
+    private List<NodeAddress> aheadOf(NodeAddress voter) {
+      Version own = lastAnswers.get(voter);
+      return own == null
+          ? List.of()
+          : lastAnswers.keySet().stream()
+              .filter(other -> lastAnswers.get(other).zxid() > own.zxid())
+              .toList();
+    }
+
+    private void heard(NodeAddress voter, Version version) {
+      lastAnswers.put(voter, version);
+      holders.put(version, voter);
+      valueOf(version).ifPresentOrElse(this::confirmIfHeld, () -> fetch(voter, version));
+    }
+
+    private void fetch(NodeAddress voter, Version version) {
+      if (fetchingFrom.contains(voter) || !fetching.add(version)) {
+        return;
+      }
+      fetchingFrom.add(voter);
+      var unused =
+          transport
+              .fetch(voter, confirmed)
+              .whenComplete(
+                  (held, failure) -> {
+                    fetchingFrom.remove(voter);
+                    if (held != null) {
+                      if (valueOf(held.value().version()).isEmpty()) {
+                        fetched.add(held.value());
+                      }
+                      confirmIfHeld(held.value());
+                    }
+                  });
+    }
+
+    private void confirmIfHeld(RegisterValue value) {
+      VoterEnsemble own = value.voters();
+      if (result.isDone() || own.version() < oldestVoters) {
+        return;
+      }
+      Set<NodeAddress> holding = holders.get(value.version());
+      if (own.byId().values().stream().filter(holding::contains).count() >= own.quorum()) {
+        confirmed = value;
+        lastRead = reload ? lastRead : value; // Only reads end in the order in which they began.
+        failedRounds = 0;
+        cancelRetry.run();
+        result.complete(value);
+      } else {
+        own.byId().values().stream().filter(voters::add).toList().forEach(this::ask);
+      }
+    }
+  }
+}

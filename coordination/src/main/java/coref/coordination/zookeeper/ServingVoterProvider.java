@@ -1,0 +1,128 @@
+package coref.coordination.zookeeper;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.config.NodeAddress;
+import coref.config.NodeConfig;
+import coref.config.NodePort;
+import coref.rpc.StatusClient;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.apache.zookeeper.client.HostProvider;
+
+/**
+ * Tells a session which voter to connect to: one that has just said that it serves, and whose list
+ * of voters is not older than this node's.
+ *
+ * <p>ZooKeeper's client would try them in turn, and lose up to three seconds on each that is silent
+ * or still voting. This node's own voter is asked first: it is seldom lost while the node is not.
+ */
+final class ServingVoterProvider implements HostProvider {
+  /** How long to wait for an answer before the next voter is asked as well. */
+  private static final long[] HEDGE_DELAY_MILLIS = {50, 100, 150, 200, 250, 300, 350, 400};
+
+  /**
+   * When the leader is lost, all sessions ask at once, on the ports that the election needs too. So
+   * those of a large cluster pause this long between their questions, for each step of its timeout
+   * factor.
+   */
+  private static final long PAUSE_MILLIS = 500;
+
+  private static final InetSocketAddress NOWHERE = new InetSocketAddress("localhost", 1);
+
+  private final NodeConfig node;
+  private final StatusClient statuses;
+  private final IntPredicate places;
+  private VoterEnsemble ensemble;
+  private boolean connectedBefore;
+
+  /** Uses only the voters at these places of their list. */
+  ServingVoterProvider(NodeConfig node, IntPredicate places) throws IOException {
+    this.node = node;
+    this.statuses = StatusClient.of(node);
+    this.places = places;
+    this.ensemble = VoterEnsemble.known(node);
+  }
+
+  /** If none serves, it returns any after a while, since the session notices nothing meanwhile. */
+  @Override
+  public InetSocketAddress next(long spinDelay) {
+    List<NodeAddress> voters = candidates();
+    BlockingQueue<NodeAddress> serving = new LinkedBlockingQueue<>();
+    AtomicBoolean ofThePast = new AtomicBoolean();
+    long version = ensemble.version();
+    long pause = PAUSE_MILLIS * (node.timeoutFactor() - 1);
+    try {
+      if (connectedBefore) {
+        MILLISECONDS.sleep(ThreadLocalRandom.current().nextLong(pause + 1));
+      }
+      for (int asked = 0;
+          asked < (pause == 0 ? HEDGE_DELAY_MILLIS.length : voters.size());
+          asked++) {
+        NodeAddress voter = voters.get(asked % voters.size());
+        var unused =
+            statuses
+                .askAsync(voter, NodePort.VOTER_STATUS, VoterStatus.class)
+                .thenAccept(
+                    status -> {
+                      if (status.filter(VoterStatus::serving).isEmpty()) {
+                        return;
+                      }
+                      if (status.get().ensemble().version() >= version) {
+                        serving.add(voter);
+                      } else {
+                        ofThePast.set(true);
+                      }
+                    });
+        NodeAddress found = serving.poll(Math.max(HEDGE_DELAY_MILLIS[asked], pause), MILLISECONDS);
+        if (found != null) {
+          return found.socket(NodePort.VOTER_CLIENT);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return ofThePast.get() ? NOWHERE : voters.get(voters.size() - 1).socket(NodePort.VOTER_CLIENT);
+  }
+
+  private List<NodeAddress> candidates() {
+    try {
+      ensemble = VoterEnsemble.known(node);
+    } catch (IOException e) {
+      // The voters seldom change, and never all at once.
+    }
+    List<NodeAddress> all = ensemble.voters();
+    List<NodeAddress> voters =
+        new ArrayList<>(IntStream.range(0, all.size()).filter(places).mapToObj(all::get).toList());
+    Collections.shuffle(voters);
+    voters.sort(Comparator.comparing(voter -> !voter.equals(node.address())));
+    return voters;
+  }
+
+  /** Its only use: an attempt to connect is given the session's timeout divided by this. */
+  @Override
+  public int size() {
+    return 2;
+  }
+
+  @Override
+  public void onConnected() {
+    connectedBefore = true;
+  }
+
+  @Override
+  public boolean updateServerList(Collection<InetSocketAddress> all, InetSocketAddress current) {
+    return false;
+  }
+}

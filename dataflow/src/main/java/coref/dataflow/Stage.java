@@ -1,0 +1,67 @@
+package coref.dataflow;
+
+import java.io.Serializable;
+
+/**
+ * One step of an epoch, run once for each shard. Its writes, messages and counters depend only on
+ * its own fields, the shard's rows and the incoming messages, so it may be run again or twice at
+ * once.
+ */
+public interface Stage extends Serializable {
+  void run(Shard shard, Exchange exchange, Counters counters);
+
+  /** Whether it does nothing on a shard that has no mail, so that it need not be run there. */
+  default boolean needsMail() {
+    return false;
+  }
+
+  /**
+   * Whether its tasks spend much of their time waiting for the storage, and hold little beyond the
+   * pass's writes. Several of them may then share a core.
+   */
+  default boolean waitsForStorage() {
+    return false;
+  }
+
+  /** A stage that only acts on its mail. */
+  interface MailDriven extends Stage {
+    @Override
+    default boolean needsMail() {
+      return true;
+    }
+  }
+
+  /** What reports call it. */
+  default String name() {
+    return getClass().getSimpleName();
+  }
+
+  /** This stage and then another, with no exchange between them. */
+  default Stage then(Stage next) {
+    return new FusedStage(this, next);
+  }
+
+  /** Two stages in one task. They share their incoming messages and their outgoing ones. */
+  record FusedStage(Stage first, Stage second) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      first.run(shard, exchange, counters);
+      second.run(shard, exchange, counters);
+    }
+
+    @Override
+    public boolean needsMail() {
+      return first.needsMail() && second.needsMail();
+    }
+
+    @Override
+    public boolean waitsForStorage() {
+      return second.waitsForStorage();
+    }
+
+    @Override
+    public String name() {
+      return first.name() + "+" + second.name();
+    }
+  }
+}

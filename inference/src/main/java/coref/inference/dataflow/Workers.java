@@ -1,9 +1,0 @@
-package coref.inference.dataflow;
-
-/** Runs the stages of one epoch on every shard, with an exchange of messages after each. */
-public interface Workers {
-  Sharding sharding();
-
-  /** Runs the stage everywhere. What it sends is received by the next stage, and by no other. */
-  Counters run(Stage stage);
-}

@@ -1,0 +1,213 @@
+package coref.node.election;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.config.NodeConfig;
+import coref.coordination.placement.PlacementController;
+import coref.coordination.process.DiskProbe;
+import coref.coordination.process.ThreadPriority;
+import coref.coordination.zookeeper.ClusterMembers;
+import coref.coordination.zookeeper.MembershipCache;
+import coref.coordination.zookeeper.ZooKeeperClients;
+import coref.distributor.EpochLoop;
+import coref.distributor.backup.BackupSource;
+import coref.inference.context.InferenceSettings;
+import coref.replication.replicas.store.ReplicaLeader;
+import coref.replication.replicas.store.ServingPlan;
+import coref.store.DerivedTokens;
+import coref.store.Storage;
+import coref.store.lsm.SegmentCache;
+import coref.store.snapshot.EpochAttempts;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.TaskEnvironment;
+import coref.workers.ResidentEngine;
+import coref.workers.executor.WorkerMain;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One candidate's time as the distributor: it runs epochs, and places the shards. */
+final class DistributorTerm {
+  private static final Logger LOG = LoggerFactory.getLogger(DistributorTerm.class);
+
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration BURST_WINDOW = Duration.ofMillis(200);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
+
+  private final NodeConfig node;
+  private final PlacementController placementController;
+  private final ResidentEngine engine;
+  private final EpochLoop epochs;
+  private final LeaderZnodes leaderZnodes;
+  private final EpochPointer pointer;
+  private final ResignationPolicy policy;
+  private final ReplicaLeader replicas;
+  private boolean hasPublished;
+
+  /**
+   * @param workers selects the members whose resident workers are asked
+   */
+  DistributorTerm(
+      NodeConfig node,
+      CuratorFramework curator,
+      String leaderZnode,
+      StandbyDistributor standby,
+      UnaryOperator<ClusterMembers> workers)
+      throws IOException {
+    this.node = node;
+    long term = Long.parseLong(leaderZnode.substring(leaderZnode.length() - 10));
+    engine = new ResidentEngine(node, term, () -> workers.apply(standby.members().get()));
+    leaderZnodes = new LeaderZnodes(curator, leaderZnode);
+    MembershipCache members = standby.members();
+    Storage storage = standby.storage().fencedBy(leaderZnode);
+    pointer = storage.pointer();
+    placementController =
+        ResignationPolicy.withGrace(
+            () ->
+                new PlacementController(
+                    curator,
+                    leaderZnode,
+                    members::get,
+                    pointer,
+                    standby.servers(),
+                    node.lostAfter().dividedBy(2)),
+            System::nanoTime);
+    policy = ResignationPolicy.withGrace(this::takeOver, System::nanoTime);
+    Supplier<ServingPlan> serving =
+        () -> new ServingPlan(members.get(), placementController.planned());
+    replicas =
+        ResignationPolicy.withGrace(
+            () -> standby.storage().leadReplicas(leaderZnode, serving), System::nanoTime);
+    deleteStateOfSparksMasters(curator);
+    engine.setPlacement(placementController::current);
+    engine.setReplicaPlan(replicas::plan);
+    TaskEnvironment environment =
+        new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
+    epochs =
+        new EpochLoop(
+            environment,
+            engine,
+            this::beforePublishing,
+            new EpochLoop.Settings(
+                retention(node),
+                IDLE_POLL_INTERVAL,
+                BURST_WINDOW,
+                InferenceSettings.STANDARD
+                    .withFullMentions(node.backlogPerShard())
+                    .withSliceMentions(node.passMentions())
+                    .withTaskBytes(WorkerMain.taskBytes(node))
+                    .withWorkerHeapBytes(WorkerMain.workerHeapBytes(node))
+                    .withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 3),
+                node.idleDelay(),
+                node.erasureDeadline(),
+                node.autoSplitMentions()));
+    epochs.makeBackupsOf(
+        new BackupSource(
+            "",
+            DerivedTokens.fingerprint(node.secret().adminToken()),
+            new ShardUploaders(standby.servers(), placementController::current, members::get)));
+  }
+
+  /** Reads how the predecessors have fared, and places the shards. */
+  private ResignationPolicy takeOver() throws IOException {
+    EpochAttempts inherited = pointer.progress().attempts();
+    int failures = inherited.areFailingAfter(pointer.latest()) ? inherited.failures() : 0;
+    placementController.advance();
+    return new ResignationPolicy(retention(node), failures, System::nanoTime);
+  }
+
+  /** Migrates a cluster that ran epochs on Spark. If it fails, the next term tries again. */
+  private static void deleteStateOfSparksMasters(CuratorFramework curator) throws IOException {
+    ZooKeeperClients.call(
+        () ->
+            curator.delete().quietly().deletingChildrenIfNeeded().inBackground().forPath("/spark"));
+  }
+
+  private static Duration retention(NodeConfig node) {
+    return Duration.ofSeconds(node.setting("retention-seconds").map(Long::parseLong).orElse(600L));
+  }
+
+  /** Returns when this distributor has been deposed, or should make way for another. */
+  void run() throws InterruptedException {
+    Thread loop = new Thread(this::runEpochs, "epochs");
+    loop.start();
+    while (loop.isAlive() && replicas.isAlive() && !engine.isStopped() && !shouldResign()) {
+      try {
+        placementController.advance();
+        leaderZnodes.publish(DistributorStatus.PATH, status().toBytes());
+      } catch (IOException e) {
+        LOG.warn("Will try again: {}", e.getMessage());
+      }
+      // Every node reads each new placement, so a large cluster changes it less often.
+      MILLISECONDS.sleep(MAINTENANCE_INTERVAL.toMillis() * node.timeoutFactor());
+    }
+    LOG.warn("Resigning: {}", status());
+  }
+
+  private boolean shouldResign() {
+    Optional<String> reason =
+        policy.reasonToResign(
+            epochs.sinceProgress(),
+            epochs.status().failuresInARow(),
+            engine.hasSharedFault(),
+            DiskProbe.isFull(Path.of(node.dir())));
+    if (reason.isPresent()) {
+      LOG.warn(reason.get());
+      endTrial();
+    }
+    return reason.isPresent();
+  }
+
+  /** Or else the successor would blame the mentions on trial for this distributor's end. */
+  private void endTrial() {
+    try {
+      EpochAttempts attempts = pointer.progress().attempts();
+      if (attempts.onTrial() != null) {
+        pointer.progress().record(attempts.running(null));
+      }
+    } catch (IOException | DeposedException e) {
+      LOG.warn("Could not end the trial under way: {}", e.toString());
+    }
+  }
+
+  private void beforePublishing(Manifest next) throws IOException, InterruptedException {
+    placementController.loadBeforePublish(next);
+    replicas.beforePublishing(next);
+    policy.onEpochBuilt();
+    if (!hasPublished) {
+      hasPublished = true;
+      ThreadPriority.DISTRIBUTOR.apply();
+      ThreadPriority.DISTRIBUTOR_COMPILER.applyToCompiler();
+    }
+  }
+
+  private void runEpochs() {
+    try {
+      epochs.run();
+    } catch (DeposedException e) {
+      LOG.warn("Deposed: {}", e.getMessage());
+    }
+  }
+
+  private DistributorStatus status() {
+    EpochLoop.LoopStatus loop = epochs.status();
+    String problem = engine.problem();
+    return new DistributorStatus(
+        node.id(),
+        engine.executors(),
+        engine.slow(),
+        loop.backlog(),
+        engine.stage(),
+        epochs.sinceProgress().compareTo(EpochLoop.STALL_WARNING) >= 0
+            || (problem != null && loop.backlog() > 0),
+        problem == null ? loop.lastError() : problem);
+  }
+}

@@ -1,0 +1,95 @@
+package coref.node.election;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/** When a distributor that is alive makes way for another. No error's text decides that. */
+final class ResignationPolicy {
+  /** Longer than the wait for a shard's holder, or for a silent worker. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The fault may be this node's own, such as a full disk or a broken link: let another try. */
+  private static final int MAX_FAILED_EPOCHS = 3;
+
+  /** Attempts fail quickly while ZooKeeper elects a leader, and no other node would do better. */
+  private static final Duration OUTAGE_GRACE = Duration.ofSeconds(20);
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+
+  /** From a snapshot's retirement until the bookies have given back its space. */
+  private static final Duration GC_DELAY = Duration.ofMinutes(5);
+
+  private final Duration retention;
+  private final LongSupplier nanoTime;
+  private volatile boolean predecessorFailed;
+  private long healthyAt;
+  private boolean sharedFault;
+
+  /**
+   * @param inheritedFailures how often earlier distributors have failed at the next epoch
+   */
+  ResignationPolicy(Duration retention, int inheritedFailures, LongSupplier nanoTime) {
+    this.retention = retention;
+    this.nanoTime = nanoTime;
+    predecessorFailed = inheritedFailures >= MAX_FAILED_EPOCHS;
+    healthyAt = nanoTime.getAsLong();
+  }
+
+  /** A step of setting up a term, which may be repeated. */
+  interface Step<T> {
+    T take() throws IOException;
+  }
+
+  /**
+   * Gives the step the grace that failing epochs have. A read of the epoch pointer has a query's
+   * deadline, which a process that starts on a busy core can miss, and so can its successors.
+   */
+  static <T> T withGrace(Step<T> step, LongSupplier nanoTime) throws IOException {
+    Long failedAt = null;
+    while (true) {
+      try {
+        return step.take();
+      } catch (IOException e) {
+        failedAt = failedAt == null ? nanoTime.getAsLong() : failedAt;
+        if (nanoTime.getAsLong() - failedAt > OUTAGE_GRACE.toNanos()) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_PAUSE);
+      }
+    }
+  }
+
+  void onEpochBuilt() {
+    predecessorFailed = false;
+  }
+
+  /**
+   * A distributor stays through failures only if they are shown not to be its own: tasks fail on
+   * several nodes, and another distributor has failed at the same epoch. That happens when the
+   * disks are full. Each successor would restart the retention period, and so put off the garbage
+   * collection that frees them.
+   */
+  Optional<String> reasonToResign(
+      Duration sinceProgress, int failuresInARow, boolean tasksFailOnSeveral, boolean diskFull) {
+    if (sinceProgress.compareTo(STALL_TIMEOUT) > 0) {
+      return Optional.of("The epoch has made no progress for " + sinceProgress.toSeconds() + " s");
+    }
+    if (failuresInARow == 0) {
+      sharedFault = false;
+      healthyAt = nanoTime.getAsLong();
+      return Optional.empty();
+    }
+    if (diskFull) {
+      return Optional.of("An attempt has failed, and this node's disk is full");
+    }
+    sharedFault |= tasksFailOnSeveral && predecessorFailed;
+    Duration timeout = sharedFault ? retention.plus(GC_DELAY) : OUTAGE_GRACE;
+    return failuresInARow >= MAX_FAILED_EPOCHS
+            && nanoTime.getAsLong() - healthyAt > timeout.toNanos()
+        ? Optional.of(failuresInARow + " attempts in a row have failed")
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,125 @@
+package coref.node.server;
+
+import static coref.client.CorefClient.encode;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLConnection;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends some queries to a new server while nobody else does. Until the JVM has compiled it, a query
+ * costs ten times as much, and a full load would keep the first analysts waiting for seconds.
+ *
+ * <p>It pauses during a large epoch, whose stages all wait for the busiest node. See
+ * journal/warm-workers.md.
+ */
+final class JitWarmup implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(JitWarmup.class);
+
+  /**
+   * In a larger cluster each server gets few queries, so none queue up. And all servers' warm-ups
+   * together would overload the voters, and connect every node to every other.
+   */
+  static final int MAX_NODES = 128;
+
+  /** A smaller corpus is a trial, and has no such load. */
+  private static final long MIN_MENTIONS = 100_000;
+
+  /** The epochs of a steady feed are smaller. They never end, so waiting for them is no use. */
+  private static final long LARGE_EPOCH_MENTIONS = 10_000;
+
+  private static final int QUERIES = 3_000;
+  private static final long PAUSE_MILLIS = 20;
+  private static final long BUSY_PAUSE_MILLIS = 3_000;
+  private static final int TIMEOUT_MILLIS = 30_000;
+
+  /** How many mentions the epoch under way has taken up. */
+  interface Backlog {
+    long mentions() throws IOException;
+  }
+
+  private final ObjectMapper json = new ObjectMapper();
+  private final URI url;
+  private final String token;
+  private final LongSupplier mentions;
+  private final LongSupplier queries;
+  private final Backlog backlog;
+
+  /**
+   * @param mentions how many the newest snapshot has; 0 while there is to be no warm-up
+   * @param queries how many the gateway has put to shards, whoever asked
+   */
+  JitWarmup(URI url, String token, LongSupplier mentions, LongSupplier queries, Backlog backlog) {
+    this.backlog = backlog;
+    this.url = url;
+    this.token = token;
+    this.mentions = mentions;
+    this.queries = queries;
+  }
+
+  @Override
+  public void run() {
+    try {
+      while (mentions.getAsLong() < MIN_MENTIONS) {
+        Thread.sleep(1_000);
+      }
+      for (JsonNode mention : sample()) {
+        if (awaitIdle()) {
+          askAbout(mention);
+        }
+      }
+    } catch (IOException e) {
+      LOG.info("The warm-up ends early, which costs only speed: {}", e.toString());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns false once the server has had enough practice. */
+  private boolean awaitIdle() throws IOException, InterruptedException {
+    for (long before; (before = queries.getAsLong()) < QUERIES; ) {
+      Thread.sleep(PAUSE_MILLIS);
+      if (backlog.mentions() >= LARGE_EPOCH_MENTIONS) {
+        Thread.sleep(BUSY_PAUSE_MILLIS);
+      } else if (queries.getAsLong() == before) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<JsonNode> sample() throws IOException {
+    long parts = mentions.getAsLong() / (QUERIES / 2);
+    long part = ThreadLocalRandom.current().nextLong(parts);
+    try (InputStream lines = open("snapshots/latest/mentions?part=" + part + "&parts=" + parts)) {
+      return json.readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll();
+    }
+  }
+
+  private void askAbout(JsonNode mention) throws IOException {
+    JsonNode found = get("mentions/" + encode(mention.path("id").asText()));
+    get("entities/" + found.path("entity").asText() + "?limit=10");
+    get("search?similar=true&name=" + encode(mention.path("name").asText()));
+  }
+
+  private JsonNode get(String path) throws IOException {
+    try (InputStream body = open(path)) {
+      return json.readTree(body);
+    }
+  }
+
+  private InputStream open(String path) throws IOException {
+    URLConnection connection = URI.create(url + "/v1/" + path).toURL().openConnection();
+    connection.setReadTimeout(TIMEOUT_MILLIS);
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    return connection.getInputStream();
+  }
+}

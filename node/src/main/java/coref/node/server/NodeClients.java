@@ -1,0 +1,91 @@
+package coref.node.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import coref.config.NodeConfig;
+import coref.config.NodePort;
+import coref.coordination.placement.SegmentLoadClient;
+import coref.coordination.zookeeper.ClusterMember;
+import coref.coordination.zookeeper.ClusterMembers;
+import coref.dataflow.codec.ByteReader;
+import coref.rpc.EventLoop;
+import coref.rpc.RpcClient;
+import coref.rpc.RpcMethod;
+import coref.server.shards.ShardLoadRequest;
+import coref.store.backup.UploadTask;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.SegmentStacks;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The server processes of the cluster's nodes, by id. The distributor reaches them this way too.
+ */
+public final class NodeClients implements SegmentLoadClient {
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(5);
+
+  private final RpcClient rpcClient;
+  private final Supplier<ClusterMembers> members;
+  private SegmentStacks newest = new SegmentStacks(List.of());
+  private SegmentStacks previous = newest;
+
+  public NodeClients(EventLoop loop, NodeConfig self, Supplier<ClusterMembers> members)
+      throws IOException {
+    this.rpcClient = new RpcClient(loop, self, MAX_SILENCE, Duration.ZERO);
+    this.members = members;
+  }
+
+  @Override
+  public CompletableFuture<Void> load(String node, Set<Integer> shards, Manifest manifest) {
+    SegmentStacks stacks = manifest.stacks();
+    SegmentStacks before = loadedBefore(stacks);
+    return CompletableFuture.allOf(
+        shards.stream()
+            .map(
+                shard ->
+                    load(node, ShardLoadRequest.between(before, stacks, shard))
+                        .thenCompose(
+                            followed ->
+                                followed
+                                    ? completedFuture(true)
+                                    : load(node, ShardLoadRequest.whole(stacks, shard))))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  @Override
+  public CompletableFuture<Long> upload(String node, UploadTask task) {
+    return call(node, RpcMethod.UPLOAD, task.toBytes())
+        .thenApply(reply -> new ByteReader(reply).varint());
+  }
+
+  /** The stacks that most servers have open while these are being loaded. */
+  private synchronized SegmentStacks loadedBefore(SegmentStacks stacks) {
+    if (!stacks.equals(newest)) {
+      previous = newest;
+      newest = stacks;
+    }
+    return previous;
+  }
+
+  private CompletableFuture<Boolean> load(String node, ShardLoadRequest request) {
+    return call(node, RpcMethod.LOAD, request.toBytes()).thenApply(reply -> reply[0] == 1);
+  }
+
+  CompletableFuture<byte[]> call(String node, RpcMethod call, byte[] payload) {
+    Optional<ClusterMember> member = members.get().get(node);
+    if (member.isEmpty()) {
+      return failedFuture(new IOException(node + " is not a member of the cluster"));
+    }
+    var address = member.get().address();
+    return rpcClient.call(
+        new RpcClient.PeerAddress(address.host(), address.port(NodePort.SHARD_SERVER)),
+        call,
+        payload);
+  }
+}

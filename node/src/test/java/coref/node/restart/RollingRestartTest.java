@@ -1,0 +1,148 @@
+package coref.node.restart;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.config.NodeAddress;
+import coref.node.restart.ClusterState.Node;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A simulated cluster whose nodes take random times to return, and whose answers get lost. */
+class RollingRestartTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  @ParameterizedTest
+  @CsvSource({
+    "a b c a b c a b c, 3",
+    "a b a b a b, 6",
+    "- - - - -, 5",
+    "a b c a, 4",
+    "a b c - a b, 6"
+  })
+  void eachNodeRestartsOnceAndOnlyWhileTheClusterIsSound(String zones, int steps) throws Exception {
+    for (int seed = 0; seed < 50; seed++) {
+      Simulation cluster = new Simulation(zones, seed);
+      assertThat(new RollingRestart(cluster, TIMEOUT, line -> {}).run())
+          .isEqualTo(cluster.nodes.size());
+      assertThat(cluster.steps.stream().flatMap(List::stream))
+          .containsExactlyInAnyOrderElementsOf(cluster.nodes);
+      assertThat(cluster.steps).hasSize(steps);
+      assertThat(cluster.steps.get(steps - 1)).anyMatch(Node::leads);
+    }
+  }
+
+  @Test
+  void itStopsAtANodeThatDoesNotReturn() {
+    Simulation cluster = new Simulation("- - - -", 1);
+    cluster.staysDown = "n2";
+    assertThatThrownBy(new RollingRestart(cluster, TIMEOUT, line -> {})::run)
+        .hasMessageContaining("stopped after n1, n2");
+    assertThat(cluster.steps).hasSize(2);
+  }
+
+  @Test
+  void itDoesNotBeginOnAClusterThatIsNotSoundOrHasABadSetting() {
+    Simulation unsound = new Simulation("- - - -", 1);
+    unsound.soundAt = Long.MAX_VALUE;
+    Simulation misconfigured = new Simulation("- - - -", 1);
+    misconfigured.misconfigured = "n3";
+    for (Simulation cluster : List.of(unsound, misconfigured)) {
+      assertThatThrownBy(new RollingRestart(cluster, TIMEOUT, line -> {})::run)
+          .hasMessageContaining("No node was restarted");
+      assertThat(cluster.steps).isEmpty();
+    }
+  }
+
+  /** Times are in seconds. */
+  private static final class Simulation implements RollingRestart.Nodes {
+    final List<Node> nodes = new ArrayList<>();
+
+    /** The nodes that were restarted with no sound moment and no epoch between them. */
+    final List<List<Node>> steps = new ArrayList<>();
+
+    private final Map<Node, Long> runs = new HashMap<>();
+    private final Map<Node, Long> readyAt = new HashMap<>();
+    private final Random random;
+    private long now;
+    private long epochAt;
+    long soundAt;
+    String staysDown;
+    String misconfigured;
+
+    Simulation(String zones, int seed) {
+      random = new Random(seed);
+      for (String zone : zones.split(" ", -1)) {
+        int i = nodes.size();
+        nodes.add(
+            new Node(
+                "n" + i, new NodeAddress("n" + i, 7700), zone.replace("-", ""), i < 5, i == 0));
+      }
+    }
+
+    @Override
+    public ClusterState state() throws IOException {
+      loseSome();
+      long epoch = steps.size() + (now < epochAt ? 0L : 1L);
+      return new ClusterState(
+          nodes, now < soundAt ? List.of("short of copies") : List.of(), true, epoch, true);
+    }
+
+    @Override
+    public long runOf(Node node) throws IOException {
+      loseSome();
+      return runs.getOrDefault(node, 0L);
+    }
+
+    @Override
+    public Optional<String> obstacleToRestart(Node node) {
+      return Optional.of("A bad setting.").filter(it -> node.id().equals(misconfigured));
+    }
+
+    @Override
+    public void restart(Node node, long run) throws IOException {
+      if (run == runOf(node)) {
+        if (now >= soundAt && now >= epochAt) {
+          steps.add(new ArrayList<>());
+        }
+        steps.get(steps.size() - 1).add(node);
+        runs.put(node, run + 1);
+        readyAt.put(node, now + 15 + random.nextInt(30));
+        soundAt = Math.max(soundAt, readyAt.get(node) + random.nextInt(60));
+        epochAt = now + random.nextInt(200);
+      }
+      loseSome();
+    }
+
+    @Override
+    public boolean isReady(Node node) throws IOException {
+      loseSome();
+      return now >= readyAt.get(node) && !node.id().equals(staysDown);
+    }
+
+    private void loseSome() throws IOException {
+      if (random.nextInt(10) == 0) {
+        throw new IOException("no answer");
+      }
+    }
+
+    @Override
+    public long nanoTime() {
+      return Duration.ofSeconds(now).toNanos();
+    }
+
+    @Override
+    public void sleep(Duration time) {
+      now += time.toSeconds();
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package coref.replication.bookkeeper;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.apache.zookeeper.CreateMode.PERSISTENT;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import com.google.common.collect.Lists;
+import coref.coordination.zookeeper.ThreeDisks;
+import coref.coordination.zookeeper.ZooKeeperClients;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.store.log.Cut.StreamPosition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
+
+/**
+ * How far each stream of the ingest log reaches: a znode for each, beside its ledger.
+ *
+ * <p>A gateway acknowledges only what it has recorded here. So a cut is a read of these znodes: it
+ * asks no gateway and no bookie, and no failure of theirs can delay or shorten it. Every write
+ * names the version that it replaces, so sealing a stream stops its gateway for good.
+ */
+public final class StreamPositions {
+  /** A stream as one version of its znode has it. */
+  public record StreamState(long id, StreamPosition position, boolean sealed, int version) {
+    private StreamState asSealed() {
+      return new StreamState(id, position, true, version + 1);
+    }
+
+    private byte[] toBytes() {
+      return new ByteWriter()
+          .varint(position.entries())
+          .varint(position.mentions())
+          .varint(sealed ? 1 : 0)
+          .toBytes();
+    }
+
+    private static StreamState fromBytes(long id, byte[] bytes, int version) {
+      ByteReader in = new ByteReader(bytes);
+      return new StreamState(
+          id, new StreamPosition(in.varint(), in.varint()), in.varint() == 1, version);
+    }
+  }
+
+  static final String ROOT = "/coref/log";
+
+  private static final int BATCH_SIZE = 256;
+  private static final byte[] EMPTY = new byte[0];
+
+  private final ZooKeeper zooKeeper;
+
+  StreamPositions(ZooKeeper zooKeeper) {
+    this.zooKeeper = zooKeeper;
+  }
+
+  public CompletableFuture<StreamState> create(long id) {
+    StreamState stream = new StreamState(id, StreamPosition.START, false, 0);
+    return compareAndSet(stream, Op.create(path(id), stream.toBytes(), OPEN_ACL_UNSAFE, PERSISTENT))
+        .thenApply(results -> stream);
+  }
+
+  /**
+   * A stream that has advanced, and the {@linkplain ThreeDisks#barrierIn barrier} that went along.
+   */
+  public record Advance(StreamState stream, OptionalLong barrier) {}
+
+  /** Records entries that are durable. Fails if the stream has changed, as by being sealed. */
+  public CompletableFuture<Advance> advance(StreamState stream, StreamPosition to) {
+    StreamState next = new StreamState(stream.id(), to, false, stream.version() + 1);
+    return compareAndSet(
+            next,
+            Op.setData(path(stream.id()), next.toBytes(), stream.version()),
+            Op.setData(ROOT, EMPTY, -1),
+            ThreeDisks.barrier())
+        .thenApply(results -> new Advance(next, ThreeDisks.barrierIn(results)));
+  }
+
+  /**
+   * A request that is retried after a lost connection may be refused because its first attempt
+   * succeeded. It has no results then.
+   */
+  private CompletableFuture<List<OpResult>> compareAndSet(StreamState next, Op... ops) {
+    return commit(ops)
+        .exceptionallyCompose(
+            refusal ->
+                read(next.id())
+                    .thenCompose(
+                        found ->
+                            found.equals(Optional.of(next))
+                                ? completedFuture(List.of())
+                                : failedFuture(refusal)));
+  }
+
+  /**
+   * Runs the action, later, if a stream that has existed is gone. Another session may have begun
+   * it, so its absence is believed only after a round of the quorum.
+   */
+  public void ifTrimmed(long id, Runnable action) {
+    var unused =
+        read(id)
+            .thenCompose(
+                found ->
+                    found.isPresent()
+                        ? completedFuture(found)
+                        : commit(Op.check(ROOT, -1)).thenCompose(confirmed -> read(id)))
+            .thenAccept(found -> found.ifPresentOrElse(stream -> {}, action));
+  }
+
+  /** The stream as it will stay, unless it is gone. */
+  public Optional<StreamState> seal(long id) throws IOException {
+    while (true) {
+      Optional<StreamState> found = LedgerClient.await(read(id));
+      if (found.isEmpty() || found.get().sealed()) {
+        return found;
+      }
+      if (tryCommit(sealing(found.get()))) {
+        return found.map(StreamState::asSealed);
+      }
+    }
+  }
+
+  /** Seals the stream if it has not changed, without waiting to hear. */
+  public void trySeal(StreamState stream) {
+    var unused = commit(sealing(stream));
+  }
+
+  private static Op sealing(StreamState stream) {
+    return Op.setData(path(stream.id()), stream.asSealed().toBytes(), stream.version());
+  }
+
+  /** If one is gone already, some others may stay. */
+  public void delete(List<StreamState> sealed) throws IOException {
+    for (List<StreamState> some : Lists.partition(sealed, BATCH_SIZE)) {
+      tryCommit(some.stream().map(it -> Op.delete(path(it.id()), it.version())).toArray(Op[]::new));
+    }
+  }
+
+  /**
+   * A number that changes whenever a stream advances. It is read after a round of ZooKeeper's
+   * quorum, so it and all later reads see every advance that completed before this call.
+   */
+  public int changeCount() throws IOException {
+    LedgerClient.await(commit(Op.check(ROOT, -1)));
+    return ZooKeeperClients.call(() -> zooKeeper.exists(ROOT, false)).getVersion();
+  }
+
+  public List<StreamState> all() throws IOException {
+    List<Long> ids =
+        ZooKeeperClients.call(() -> zooKeeper.getChildren(ROOT, false)).stream()
+            .map(Long::valueOf)
+            .toList();
+    List<OpResult> results =
+        ZooKeeperClients.readAll(
+            zooKeeper, ids.stream().map(id -> Op.getData(path(id))).toList(), BATCH_SIZE);
+    List<StreamState> streams = new ArrayList<>();
+    for (int i = 0; i < ids.size(); i++) {
+      if (results.get(i) instanceof OpResult.GetDataResult znode) {
+        streams.add(
+            StreamState.fromBytes(ids.get(i), znode.getData(), znode.getStat().getVersion()));
+      }
+    }
+    return streams;
+  }
+
+  public CompletableFuture<Optional<StreamState>> read(long id) {
+    CompletableFuture<Optional<StreamState>> result = new CompletableFuture<>();
+    zooKeeper.getData(
+        path(id),
+        false,
+        (code, path, context, bytes, stat) -> {
+          switch (Code.get(code)) {
+            case OK ->
+                result.complete(Optional.of(StreamState.fromBytes(id, bytes, stat.getVersion())));
+            case NONODE -> result.complete(Optional.empty());
+            default -> result.completeExceptionally(KeeperException.create(Code.get(code), path));
+          }
+        },
+        null);
+    return result;
+  }
+
+  /** False if the stream has changed or is gone. */
+  private boolean tryCommit(Op... ops) throws IOException {
+    try {
+      LedgerClient.await(commit(ops));
+      return true;
+    } catch (IOException e) {
+      if (e.getCause() instanceof KeeperException.BadVersionException
+          || e.getCause() instanceof KeeperException.NoNodeException) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private CompletableFuture<List<OpResult>> commit(Op... ops) {
+    CompletableFuture<List<OpResult>> result = new CompletableFuture<>();
+    zooKeeper.multi(
+        List.of(ops),
+        (code, path, context, results) -> {
+          if (Code.get(code) == Code.OK) {
+            result.complete(results);
+          } else {
+            result.completeExceptionally(KeeperException.create(Code.get(code), ops[0].getPath()));
+          }
+        },
+        null);
+    return result;
+  }
+
+  private static String path(long id) {
+    return ROOT + "/" + id;
+  }
+}

@@ -1,0 +1,88 @@
+package coref.replication.replicas;
+
+import coref.config.NodeAddress;
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The three <em>owners</em> of each shard, which should hold its files. Writers and readers may
+ * have an outdated plan, which costs only time: a file is deleted from a node only after its owners
+ * have verified their copies.
+ *
+ * @param version rises with every change
+ * @param nodes every member, and every owner
+ * @param owners by shard. There are fewer than three only while a new cluster's nodes are starting
+ * @param hasLedgers whether blobs from before the switch to this store may still be ledgers
+ */
+public record ReplicaPlan(
+    long version, List<PlannedNode> nodes, List<List<NodeAddress>> owners, boolean hasLedgers) {
+
+  /** A node as the distributor last saw it. */
+  public record PlannedNode(NodeAddress address, String zone, boolean live, boolean draining) {
+    public boolean takesFiles() {
+      return live && !draining;
+    }
+  }
+
+  /** What a cluster has before its first plan. */
+  public static final ReplicaPlan NONE = new ReplicaPlan(0, List.of(), List.of(), true);
+
+  public ReplicaPlan withVersion(long other) {
+    return new ReplicaPlan(other, nodes, owners, hasLedgers);
+  }
+
+  public int shards() {
+    return owners.size();
+  }
+
+  public int shardOf(long key) {
+    return new Sharding(shards()).shardOf(key);
+  }
+
+  /**
+   * The shard whose owners also keep this blob, which is no segment. After a split it is a half of
+   * the former one, and so begins with the same owners.
+   */
+  public int homeOf(long blob) {
+    return shardOf(Sharding.key(Hashes.of(blob, 0)));
+  }
+
+  public List<NodeAddress> addresses() {
+    return nodes.stream().map(PlannedNode::address).toList();
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter().varint(version);
+    Map<NodeAddress, Integer> places = new HashMap<>();
+    WireLists.write(
+        out,
+        nodes,
+        node -> {
+          places.put(node.address, places.size());
+          out.string(node.address.toString()).string(node.zone);
+          out.varint(node.live ? 1 : 0).varint(node.draining ? 1 : 0);
+        });
+    WireLists.write(
+        out, owners, three -> WireLists.write(out, three, node -> out.varint(places.get(node))));
+    return out.varint(hasLedgers ? 1 : 0).toBytes();
+  }
+
+  public static ReplicaPlan fromBytes(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    long version = in.varint();
+    List<PlannedNode> nodes =
+        WireLists.read(
+            in,
+            () ->
+                new PlannedNode(
+                    NodeAddress.parse(in.string()), in.string(), in.varint() > 0, in.varint() > 0));
+    List<List<NodeAddress>> owners =
+        WireLists.read(in, () -> WireLists.read(in, () -> nodes.get(in.count()).address));
+    return new ReplicaPlan(version, nodes, owners, in.varint() > 0);
+  }
+}

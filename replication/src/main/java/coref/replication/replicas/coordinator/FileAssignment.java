@@ -1,0 +1,139 @@
+package coref.replication.replicas.coordinator;
+
+import com.google.common.collect.Lists;
+import coref.config.NodeAddress;
+import coref.dataflow.codec.Hashes;
+import coref.replication.replicas.BlobFile;
+import coref.replication.replicas.ReplicaOrders;
+import coref.replication.replicas.ReplicaPlan;
+import coref.replication.replicas.coordinator.RetainedFiles.OfShard;
+import coref.replication.replicas.coordinator.RetainedFiles.ShardSpan;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Which files belong on which nodes, in one round of the {@link ReplicaCoordinator}. */
+final class FileAssignment {
+  private static final OfShard<BlobFile> NO_FILES = new OfShard<>();
+
+  private final ReplicaPlan plan;
+  private final RetainedFiles segments;
+  private final ReplicaMetadata.Registered registered;
+  private final long purged;
+  private final Map<Integer, OfShard<BlobFile>> blobsByHome = new HashMap<>();
+  private final Map<NodeAddress, List<Integer>> shardsByOwner = new HashMap<>();
+
+  /** For each shard, the nodes other than its owners that hold any of its files. */
+  private final Map<Integer, List<NodeAddress>> otherHolders = new HashMap<>();
+
+  FileAssignment(
+      ReplicaPlan plan,
+      RetainedFiles segments,
+      ReplicaMetadata.Registered registered,
+      long purged) {
+    this.plan = plan;
+    this.segments = segments;
+    this.registered = registered;
+    this.purged = purged;
+    for (BlobFile blob : registered.complete().values()) {
+      blobsByHome
+          .computeIfAbsent(plan.homeOf(blob.id()), any -> new OfShard<>())
+          .add(blob.id(), blob, segments.isCurrent(blob.id()));
+    }
+    for (int shard = 0; shard < plan.shards(); shard++) {
+      for (NodeAddress owner : plan.owners().get(shard)) {
+        shardsByOwner.computeIfAbsent(owner, any -> new ArrayList<>()).add(shard);
+      }
+    }
+  }
+
+  ReplicaPlan plan() {
+    return plan;
+  }
+
+  /**
+   * Judges files that a node has reported, and notes it as a source of those that are needed. What
+   * it calls garbage may yet be a blob that was registered a moment ago.
+   */
+  ReplicaOrders.Verdicts judge(NodeAddress node, List<Long> strays) {
+    List<Long> garbage = new LongArrayList();
+    List<Long> spared = new LongArrayList();
+    Map<ShardSpan, List<Long>> bySpan =
+        new TreeMap<>(Comparator.comparingInt(ShardSpan::first).thenComparingInt(ShardSpan::last));
+    for (long id : strays) {
+      Optional<ShardSpan> span = spanOf(id);
+      if (span.isEmpty()) {
+        (registered.contains(id) || segments.mayBeNamedElsewhere(id) ? spared : garbage).add(id);
+      } else {
+        bySpan.computeIfAbsent(span.get(), any -> new LongArrayList()).add(id);
+      }
+    }
+    List<ReplicaOrders.Surplus> surplus = new ArrayList<>();
+    bySpan.forEach(
+        (span, ids) -> {
+          // A span narrows with no change of the plan. If all its owners vouch, so have those that
+          // keep the file to the end.
+          List<NodeAddress> owners = ownersOf(span);
+          if (!owners.contains(node)) {
+            surplus.add(new ReplicaOrders.Surplus(owners, ids));
+            span.shards()
+                .forEach(
+                    it -> otherHolders.computeIfAbsent(it, any -> new ArrayList<>()).add(node));
+          }
+        });
+    return new ReplicaOrders.Verdicts(garbage, surplus, spared);
+  }
+
+  private Optional<ShardSpan> spanOf(long id) {
+    return registered.complete().containsKey(id)
+        ? Optional.of(new ShardSpan(plan.homeOf(id), plan.homeOf(id)))
+        : segments.spanOf(id);
+  }
+
+  private List<NodeAddress> ownersOf(ShardSpan span) {
+    return span.shards().mapToObj(plan.owners()::get).flatMap(List::stream).distinct().toList();
+  }
+
+  /** Call it once all nodes have been judged. The lists are left out if the node has them. */
+  ReplicaOrders.Wanted wantedOn(NodeAddress node, long knownDigest) {
+    List<Integer> shards = shardsByOwner.getOrDefault(node, List.of());
+    long digest = 0;
+    for (int shard : shards) {
+      long files = segments.of(shard).digest + blobsOf(shard).digest;
+      digest = Hashes.of(digest, Hashes.of(files, sourcesOf(shard).hashCode()));
+    }
+    digest |= 1;
+    return new ReplicaOrders.Wanted(
+        segments.epoch(),
+        purged,
+        digest,
+        digest == knownDigest
+            ? Optional.empty()
+            : Optional.of(shards.stream().map(this::filesOf).toList()));
+  }
+
+  ReplicaOrders.ShardFiles filesOf(int shard) {
+    return new ReplicaOrders.ShardFiles(
+        sourcesOf(shard),
+        concat(Lists.transform(segments.of(shard).current, BlobFile::of), blobsOf(shard).current),
+        concat(Lists.transform(segments.of(shard).older, BlobFile::of), blobsOf(shard).older));
+  }
+
+  private OfShard<BlobFile> blobsOf(int shard) {
+    return blobsByHome.getOrDefault(shard, NO_FILES);
+  }
+
+  private List<NodeAddress> sourcesOf(int shard) {
+    return concat(ownersOf(segments.sharersOf(shard)), otherHolders.getOrDefault(shard, List.of()));
+  }
+
+  private static <T> List<T> concat(List<T> first, List<T> second) {
+    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,107 @@
+package coref.replication.replicas.coordinator;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import coref.config.NodeAddress;
+import coref.replication.replicas.BlobFile;
+import coref.replication.replicas.CopyState;
+import coref.replication.replicas.ReplicaNetwork;
+import coref.replication.replicas.ReplicaPlan;
+import coref.store.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds the files of which no copy can be read. It asks every node about each suspect, since a
+ * substitute or a former owner may have it. For the same reason every node that cannot be asked is
+ * named as one that may have it.
+ *
+ * <p>A file stays listed until some node has it intact, or it is no longer needed. The reports say
+ * nothing of that: they are empty after every takeover, restart and move.
+ */
+public final class LostFileFinder {
+  /** A live member that has been silent for less may only be restarting its bookie. */
+  private static final Duration RESTART = Duration.ofSeconds(10);
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final int FILES_PER_CALL = 16;
+
+  private final ReplicaCoordinator coordinator;
+  private final ReplicaNetwork network;
+
+  private volatile Set<Long> listed;
+
+  /** It goes on from the files that an earlier distributor has listed as lost. */
+  public LostFileFinder(ReplicaCoordinator coordinator, ReplicaNetwork network, Set<Long> listed) {
+    this.listed = listed;
+    this.coordinator = coordinator;
+    this.network = network;
+  }
+
+  /** Whether it is worth calling {@link #find}. It asks no node. */
+  public boolean hasSuspects() throws IOException {
+    return !listed.isEmpty() || !coordinator.suspects(Set.of()).isEmpty();
+  }
+
+  /**
+   * Those of the needed blobs that no node has intact. It fails while it is too early to tell.
+   *
+   * @param disks every node that may have a disk, member or not
+   */
+  public List<Storage.UnreadableData> find(
+      Set<Long> needed, ReplicaPlan plan, Set<NodeAddress> disks) throws IOException {
+    Map<Long, BlobFile> suspects = new TreeMap<>();
+    coordinator.suspects(Sets.intersection(listed, needed)).stream()
+        .filter(file -> needed.contains(file.id()))
+        .forEach(file -> suspects.put(file.id(), file));
+    if (suspects.isEmpty()) {
+      listed = Set.of();
+      return List.of();
+    }
+    Map<NodeAddress, Map<Long, CopyState>> answers =
+        network.askAll(disks, TIMEOUT, node -> inspect(node, suspects));
+    List<Storage.UnreadableData> lost = new ArrayList<>();
+    for (long id : suspects.keySet()) {
+      if (answers.values().stream().noneMatch(states -> states.get(id) == CopyState.INTACT)) {
+        Stream<NodeAddress> down =
+            disks.stream()
+                .filter(
+                    it ->
+                        !answers.containsKey(it)
+                            || answers.get(it).get(id) == CopyState.UNREADABLE);
+        lost.add(
+            new Storage.UnreadableData(
+                id, false, down.map(NodeAddress::toString).sorted().toList()));
+      }
+    }
+    for (ReplicaPlan.PlannedNode node : plan.nodes()) {
+      boolean awaited = node.live() && !answers.containsKey(node.address());
+      if (!lost.isEmpty() && awaited && !coordinator.isSilent(node.address(), RESTART)) {
+        throw new IOException("The node %s does not answer".formatted(node.address()));
+      }
+    }
+    listed = lost.stream().map(Storage.UnreadableData::id).collect(toSet());
+    return lost;
+  }
+
+  private Map<Long, CopyState> inspect(NodeAddress node, Map<Long, BlobFile> files)
+      throws IOException {
+    Map<Long, CopyState> states = new HashMap<>();
+    List<Long> held = network.at(node).holding(List.copyOf(files.keySet()));
+    for (List<Long> some : Lists.partition(held, FILES_PER_CALL)) {
+      List<CopyState> found = network.at(node).inspect(some.stream().map(files::get).toList());
+      IntStream.range(0, some.size()).forEach(i -> states.put(some.get(i), found.get(i)));
+    }
+    return states;
+  }
+}

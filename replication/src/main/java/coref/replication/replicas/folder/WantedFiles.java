@@ -1,0 +1,43 @@
+package coref.replication.replicas.folder;
+
+import coref.config.NodeAddress;
+import coref.replication.replicas.BlobFile;
+import coref.replication.replicas.ReplicaOrders;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** The files that a node should hold, by id. Immutable. */
+final class WantedFiles {
+  /** A file, where to get it, and whether the newest snapshot needs it. */
+  record WantedFile(BlobFile file, List<NodeAddress> sources, boolean current) {
+    long id() {
+      return file.id();
+    }
+  }
+
+  private final Long2ObjectOpenHashMap<WantedFile> byId = new Long2ObjectOpenHashMap<>();
+
+  WantedFiles(List<ReplicaOrders.ShardFiles> shards) {
+    for (ReplicaOrders.ShardFiles shard : shards) {
+      // A file that two shards share is current if either needs it now.
+      shard
+          .older()
+          .forEach(it -> byId.putIfAbsent(it.id(), new WantedFile(it, shard.sources(), false)));
+      shard.current().forEach(it -> byId.put(it.id(), new WantedFile(it, shard.sources(), true)));
+    }
+  }
+
+  boolean contains(long id) {
+    return byId.containsKey(id);
+  }
+
+  Optional<WantedFile> get(long id) {
+    return Optional.ofNullable(byId.get(id));
+  }
+
+  Collection<WantedFile> all() {
+    return byId.values();
+  }
+}

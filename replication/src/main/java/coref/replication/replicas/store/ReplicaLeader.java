@@ -1,0 +1,234 @@
+package coref.replication.replicas.store;
+
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import coref.config.NodeAddress;
+import coref.coordination.placement.FormerLayout;
+import coref.coordination.zookeeper.ZooKeeperClients;
+import coref.replication.bookkeeper.LedgerClient;
+import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
+import coref.replication.replicas.ReplicaPlan;
+import coref.replication.replicas.coordinator.ReplicaCoordinator;
+import coref.replication.replicas.coordinator.ReplicaMetadata;
+import coref.replication.replicas.coordinator.TermHistory;
+import coref.replication.replicas.transfer.UnpublishedCopies;
+import coref.store.ThreadPools;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.apache.zookeeper.Op;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leading distributor's thread that keeps the plan, and drives the {@link ReplicaCoordinator}.
+ */
+public final class ReplicaLeader {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaLeader.class);
+  private static final String TERMS = PlanZnode.ROOT + "/terms";
+  private static final long ROUND_MILLIS = 500;
+
+  /** A round calls every node, so a large cluster has fewer. */
+  private static final long MILLIS_PER_NODE = 4;
+
+  /** No disk is replaced, and called whole again, in less time. */
+  private static final Duration SHORT_EPOCH = Duration.ofSeconds(5);
+
+  private final ReplicaStore store;
+  private final BlobRegistry registry;
+  private final LedgerBlobs ledgerBlobs;
+  private final String leaderZnode;
+  private final Supplier<ServingPlan> serving;
+  private final ReplicaCoordinator coordinator;
+  private final LedgerMigration migration;
+  private final Thread thread = ThreadPools.background("replicas").newThread(this::repeat);
+  private final FormerLayout<NodeAddress> formerOwners = new FormerLayout<>();
+  private ServingPlan plannedFor;
+  private Set<NodeAddress> plannedWithout;
+  private volatile ReplicaPlan stored;
+
+  /** The last that was worked out, which may have failed to be stored. */
+  private ReplicaPlan latest;
+
+  /** The highest version that may have been stored. */
+  private long version;
+
+  private boolean migrated;
+  private long lastPublishAt = System.nanoTime();
+
+  /** Stores a first plan, so that tasks can write as soon as it returns. */
+  ReplicaLeader(
+      ReplicaStore store,
+      BlobRegistry registry,
+      LedgerBlobs ledgerBlobs,
+      String leaderZnode,
+      long epoch,
+      Supplier<ServingPlan> serving)
+      throws IOException {
+    this.store = store;
+    this.registry = registry;
+    this.ledgerBlobs = ledgerBlobs;
+    this.leaderZnode = leaderZnode;
+    this.serving = serving;
+    this.migration = new LedgerMigration(ledgerBlobs, registry);
+    createZnodes();
+    byte[] plan = read(PlanZnode.PATH);
+    this.stored = plan.length == 0 ? ReplicaPlan.NONE : ReplicaPlan.fromBytes(plan);
+    this.version = stored.version();
+    this.latest = stored;
+    this.migrated = !stored.hasLedgers();
+    replan(Set.of());
+    long term = new SecureRandom().nextLong() | 1;
+    this.coordinator =
+        new ReplicaCoordinator(store.client().network(), new Metadata(), term, epoch);
+  }
+
+  private void createZnodes() throws IOException {
+    commit();
+    for (String znode : List.of(PlanZnode.ROOT, PlanZnode.PATH, TERMS)) {
+      ZooKeeperClients.call(
+          () -> {
+            LedgerClient.createIfAbsent(store.session(), znode, new byte[0]);
+            return null;
+          });
+    }
+    registry.createFolders();
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  /** A distributor without this thread has to make way for another. */
+  public boolean isAlive() {
+    return thread.isAlive();
+  }
+
+  /** The plan in force. */
+  public ReplicaPlan plan() {
+    return stored;
+  }
+
+  /** Fails if a new file of the snapshot is lost, so that the epoch is built again. */
+  public void beforePublishing(Manifest next) throws IOException {
+    if (System.nanoTime() - lastPublishAt > SHORT_EPOCH.toNanos()) {
+      new UnpublishedCopies(store.client().network(), store.self(), store.plan())
+          .complete(next.segments(), coordinator.published());
+    }
+    lastPublishAt = System.nanoTime();
+  }
+
+  void stop() {
+    thread.interrupt();
+  }
+
+  ReplicaCoordinator coordinator() {
+    return coordinator;
+  }
+
+  private void repeat() {
+    boolean failing = false;
+    try {
+      while (true) {
+        try {
+          round();
+          failing = false;
+        } catch (IOException e) {
+          if (!failing) {
+            LOG.warn("The nodes get no orders about their files for now: {}", e.toString());
+          }
+          failing = true;
+        }
+        Thread.sleep(ROUND_MILLIS + MILLIS_PER_NODE * stored.nodes().size());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void round() throws IOException {
+    Duration timeout = Comparators.max(store.lostAfter(), serving.get().planned().grace());
+    replan(
+        stored.addresses().stream()
+            .filter(it -> coordinator.isSilent(it, timeout))
+            .collect(toSet()));
+    coordinator.round(stored);
+    Optional<LongPredicate> segments = coordinator.segments();
+    if (!migrated && segments.isPresent() && haveAllSwitched()) {
+      migrated = migration.step(segments.get());
+    }
+  }
+
+  /** A node of an earlier release would delete the file of a ledger that is gone. */
+  private boolean haveAllSwitched() {
+    Set<NodeAddress> following = Set.copyOf(coordinator.following());
+    return stored.nodes().stream().allMatch(it -> !it.live() || following.contains(it.address()));
+  }
+
+  private void replan(Set<NodeAddress> silent) throws IOException {
+    ServingPlan now = serving.get();
+    if (now.equals(plannedFor)
+        && silent.equals(plannedWithout)
+        && migrated != stored.hasLedgers()) {
+      return;
+    }
+    latest = now.toReplicaPlan(latest, formerOwners, silent, !migrated);
+    ReplicaPlan next = latest.withVersion(stored.version());
+    if (!next.equals(stored) || version > stored.version()) {
+      next = next.withVersion(++version);
+      commit(Op.setData(PlanZnode.PATH, next.toBytes(), -1));
+      stored = next;
+    }
+    plannedFor = now;
+    plannedWithout = silent;
+  }
+
+  /** One transaction, which fails unless this distributor still leads. */
+  private void commit(Op... writes) throws IOException {
+    ZooKeeperClients.call(
+        () -> store.session().multi(Lists.asList(Op.check(leaderZnode, -1), writes)));
+  }
+
+  private byte[] read(String znode) throws IOException {
+    return ZooKeeperClients.call(() -> store.session().getData(znode, false, null));
+  }
+
+  private final class Metadata implements ReplicaMetadata {
+    @Override
+    public TermHistory beginTerm(long term, long epoch) throws IOException {
+      commit();
+      TermHistory next = TermHistory.fromBytes(read(TERMS)).followedBy(term, epoch);
+      commit(Op.setData(TERMS, next.toBytes(), -1));
+      store.ledgers().confirmDurable(() -> Arrays.equals(read(TERMS), next.toBytes()));
+      return next;
+    }
+
+    @Override
+    public void confirm() throws IOException {
+      store.ledgers().awaitThreeDisks();
+      commit();
+    }
+
+    @Override
+    public Registered registered() throws IOException {
+      List<Long> ledgers = migrated ? List.of() : ledgerBlobs.list();
+      Registered registered = registry.snapshot();
+      registered.pending().addAll(ledgers);
+      return registered;
+    }
+
+    @Override
+    public long purged() throws IOException {
+      return new ZooKeeperPurgeTracker(store::ledgers).collected();
+    }
+  }
+}

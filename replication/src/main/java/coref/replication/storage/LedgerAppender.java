@@ -1,0 +1,245 @@
+package coref.replication.storage;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.config.NodeConfig;
+import coref.replication.bookkeeper.LedgerClient;
+import coref.replication.bookkeeper.LedgerInventory;
+import coref.replication.bookkeeper.StreamPositions;
+import coref.replication.bookkeeper.StreamPositions.StreamState;
+import coref.replication.bookkeeper.naming.LedgerIds;
+import coref.replication.bookkeeper.naming.LedgerZnodes;
+import coref.replication.log.EntryAddress;
+import coref.replication.log.StreamAppender;
+import coref.replication.log.UnpublishedAppends;
+import coref.store.log.Cut;
+import coref.store.log.Cut.StreamPosition;
+import coref.store.log.LogEntry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.apache.bookkeeper.client.api.WriteAdvHandle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's end of the log. One thread commits waiting batches in groups: first to three bookies,
+ * then their position to three of ZooKeeper's voters.
+ *
+ * <p>After any failure the stream is abandoned and a new one begun. Its last group may then be in
+ * the log twice, which is harmless: admitting a mention again changes nothing.
+ */
+final class LedgerAppender implements StreamAppender {
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerAppender.class);
+
+  /** The most bytes in flight. A failure may mean a slow disk, and halves it for a while. */
+  private static final int MAX_GROUP_BYTES = 2 << 20;
+
+  /** Only whole streams are trimmed, so they are kept short. */
+  private static final long STREAM_BYTES = 32 << 20;
+
+  /** Enough for an election, and to replace a silent bookie. A new stream might choose it again. */
+  private static final Duration GROUP_DEADLINE = Duration.ofSeconds(9);
+
+  private static final long IDLE_SECONDS = 10;
+  private static final Duration TRIM_CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  private record PendingAppend(LogEntry batch, CompletableFuture<EntryAddress> done) {
+    int bytes() {
+      return batch.bytes().length;
+    }
+  }
+
+  private final LazyLedgerClient ledgers;
+  private final BlockingQueue<PendingAppend> waiting = new LinkedBlockingQueue<>();
+
+  private final UnpublishedAppends acknowledged = new UnpublishedAppends();
+  private final Thread thread = new Thread(this::run, "appender");
+  private volatile boolean closed;
+  private int groupBytes = MAX_GROUP_BYTES;
+  private long trimCheckedNanos = System.nanoTime();
+  private WriteAdvHandle ledger;
+  private StreamState stream;
+
+  LedgerAppender(LazyLedgerClient ledgers) {
+    this.ledgers = ledgers;
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  @Override
+  public CompletableFuture<EntryAddress> store(LogEntry batch) {
+    PendingAppend append = new PendingAppend(batch, new CompletableFuture<>());
+    waiting.add(append);
+    if (closed) {
+      failWaiting(new IOException("The gateway is stopping"));
+    }
+    return append.done();
+  }
+
+  @Override
+  public void count(EntryAddress stored, int mentions) {
+    acknowledged.add(stored, mentions);
+  }
+
+  @Override
+  public long backlog(Cut published) {
+    return acknowledged.mentionsBeyond(published);
+  }
+
+  private void run() {
+    try {
+      while (!closed) {
+        PendingAppend first = waiting.poll(IDLE_SECONDS, SECONDS);
+        if (first == null) {
+          endStream();
+        } else {
+          commitOrFail(group(first));
+        }
+        forgetTrimmed();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      failWaiting(new IOException("The gateway is stopping"));
+    }
+  }
+
+  private List<PendingAppend> group(PendingAppend first) {
+    List<PendingAppend> group = new ArrayList<>(List.of(first));
+    int bytes = first.bytes();
+    for (PendingAppend next; bytes < groupBytes && (next = waiting.poll()) != null; ) {
+      group.add(next);
+      bytes += next.bytes();
+    }
+    return group;
+  }
+
+  private void commitOrFail(List<PendingAppend> group) {
+    long deadline = System.nanoTime() + GROUP_DEADLINE.toNanos();
+    try {
+
+      if (!tryCommitToOpenStream(group, deadline)) {
+        beginStream(deadline);
+        commit(group, deadline);
+      }
+      groupBytes = Math.min(MAX_GROUP_BYTES, groupBytes + groupBytes / 8 + 1);
+      long entry = stream.position().entries() - group.size();
+      for (PendingAppend append : group) {
+        append.done().complete(new EntryAddress(stream.id(), entry++));
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Could not append to the log: {}", e.toString());
+      endStream();
+      IOException failure = new IOException("Could not write to three nodes: " + e.getMessage(), e);
+      group.forEach(append -> append.done().completeExceptionally(failure));
+      // The queued requests would each wait as long, and their clients do better to try another
+      // gateway.
+      failWaiting(failure);
+    }
+  }
+
+  /** The open stream may have been sealed meanwhile, which is no reason to refuse the group. */
+  private boolean tryCommitToOpenStream(List<PendingAppend> group, long deadline) {
+    if (ledger != null && ledger.getLength() < STREAM_BYTES) {
+      try {
+        commit(group, deadline);
+        return true;
+      } catch (IOException e) {
+        LOG.info("Abandoning stream {}: {}", stream.id(), e.toString());
+        groupBytes = Math.max(groupBytes / 2, 64 << 10);
+      }
+    }
+    endStream();
+    return false;
+  }
+
+  private void commit(List<PendingAppend> group, long deadline) throws IOException {
+    long entries = stream.position().entries();
+    long mentions = stream.position().mentions();
+    boolean isFirst = entries == 0;
+    List<CompletableFuture<Long>> writes = new ArrayList<>();
+    for (PendingAppend append : group) {
+      writes.add(ledger.writeAsync(entries++, LedgerIngestLog.encode(append.batch())));
+      mentions += append.batch().mentions();
+    }
+    for (CompletableFuture<Long> write : writes) {
+      await(write, deadline);
+    }
+    LedgerClient client = ledgers.get();
+    StreamPositions.Advance advance =
+        await(client.streams().advance(stream, new StreamPosition(entries, mentions)), deadline);
+    stream = advance.stream();
+    client.confirmDurable(
+        advance.barrier(),
+        () ->
+            await(client.streams().read(stream.id()), deadline)
+                    .filter(found -> found.position().equals(stream.position()))
+                    .isPresent()
+                && (!isFirst || LedgerZnodes.exists(client.zooKeeper(), stream.id())));
+  }
+
+  private void beginStream(long deadline) throws IOException {
+    if (System.nanoTime() - deadline > 0) {
+      throw new IOException("they did not answer in time");
+    }
+    int bookies = await(new LedgerInventory(ledgers.get()).writable(), deadline).size();
+    if (bookies < NodeConfig.REPLICATION_FACTOR) {
+      throw new IOException("only %d take writes".formatted(bookies));
+    }
+    // Or else each retry of a request that cannot be acknowledged would add to the log.
+    ledgers.get().awaitThreeDisks();
+    // The znode comes first, so a ledger without one is garbage.
+    stream = await(ledgers.get().streams().create(LedgerIds.newStream()), deadline);
+    ledger = await(ledgers.get().create(stream.id()), deadline);
+  }
+
+  /** Lets the stream be trimmed without delay. Nothing depends on that, so nothing is awaited. */
+  private void endStream() {
+    if (ledger == null) {
+      return;
+    }
+    try {
+      var unusedClose = ledger.closeAsync();
+      ledger = null;
+      ledgers.get().streams().trySeal(stream);
+    } catch (IOException e) {
+      LOG.debug("Could not seal a stream", e);
+    }
+  }
+
+  /** The gateway may have missed every epoch whose cut had all of such a stream. */
+  private void forgetTrimmed() {
+    if (System.nanoTime() - trimCheckedNanos < TRIM_CHECK_INTERVAL.toNanos()) {
+      return;
+    }
+    trimCheckedNanos = System.nanoTime();
+    try {
+      for (long id : acknowledged.streams()) {
+        ledgers.get().streams().ifTrimmed(id, () -> acknowledged.forget(id));
+      }
+    } catch (IOException e) {
+      LOG.debug("Could not look for trimmed streams", e);
+    }
+  }
+
+  private static <T> T await(CompletableFuture<T> future, long deadline) throws IOException {
+    return LedgerClient.await(future, Duration.ofNanos(deadline - System.nanoTime()));
+  }
+
+  private void failWaiting(IOException failure) {
+    for (PendingAppend append; (append = waiting.poll()) != null; ) {
+      append.done().completeExceptionally(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+}

@@ -1,0 +1,92 @@
+package coref.replication.storage;
+
+import com.google.common.primitives.Ints;
+import coref.coordination.zookeeper.ZooKeeperClients;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.model.tuning.Tuning;
+import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.OperatorRequests;
+import java.io.IOException;
+import java.util.Optional;
+import org.apache.zookeeper.data.Stat;
+
+/** A count of requests is the version of its znode. */
+record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest)
+    implements OperatorRequests {
+  private static final String BACKUPS = "/coref/backups";
+
+  @Override
+  public DataLoss.SalvageConsent consent() throws IOException {
+    Optional<byte[]> stored = znodes.read(EpochPointerState.CONSENT);
+    return stored.isEmpty()
+        ? DataLoss.SalvageConsent.NONE
+        : DataLoss.SalvageConsent.fromBytes(stored.get());
+  }
+
+  @Override
+  public void consent(DataLoss.SalvageConsent consent) throws IOException {
+    znodes.writeDurably(EpochPointerState.CONSENT, consent.toBytes());
+  }
+
+  @Override
+  public byte[] backups() throws IOException {
+    return znodes.read(BACKUPS).orElse(new byte[0]);
+  }
+
+  @Override
+  public boolean replaceBackups(byte[] expected, byte[] next) throws IOException {
+    return znodes.replaceDurably(BACKUPS, expected, next);
+  }
+
+  @Override
+  public void requestRefit() throws IOException {
+    latest.read();
+    znodes.writeDurably(EpochPointerState.REFITS, new byte[0]);
+  }
+
+  /** It may lag, which only puts a refit off until the next call. */
+  @Override
+  public long refitRequests() throws IOException {
+    Stat refits =
+        ZooKeeperClients.call(
+            () -> znodes.curator().checkExists().forPath(EpochPointerState.REFITS));
+    return refits == null ? 0 : refits.getVersion();
+  }
+
+  @Override
+  public void requestTuning(Tuning tuning) throws IOException {
+    latest.read();
+    znodes.writeDurably(EpochPointerState.TUNING, tuning.writeTo(new ByteWriter()).toBytes());
+  }
+
+  @Override
+  public Optional<Tuning> tuning() throws IOException {
+    return znodes.read(EpochPointerState.TUNING).map(bytes -> Tuning.read(new ByteReader(bytes)));
+  }
+
+  @Override
+  public void requestRetry() throws IOException {
+    latest.read();
+    znodes.writeDurably(EpochPointerState.RETRIES, new byte[0]);
+  }
+
+  /** The first request creates the znode, and each later one raises its version. */
+  @Override
+  public long retryRequests() throws IOException {
+    Stat retries =
+        ZooKeeperClients.call(
+            () -> znodes.curator().checkExists().forPath(EpochPointerState.RETRIES));
+    return retries == null ? 0 : retries.getVersion() + 1;
+  }
+
+  @Override
+  public void requestShards(int shards) throws IOException {
+    znodes.writeDurably(EpochPointerState.REQUESTED_SHARDS, Ints.toByteArray(shards));
+  }
+
+  @Override
+  public int requestedShards() throws IOException {
+    return znodes.read(EpochPointerState.REQUESTED_SHARDS).map(Ints::fromByteArray).orElse(0);
+  }
+}

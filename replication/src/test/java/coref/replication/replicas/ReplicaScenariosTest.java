@@ -1,0 +1,353 @@
+package coref.replication.replicas;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import coref.config.NodeAddress;
+import coref.replication.bookkeeper.naming.LedgerIds;
+import coref.replication.replicas.coordinator.LostFileFinder;
+import coref.replication.replicas.transfer.ReplicaReader;
+import coref.replication.replicas.transfer.ReplicaWriter;
+import coref.replication.replicas.transfer.UnpublishedCopies;
+import coref.store.BlobStore;
+import coref.store.DiskReserve;
+import coref.store.Storage;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Single faults in a {@link ReplicaSimulation}, for what its invariant does not cover. */
+final class ReplicaScenariosTest {
+  private static final int BYTES = 2 * ReplicaPeer.CHUNK_BYTES + 1;
+
+  @TempDir Path folder;
+  private ReplicaSimulation cluster;
+  private List<SimulatedNode> owners;
+  private Segment segment;
+  private BlobFile file;
+  private LostFileFinder finder;
+
+  @BeforeEach
+  void publishOneSegment() throws IOException {
+    cluster = new ReplicaSimulation(folder, 1, ReplicaSimulation.PlantedBug.NONE);
+    owners = cluster.nodes.subList(0, 3);
+    cluster.planFor(owners);
+    segment = cluster.writeSegment(cluster.leader, 1, 0, BYTES);
+    file = BlobFile.of(segment);
+    cluster.publish(cluster.leader, List.of(segment));
+    cluster.settle();
+    cluster.allowLosses();
+    finder = new LostFileFinder(cluster.leader.coordinator, cluster.network, Set.of());
+  }
+
+  @Test
+  void copiesThatAreAllDamagedInDifferentPlacesMendEachOther() throws IOException {
+    for (int i = 0; i < 3; i++) {
+      owners.get(i).rot(file.id(), i * 400_000);
+    }
+    cluster.settle();
+    assertThat(intactCopies()).isEqualTo(owners);
+  }
+
+  @Test
+  void soDoTheLastTwo() throws IOException {
+    owners.get(0).rot(file.id(), 0);
+    owners.get(0).rot(file.id(), 900_000);
+    owners.get(1).rot(file.id(), 500_000);
+    owners.get(2).restore(SimulatedNode.Image.EMPTY);
+    cluster.settle();
+    assertThat(intactCopies()).isEqualTo(owners);
+  }
+
+  /** Each bookie has the entries from when it joined the ledger until it was replaced. */
+  @Test
+  void soDoThePartsOfALedgerWhoseBookiesWereReplacedWhileItWasWritten() throws IOException {
+    byte[] whole = Files.readAllBytes(owners.get(0).pathOf(file.id()));
+    int[] starts = {0, 256 << 10, 768 << 10, BYTES};
+    for (int node = 0; node < 6; node++) {
+      byte[] part = Arrays.copyOf(whole, starts[node / 2 + 1]);
+      Arrays.fill(part, 0, starts[node / 2], (byte) 0);
+      Files.write(cluster.nodes.get(node).pathOf(file.id()), part);
+    }
+    cluster.settle();
+
+    assertThat(intactCopies()).isEqualTo(owners);
+  }
+
+  @Test
+  void aReaderPassesOverADamagedCopyAndGetsItRepaired() throws IOException {
+    owners.get(0).rot(file.id(), 7);
+    owners.get(1).reachable = false;
+    Path target = folder.resolve("fetched");
+
+    new ReplicaReader(cluster.network).fetch(file, addresses(owners), target);
+    assertThat(file.isAt(target)).isTrue();
+    cluster.passes(cluster.leader, 1);
+    assertThat(intactCopies()).isEqualTo(owners);
+  }
+
+  @Test
+  void theOwnersOfOneHalfRepairASharedFileFromThoseOfTheOther() throws IOException {
+    long key = SimulatedTree.SHARDING.firstKey(1);
+    List<SimulatedNode> others = cluster.nodes.subList(3, 6);
+    cluster.planOwners(List.of(addresses(owners), addresses(others), addresses(others)));
+    cluster.publish(cluster.leader, List.of(segment, segment.forKeys(key, key)));
+    cluster.settle();
+    assertThat(intactCopies()).isEqualTo(cluster.nodes);
+
+    for (SimulatedNode owner : owners) {
+      owner.restore(SimulatedNode.Image.EMPTY);
+    }
+    cluster.settle();
+    assertThat(intactCopies()).isEqualTo(cluster.nodes);
+
+    cluster.publish(cluster.leader, List.of(segment.forKeys(key, key)));
+    cluster.settle();
+    assertThat(intactCopies()).as("while the epoch before is retained").isEqualTo(cluster.nodes);
+    cluster.publish(cluster.leader, List.of(segment.forKeys(key, key)));
+    cluster.settle();
+    assertThat(intactCopies()).isEqualTo(others);
+  }
+
+  @Test
+  void aRelayAsksTheOwnersOnlyOnce() throws IOException {
+    NodeAddress relay = cluster.nodes.get(5).address;
+    for (String name : List.of("first", "second")) {
+      Path target = folder.resolve(name);
+      assertThat(
+              new ReplicaReader(cluster.network)
+                  .fetchThrough(relay, file, addresses(owners), target))
+          .isTrue();
+      assertThat(file.isAt(target)).isTrue();
+      owners.forEach(node -> node.reachable = false);
+    }
+  }
+
+  @Test
+  void theLastDamagedCopyIsKeptThroughAMoveAndIsListedAsLost() throws IOException {
+    owners.get(0).rot(file.id(), 7);
+    owners.get(1).restore(SimulatedNode.Image.EMPTY);
+    owners.get(2).reachable = false;
+    cluster.planFor(cluster.nodes.subList(3, 6));
+    cluster.passes(cluster.leader, 4);
+
+    assertThat(owners.get(0).held()).containsExactly(file.id());
+    assertThat(lost())
+        .containsExactly(new Storage.UnreadableData(file.id(), false, List.of("host2:1")));
+
+    cluster.settle();
+    assertThat(lost()).isEmpty();
+    assertThat(intactCopies()).isEqualTo(cluster.nodes.subList(3, 6));
+  }
+
+  @Test
+  void aFileIsListedAsLostAlsoWhenNoOwnerCanReportIt() throws IOException {
+    owners.forEach(node -> node.reachable = false);
+    cluster.round(cluster.leader);
+    assertThatThrownBy(this::lost)
+        .as("they may only be restarting")
+        .hasMessageContaining("does not answer");
+
+    cluster.passes(cluster.leader, 1);
+    assertThat(lost()).singleElement().satisfies(it -> assertThat(it.downNodes()).hasSize(3));
+  }
+
+  @Test
+  void aLostFileStaysListedWhileItsOwnersRestartAndAnotherDistributorTakesOver()
+      throws IOException {
+    for (SimulatedNode owner : owners) {
+      owner.restore(SimulatedNode.Image.EMPTY);
+    }
+    cluster.passes(cluster.leader, 2);
+    assertThat(lost()).hasSize(1);
+
+    for (SimulatedNode owner : owners) {
+      owner.restart();
+    }
+    cluster.round(cluster.leader);
+    assertThat(finder.hasSuspects()).isTrue();
+    assertThat(lost()).hasSize(1);
+
+    cluster.takeOver();
+    finder = new LostFileFinder(cluster.leader.coordinator, cluster.network, Set.of(file.id()));
+    assertThatThrownBy(this::lost).hasMessageContaining("yet to be read");
+    cluster.updateCatalogue(cluster.leader);
+    cluster.round(cluster.leader);
+    assertThat(lost()).hasSize(1);
+  }
+
+  @Test
+  void anEmptiedNodeHasNotCaughtUpBeforeItHasTheNewestEpoch() throws IOException {
+    cluster.publish(
+        cluster.leader, List.of(segment, cluster.writeSegment(cluster.leader, 2, 0, 1)));
+    SimulatedNode emptied = owners.get(0);
+    cluster.allowLosses();
+    emptied.restore(SimulatedNode.Image.EMPTY);
+
+    cluster.round(cluster.leader);
+    cluster.reconcile(emptied);
+    assertThat(emptied.held()).hasSize(1);
+    assertThat(emptied.replica.hasCaughtUp()).isFalse();
+
+    cluster.passes(cluster.leader, 1);
+    assertThat(emptied.replica.hasCaughtUp()).isTrue();
+  }
+
+  @Test
+  void aFileOfAnOlderSnapshotCountsAsLackingUntilItsFormerOwnersHaveHadTimeToReportIt()
+      throws IOException {
+    cluster.publish(cluster.leader, List.of());
+    cluster.planFor(cluster.nodes.subList(3, 6));
+    cluster.passes(cluster.leader, 1);
+    SimulatedNode owner = cluster.nodes.get(3);
+    assertThat(owner.held()).isEmpty();
+    assertThat(owner.replica.summary().lacking()).isOne();
+
+    owners.forEach(node -> node.reachable = false);
+    cluster.passes(cluster.leader, 4);
+    assertThat(owner.replica.summary().lacking()).as("once nobody has it").isZero();
+  }
+
+  @Test
+  void anEpochsNewFilesGetTheirCopiesBackBeforeItIsPublishedOrElseItFails() throws IOException {
+    List<List<Segment>> next = List.of(List.of(cluster.writeSegment(cluster.leader, 2, 0, 9)));
+    file = BlobFile.of(next.get(0).get(0));
+    cluster.allowLosses();
+    for (SimulatedNode owner : owners.subList(0, 2)) {
+      owner.restore(SimulatedNode.Image.EMPTY);
+    }
+    unpublishedCopies().complete(next, 1);
+    assertThat(intactCopies()).isEqualTo(owners);
+
+    owners.get(0).reachable = false;
+    unpublishedCopies().complete(next, 1);
+    assertThat(intactCopies()).as("with an owner that is only silent").isEqualTo(owners);
+
+    for (SimulatedNode owner : owners) {
+      owner.restore(SimulatedNode.Image.EMPTY);
+    }
+    assertThatThrownBy(() -> unpublishedCopies().complete(next, 1))
+        .isInstanceOf(BlobStore.UnreadableBlobException.class);
+  }
+
+  private UnpublishedCopies unpublishedCopies() {
+    return new UnpublishedCopies(cluster.network, owners.get(0).address, cluster.tree.plan);
+  }
+
+  @Test
+  void aPurgeWaitsForWhatAnAbortedRestoreLeftOnANodeThatWasAway() throws IOException {
+    var unused = cluster.writeSegment(cluster.leader, 100_000, 0, 1);
+    cluster.allowLosses();
+    SimulatedNode away = owners.get(0);
+    away.reachable = false;
+    cluster.discardAttempts(cluster.leader);
+    away.reachable = true;
+    cluster.tree.purged = 1;
+    assertThat(owners.get(1).replica.isCleanOf(1)).as("by orders from before the purge").isFalse();
+    cluster.passes(cluster.leader, 1);
+    assertThat(owners.get(1).replica.isCleanOf(1)).isTrue();
+    assertThat(away.replica.isCleanOf(1)).isFalse();
+
+    cluster.passes(cluster.leader, 1);
+    assertThat(cluster.leader.coordinator.takeDiscardRequest()).isTrue();
+    cluster.discardAttempts(cluster.leader);
+    assertThat(away.replica.isCleanOf(1)).isTrue();
+    assertThat(away.held()).containsExactly(file.id());
+  }
+
+  @Test
+  void aLateWriterCannotStoreAFileOfAPurgedEpoch() throws IOException {
+    cluster.nodes.forEach(node -> node.replica.refuseBefore(2));
+
+    assertThatThrownBy(() -> cluster.writeSegment(cluster.leader, 1, 0, BYTES))
+        .hasMessageContaining("purged");
+    assertThat(owners.get(0).held()).containsExactly(file.id());
+    assertThat(owners.get(0).files.resolveSibling("incoming")).isEmptyDirectory();
+  }
+
+  @Test
+  void fullDisksGetSubstitutesUntilThereAreNone() throws IOException {
+    owners.forEach(node -> node.full = true);
+    file = BlobFile.of(cluster.writeSegment(cluster.leader, 2, 0, 1));
+    assertThat(intactCopies()).isEqualTo(cluster.nodes.subList(3, 6));
+
+    cluster.nodes.get(3).full = true;
+    assertThatThrownBy(() -> cluster.writeSegment(cluster.leader, 2, 0, 1))
+        .matches(DiskReserve::isLackOfSpace);
+  }
+
+  @Test
+  void anOwnerWhoseDiskHangsGetsASubstituteInItsZone() throws IOException {
+    CompletableFuture<Void> thawed = new CompletableFuture<>();
+    owners.get(1).beforeSync = path -> thawed.thenApply(any -> true).join();
+    List<ReplicaPlan.PlannedNode> zoned =
+        IntStream.range(0, 6)
+            .mapToObj(
+                i ->
+                    new ReplicaPlan.PlannedNode(
+                        cluster.nodes.get(i).address, "zone" + i % 3, true, false))
+            .toList();
+    ReplicaPlan plan = new ReplicaPlan(1, zoned, List.of(addresses(owners)), false);
+    Path path = Files.write(folder.resolve("new"), new byte[1]);
+    List<Thread> copies = new CopyOnWriteArrayList<>();
+    Executor threads =
+        task -> {
+          Thread thread = new Thread(task);
+          thread.start();
+          copies.add(thread);
+        };
+    // Time passes only once the other two have answered, and the writer has had to wait.
+    AtomicLong readings = new AtomicLong();
+    LongSupplier clock =
+        () ->
+            copies.stream().filter(it -> !it.isAlive()).count() >= 2
+                    && readings.incrementAndGet() > 8
+                ? SECONDS.toNanos(5)
+                : 0;
+    ReplicaWriter writer =
+        new ReplicaWriter(
+            new ReplicaNetwork(cluster.network.peers(), threads, clock), owners.get(0).address);
+    try {
+      assertThat(writer.store(BlobFile.of(LedgerIds.blob(2, 99), path), path, plan, 0))
+          .extracting(NodeAddress::host)
+          .containsExactlyInAnyOrder("host0", "host2", "host4");
+    } finally {
+      thawed.complete(null);
+      copies.forEach(Uninterruptibles::joinUninterruptibly);
+    }
+  }
+
+  private List<Storage.UnreadableData> lost() throws IOException {
+    return finder.find(Set.of(file.id()), cluster.tree.plan, Set.copyOf(addresses(cluster.nodes)));
+  }
+
+  private List<SimulatedNode> intactCopies() throws IOException {
+    List<SimulatedNode> holders = new ArrayList<>();
+    for (SimulatedNode node : cluster.nodes) {
+      if (node.held().contains(file.id()) && file.isAt(node.pathOf(file.id()))) {
+        holders.add(node);
+      }
+    }
+    return holders;
+  }
+
+  private static List<NodeAddress> addresses(List<SimulatedNode> nodes) {
+    return nodes.stream().map(node -> node.address).toList();
+  }
+}

@@ -1,0 +1,78 @@
+package coref.replication.replicas.store;
+
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.config.NodeAddress;
+import coref.coordination.placement.FormerLayout;
+import coref.coordination.placement.PlacementController;
+import coref.coordination.zookeeper.ClusterMember;
+import coref.coordination.zookeeper.ClusterMembers;
+import coref.replication.replicas.ReplicaPlan;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ServingPlanTest {
+  private static final List<ClusterMember> MEMBERS =
+      IntStream.range(0, 8)
+          .mapToObj(i -> new ClusterMember("n" + i, new NodeAddress("n" + i, 1), "", true, false))
+          .toList();
+
+  @Test
+  void aMemberWhoseStoreStaysDownOwnsNothing() {
+    assertThat(ownersWithSilent(1)).hasSize(7).doesNotContain(MEMBERS.get(0).address());
+  }
+
+  @Test
+  void aDistributorThatReachesFewNodesDoesNotGiveThemEverything() {
+    assertThat(ownersWithSilent(5)).hasSize(8);
+  }
+
+  @Test
+  void ownersThatReturnGetTheirShardsBackAndAwaitedOnesKeepThem() {
+    List<List<String>> servers =
+        IntStream.range(0, 64).mapToObj(i -> List.of("n" + i % 8, "n" + (i + 1) % 8)).toList();
+    Set<String> ids = MEMBERS.stream().map(ClusterMember::id).collect(toSet());
+    ServingPlan all =
+        new ServingPlan(
+            new ClusterMembers(MEMBERS, List.of()),
+            new PlacementController.PlannedServers(servers, ids));
+    FormerLayout<NodeAddress> former = new FormerLayout<>();
+    ReplicaPlan before = all.toReplicaPlan(ReplicaPlan.NONE, former, Set.of(), false);
+    ReplicaPlan plan = before;
+    for (int silent : List.of(1, 3, 2, 0)) {
+      plan =
+          all.toReplicaPlan(
+              plan,
+              former,
+              MEMBERS.stream().limit(silent).map(ClusterMember::address).collect(toSet()),
+              false);
+    }
+    assertThat(plan.owners()).isEqualTo(before.owners());
+
+    ServingPlan awaitingOne =
+        new ServingPlan(
+            new ClusterMembers(MEMBERS.subList(1, 8), List.of()),
+            new PlacementController.PlannedServers(
+                servers, ids, MEMBERS.subList(0, 1), Duration.ofMinutes(1)));
+    assertThat(awaitingOne.toReplicaPlan(plan, former, Set.of(), false).owners())
+        .isEqualTo(before.owners());
+  }
+
+  private static Set<NodeAddress> ownersWithSilent(int count) {
+    List<List<String>> servers =
+        IntStream.range(0, 8).mapToObj(i -> List.of("n" + i, "n" + (i + 1) % 8)).toList();
+    Set<String> ids = MEMBERS.stream().map(ClusterMember::id).collect(toSet());
+    Set<NodeAddress> silent =
+        MEMBERS.stream().limit(count).map(ClusterMember::address).collect(toSet());
+    return new ServingPlan(
+            new ClusterMembers(MEMBERS, List.of()),
+            new PlacementController.PlannedServers(servers, ids))
+        .toReplicaPlan(ReplicaPlan.NONE, new FormerLayout<>(), silent, false).owners().stream()
+            .flatMap(List::stream)
+            .collect(toSet());
+  }
+}

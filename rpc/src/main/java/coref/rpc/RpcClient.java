@@ -1,0 +1,207 @@
+package coref.rpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
+import coref.config.ClusterSecret;
+import coref.config.NodeConfig;
+import coref.rpc.RpcConnection.Frame;
+import coref.rpc.tls.NodeTls;
+import io.vertx.core.net.NetClient;
+import io.vertx.core.net.NetClientOptions;
+import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.TrustOptions;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLHandshakeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Calls other nodes. A call may take as long as it needs, but fails soon after its peer falls
+ * silent. The next call connects anew.
+ */
+public final class RpcClient {
+  private static final Logger LOG = LoggerFactory.getLogger(RpcClient.class);
+  private static final Duration TICK = Duration.ofMillis(250);
+  private static final int PING_AT_TICK = 4;
+  private static final int CONNECT_MILLIS = 2000;
+
+  /** Where a peer listens. */
+  public record PeerAddress(String host, int port) {}
+
+  private final EventLoop loop;
+  private final ClusterSecret secret;
+  private final NetClient client;
+  private final long maxSilentTicks;
+  private final RateLimiter warnings = RateLimiter.create(1 / 60.0);
+  private final Map<PeerAddress, PeerSession> connections = new HashMap<>();
+
+  /**
+   * @param maxSilence how long a peer may leave calls and a ping unanswered
+   * @param maxIdle when an unused connection is closed; zero to keep it
+   */
+  public RpcClient(EventLoop loop, NodeConfig node, Duration maxSilence, Duration maxIdle)
+      throws IOException {
+    this.loop = loop;
+    this.secret = node.secret();
+    maxSilentTicks = maxSilence.dividedBy(TICK);
+    NetClientOptions options =
+        new NetClientOptions().setConnectTimeout(CONNECT_MILLIS * node.timeoutFactor());
+    options.setIdleTimeout((int) maxIdle.toSeconds());
+    Optional<NodeTls> tls = NodeTls.of(node);
+    if (tls.isPresent()) {
+      options.setSsl(true).setHostnameVerificationAlgorithm("");
+      options.setSslEngineOptions(RpcConnection.tlsEngine());
+      options.setTrustOptions(TrustOptions.wrap(tls.get().trustManagers()));
+    }
+    client = loop.vertx().createNetClient(options);
+  }
+
+  /** Completes on the event loop. */
+  public CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod call, byte[] payload) {
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    loop.runInlineOrSchedule(
+        () -> {
+          PeerSession connection = connections.computeIfAbsent(peer, PeerSession::new);
+          connection.call(call, payload, reply);
+          connection.open();
+        });
+    return reply;
+  }
+
+  /** Used on the event loop only. */
+  private final class PeerSession {
+    private final PeerAddress peer;
+    private final Map<Integer, CompletableFuture<byte[]>> unanswered = new HashMap<>();
+    private final List<Frame> unsent = new ArrayList<>();
+    private boolean opened;
+    private boolean ticking;
+    private NetSocket socket;
+    private RpcConnection trusted;
+    private int lastId;
+
+    /** Counted in ticks, not time: a pause of this process is not held against the peer. */
+    private int silence;
+
+    PeerSession(PeerAddress peer) {
+      this.peer = peer;
+    }
+
+    void open() {
+      if (!opened) {
+        opened = true;
+        client.connect(peer.port, peer.host).onComplete(this::greet, this::failToConnect);
+      }
+    }
+
+    private void failToConnect(Throwable failure) {
+      fail(
+          failure instanceof SSLHandshakeException
+              ? refused(Throwables.getRootCause(failure).toString())
+              : "cannot be reached");
+    }
+
+    /** Logged here, since a caller takes it for one more node that is down. */
+    private String refused(String reason) {
+      if (equals(connections.get(peer)) && warnings.tryAcquire()) {
+        LOG.warn(
+            "The handshake with {}:{} failed: {}. If that goes on, check that both nodes have the"
+                + " same secret and node-tls settings, and that no certificate has expired",
+            peer.host,
+            peer.port,
+            reason);
+      }
+      return "failed the handshake: " + reason;
+    }
+
+    private void greet(NetSocket connected) {
+      if (!equals(connections.get(peer))) {
+        connected.close(); // Its calls have failed meanwhile.
+        return;
+      }
+      silence = 0;
+      socket = connected;
+      socket.closeHandler(closed -> fail(trusted == null ? refused("it hung up") : "hung up"));
+      RpcConnection rpcConnection = new RpcConnection(loop, socket, secret);
+      rpcConnection.handshakeAsClient(
+          peer.host + ":" + peer.port,
+          () -> {
+            silence = 0;
+            trusted = rpcConnection;
+            rpcConnection.onBytes(() -> silence = 0);
+            rpcConnection.receive(this::received);
+            unsent.forEach(rpcConnection::send);
+            unsent.clear();
+          });
+    }
+
+    void call(RpcMethod call, byte[] payload, CompletableFuture<byte[]> reply) {
+      Frame frame = new Frame(++lastId, call.code, payload);
+      unanswered.put(frame.id(), reply);
+      scheduleTick();
+      if (trusted == null) {
+        unsent.add(frame);
+      } else {
+        trusted.send(frame);
+      }
+    }
+
+    private void received(Frame frame) {
+      CompletableFuture<byte[]> reply = unanswered.remove(frame.id());
+      if (reply == null) {
+        return;
+      }
+      if (frame.code() == RpcConnection.DONE) {
+        reply.complete(frame.payload());
+      } else if (frame.code() == RpcConnection.BUSY) {
+        reply.completeExceptionally(new BusyException());
+      } else {
+        reply.completeExceptionally(failure("failed: " + new String(frame.payload(), UTF_8)));
+      }
+    }
+
+    private void scheduleTick() {
+      if (!ticking) {
+        ticking = true;
+        loop.vertx().setTimer(TICK.toMillis(), timer -> tick());
+      }
+    }
+
+    private void tick() {
+      ticking = false;
+      if (unanswered.isEmpty()) {
+        return;
+      }
+      if (++silence >= maxSilentTicks) {
+        fail("is silent");
+        return;
+      }
+      if (silence == PING_AT_TICK) {
+        call(RpcMethod.PING, new byte[0], new CompletableFuture<>());
+      }
+      scheduleTick();
+    }
+
+    private void fail(String how) {
+      if (connections.remove(peer, this)) {
+        if (socket != null) {
+          socket.close();
+        }
+        unanswered.values().forEach(reply -> reply.completeExceptionally(failure(how)));
+        unanswered.clear();
+      }
+    }
+
+    private IOException failure(String how) {
+      return new IOException("the server at " + peer.host + ":" + peer.port + " " + how);
+    }
+  }
+}

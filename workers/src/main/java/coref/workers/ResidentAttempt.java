@@ -1,0 +1,264 @@
+package coref.workers;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import coref.dataflow.Counters;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteWriter;
+import coref.rpc.RpcClient.PeerAddress;
+import coref.rpc.RpcMethod;
+import coref.rpc.Scheduler;
+import coref.store.snapshot.EpochReport.StageReport;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.worker.EpochWorkers;
+import coref.workers.AttemptFailedException.Reason;
+import coref.workers.protocol.ExchangeSettings;
+import coref.workers.protocol.Failure;
+import coref.workers.protocol.ObjectCodec;
+import coref.workers.protocol.Outcome;
+import coref.workers.protocol.OutcomeCollector;
+import coref.workers.protocol.View;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The distributor's side of one attempt at an epoch. A stage is one call to each row of the grid,
+ * and the answers are its barrier.
+ *
+ * <p>There is one remedy for every fault. The node leaves the view, and each of its shards goes to
+ * its other holder. Then the stages so far are ordered again: the moved shards run them, and all
+ * others only send the moved ones what they sent before.
+ */
+final class ResidentAttempt implements EpochWorkers {
+  private static final Logger LOG = LoggerFactory.getLogger(ResidentAttempt.class);
+
+  private record PastStage(byte[] code, long digest, StageReport report) {}
+
+  private final long id;
+  private final WorkerRegistry registry;
+  private final Scheduler scheduler;
+  private final ShardRunners runners;
+  private final Manifest base;
+  private final ExchangeSettings settings;
+  private final StragglerPolicy stragglers;
+  private final List<PastStage> past = new ArrayList<>();
+  private BitSet mailed = new BitSet();
+  private long bytesSent;
+  private View view;
+  private boolean viewChanged = true;
+
+  ResidentAttempt(
+      WorkerRegistry registry, ShardRunners runners, Manifest base, ExchangeSettings settings) {
+    this.registry = registry;
+    this.scheduler = registry.scheduler;
+    this.runners = runners;
+    this.base = base;
+    this.settings = settings;
+    stragglers = new StragglerPolicy(registry.drops, runners.nodes().size());
+    id = registry.open(runners.nodes());
+  }
+
+  @Override
+  public Sharding sharding() {
+    return base.sharding();
+  }
+
+  @Override
+  public Counters run(Stage stage) {
+    long began = scheduler.nanoTime();
+    byte[] code = encode(stage);
+    StageFailures failures = new StageFailures(registry, runners, stage.name());
+    while (true) {
+      Outcome outcome = viewChanged ? announce() : new Outcome();
+      boolean announced = !outcome.failed();
+      if (announced && viewChanged) {
+        outcome = catchUp();
+      }
+      if (!outcome.failed()) {
+        BitSet busy = stage.needsMail() ? nodesWithMail() : allNodes();
+        outcome = order(past.size(), code, busy, new BitSet(), stragglers.patienceMillis());
+      }
+      if (!outcome.failed()) {
+        return finish(stage, code, outcome, began);
+      }
+      // Even if every node stays, a new view ends the orders that are under way.
+      viewChanged = true;
+      if (outcome.failure.kind() == Failure.Kind.SLOW) {
+        removeAsSlow(view.nodes.get(outcome.failure.node()));
+      } else {
+        remove(failures.judge(view, outcome.failure, announced));
+      }
+    }
+  }
+
+  /** A worker has to know whether a stage waits before it has deserialized it. */
+  private static byte[] encode(Stage stage) {
+    return new ByteWriter()
+        .varint(stage.waitsForStorage() ? 1 : 0)
+        .bytes(ObjectCodec.write(stage))
+        .toBytes();
+  }
+
+  private Counters finish(Stage stage, byte[] code, Outcome outcome, long began) {
+    if (outcome.bytesReceived != bytesSent) {
+      String message = "it got %d bytes of mail, of %d".formatted(outcome.bytesReceived, bytesSent);
+      throw new AttemptFailedException(stage.name(), Reason.MACHINES, message, null);
+    }
+    mailed = outcome.mailed;
+    bytesSent = outcome.bytesSent;
+    past.add(new PastStage(code, outcome.digest, report(stage, outcome, began)));
+    IntFunction<String> runnerOf = shard -> registry.nameOf(runners.runner(shard));
+    outcome.times.log(stage.name(), scheduler.since(began).toMillis(), runnerOf);
+    if (!stage.waitsForStorage()) {
+      registry.speeds.record(outcome.times, runnerOf);
+    }
+    stragglers.afterStage(view, outcome).ifPresent(this::removeAsSlow);
+    return outcome.counters();
+  }
+
+  private void removeAsSlow(PeerAddress node) {
+    stragglers.onMove();
+    if (runners.isReplaceable(node)) {
+      LOG.warn("{} is slow, and leaves in stage {}", registry.nameOf(node), past.size());
+      registry.drops.onSlow(node);
+      registry.speeds.recordStarved(registry.nameOf(node));
+      remove(List.of(node));
+    }
+  }
+
+  private void remove(Collection<PeerAddress> nodes) {
+    runners.remove(nodes);
+    nodes.forEach(node -> registry.leave(id, node));
+    viewChanged = true;
+  }
+
+  /** Brings the moved shards up to the present stage. */
+  private Outcome catchUp() {
+    long began = scheduler.nanoTime();
+    BitSet moved = runners.moved;
+    Outcome outcome = new Outcome();
+    for (int number = 0; number < past.size() && !moved.isEmpty() && !outcome.failed(); number++) {
+      PastStage stage = past.get(number);
+      outcome = order(number, stage.code, allNodes(), moved, 0);
+      if (!outcome.failed() && outcome.digest != stage.digest) {
+        String message = "two runs on shards " + moved + " differ in their output";
+        throw new AttemptFailedException(stage.report.name(), Reason.MACHINES, message, null);
+      }
+    }
+    if (!outcome.failed()) {
+      if (!past.isEmpty() && !moved.isEmpty()) {
+        long millis = scheduler.since(began).toMillis();
+        LOG.info("Shards {} caught up on {} stages in {} ms", moved, past.size(), millis);
+      }
+      moved.clear();
+      viewChanged = false;
+    }
+    return outcome;
+  }
+
+  private Outcome announce() {
+    List<PeerAddress> nodes = registry.seat(runners.nodes());
+    Map<PeerAddress, Integer> places = new HashMap<>();
+    nodes.forEach(node -> places.put(node, places.size()));
+    int[] byShard = new int[runners.shards()];
+    Arrays.setAll(byShard, shard -> places.get(runners.runner(shard)));
+    int[] secondHolders = new int[runners.shards()];
+    Arrays.setAll(secondHolders, shard -> places.get(runners.secondHolder(shard)));
+    int version = view == null ? 1 : view.id.version() + 1;
+    view =
+        new View(
+            new View.Id(registry.term, id, version),
+            nodes,
+            byShard,
+            secondHolders,
+            sharding().keyParts(),
+            settings);
+    byte[] encoded = view.toBytes();
+    ByteWriter[] orders = new ByteWriter[view.rows()];
+    Arrays.setAll(orders, row -> new ByteWriter().string(registry.version).bytes(encoded));
+    for (int shard : runners.moved.stream().toArray()) {
+      ByteWriter stack = new ByteWriter();
+      Segment.write(base.segments().get(shard), stack);
+      orders[view.rowOf(view.runner(shard))].varint(shard).bytes(stack);
+    }
+    return ask(IntStream.range(0, view.rows()), RpcMethod.ROW_VIEW, row -> orders[row].toBytes());
+  }
+
+  private BitSet allNodes() {
+    BitSet all = new BitSet();
+    all.set(0, view.nodes.size());
+    return all;
+  }
+
+  private BitSet nodesWithMail() {
+    BitSet busy = new BitSet();
+    mailed.stream().forEach(shard -> busy.set(view.runner(shard)));
+    return busy;
+  }
+
+  /**
+   * @param recipients the shards that need the stage's mail, or none for all
+   */
+  private Outcome order(
+      int stage, byte[] code, BitSet busy, BitSet recipients, long patienceMillis) {
+    ByteWriter run = view.message(0).varint(stage).bytes(recipients.toByteArray());
+    run.raw(code, 0, code.length);
+    byte[] order =
+        view.message(0).bytes(busy.toByteArray()).varint(patienceMillis).bytes(run).toBytes();
+    return ask(busy.stream().map(view::rowOf).distinct(), RpcMethod.ROW_RUN, row -> order);
+  }
+
+  private Outcome ask(IntStream rows, RpcMethod method, IntFunction<byte[]> order) {
+    OutcomeCollector all = new OutcomeCollector();
+    for (int row : rows.toArray()) {
+      int leader = view.leader(row);
+      all.expect(
+          Outcome.ofCall(
+              Failure.DISTRIBUTOR,
+              leader,
+              registry.transport.call(view.nodes.get(leader), method, order.apply(row))));
+    }
+    Outcome outcome = scheduler.await(all.close());
+    registry.onProgress();
+    return outcome;
+  }
+
+  private StageReport report(Stage stage, Outcome outcome, long began) {
+    return new StageReport(
+        stage.name(),
+        scheduler.since(began).toMillis(),
+        view.nodes.size(),
+        NANOSECONDS.toMillis(outcome.taskNanos),
+        NANOSECONDS.toMillis(outcome.exchangeNanos),
+        NANOSECONDS.toMillis(outcome.slowestShardNanos),
+        outcome.slowestShard,
+        registry.nameOf(view.nodes.get(outcome.lastNode)),
+        outcome.bytesSent);
+  }
+
+  @Override
+  public List<StageReport> reports() {
+    return past.stream().map(PastStage::report).toList();
+  }
+
+  /** A worker that misses this hears of it with its next heartbeat, or lets its lease expire. */
+  @Override
+  public void close() {
+    registry.close(id);
+    for (int row = 0; view != null && row < view.rows(); row++) {
+      PeerAddress leader = view.nodes.get(view.leader(row));
+      var unused = registry.transport.call(leader, RpcMethod.ROW_END, view.message(0).toBytes());
+    }
+  }
+}

@@ -1,0 +1,362 @@
+package coref.workers;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import coref.config.NodeConfig;
+import coref.config.Release;
+import coref.coordination.placement.ShardPlacement;
+import coref.coordination.placement.TaskAssigner;
+import coref.coordination.zookeeper.ClusterMember;
+import coref.coordination.zookeeper.ClusterMembers;
+import coref.dataflow.Counters;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.replication.replicas.ReplicaPlan;
+import coref.rpc.EventLoop;
+import coref.rpc.RpcClient.PeerAddress;
+import coref.rpc.Scheduler;
+import coref.store.snapshot.EpochReport.StageReport;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.EpochWorkers;
+import coref.workers.protocol.ExchangeSettings;
+import coref.workers.protocol.Transport;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Runs one distributor's epochs on the nodes' resident workers. */
+public final class ResidentEngine implements EpochWorkers.Factory {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** So many handshakes at once take far less than a call's timeout, even on one cold core. */
+  private static final int CONNECT_BATCH = 64;
+
+  /** Waiting so long for a worker that is starting is cheaper than fetching its shards. */
+  private static final Duration HOLDER_WAIT = Duration.ofSeconds(15);
+
+  private static final Duration USUAL_START_TIME = Duration.ofSeconds(30);
+
+  /** Without any worker for so long, the fault may be this node's: let another lead. */
+  private static final Duration NO_WORKERS_TIMEOUT = Duration.ofSeconds(40);
+
+  private static final Duration FIRST_WORKER_TIMEOUT = Duration.ofMinutes(3);
+
+  /** Where all mail is relayed, a node whose shards cost so much slows its whole row and column. */
+  private static final double MAX_COST_OF_RELAY = 2;
+
+  private final WorkerRegistry registry;
+  private final Scheduler scheduler;
+  private final ExchangeSettings settings;
+  private volatile Supplier<ShardPlacement> placement = () -> ShardPlacement.NONE;
+  private volatile Supplier<ReplicaPlan> replicaPlan = () -> ReplicaPlan.NONE;
+  private volatile String stage;
+  private volatile boolean sharedFault;
+  private volatile boolean hasHadWorkers;
+
+  /** When it began to wait for any worker at all; or null. */
+  private volatile Long withoutWorkersSince;
+
+  /** The nodes that the last wait for holders ended without. They are not waited for again. */
+  private final Set<PeerAddress> overdue = new HashSet<>();
+
+  /**
+   * Call it only once elected, since the workers then stop obeying the predecessor.
+   *
+   * @param term greater than that of any earlier distributor
+   */
+  public ResidentEngine(NodeConfig node, long term, Supplier<ClusterMembers> members)
+      throws IOException {
+    this(registry(node, term, members), ExchangeSettings.STANDARD);
+  }
+
+  ResidentEngine(WorkerRegistry registry, ExchangeSettings settings) {
+    this.registry = registry;
+    this.scheduler = registry.scheduler;
+    this.settings = settings;
+  }
+
+  private static WorkerRegistry registry(
+      NodeConfig node, long term, Supplier<ClusterMembers> members) throws IOException {
+    EventLoop loop = new EventLoop();
+    return new WorkerRegistry(
+        term,
+        new SecureRandom().nextLong() >>> 2,
+        Release.VERSION,
+        Scheduler.of(loop),
+        Transport.of(loop, node),
+        () -> liveWorkers(members.get()));
+  }
+
+  private static Map<PeerAddress, String> liveWorkers(ClusterMembers members) {
+    Map<PeerAddress, String> workers = new LinkedHashMap<>();
+    for (ClusterMember member : members.all()) {
+      if (member.live()) {
+        workers.put(Transport.workerAt(member.address()), member.id());
+      }
+    }
+    return workers;
+  }
+
+  @Override
+  public EpochWorkers begin(Manifest base, long mentions) {
+
+    sharedFault = false;
+    ShardRunners runners = assign(awaitWorkers(), base.segments().size());
+    return new Watched(new ResidentAttempt(registry, runners, base, settings));
+  }
+
+  /** Returns the workers that take part, by their nodes' names. */
+  private Map<String, PeerAddress> awaitWorkers() {
+    long began = scheduler.nanoTime();
+    try {
+      while (true) {
+        Map<PeerAddress, String> live = registry.live();
+        List<PeerAddress> unknown =
+            live.keySet().stream().filter(node -> !registry.wasProbed(node)).toList();
+        Lists.partition(unknown, CONNECT_BATCH)
+            .forEach(batch -> scheduler.await(registry.probeAll(batch)));
+        Map<PeerAddress, String> usable = registry.usable();
+        overdue.removeAll(usable.keySet());
+        withoutWorkersSince = usable.isEmpty() ? began : null;
+        if (!usable.isEmpty()) {
+          hasHadWorkers = true;
+          Set<PeerAddress> awaited = awaitedHolders(live, usable);
+          if (awaited.isEmpty() || scheduler.since(began).compareTo(HOLDER_WAIT) > 0) {
+            overdue.addAll(awaited);
+            return withoutFlapping(usable);
+          }
+        }
+        scheduler.sleep(POLL_INTERVAL);
+      }
+    } finally {
+      withoutWorkersSince = null;
+    }
+  }
+
+  /** The live holders of the shards that have no usable one. */
+  private Set<PeerAddress> awaitedHolders(
+      Map<PeerAddress, String> live, Map<PeerAddress, String> usable) {
+    Set<PeerAddress> awaited = new HashSet<>();
+    if (usable.size() < live.size()) {
+      Map<String, PeerAddress> byName = byName(live);
+      for (ShardPlacement.Replicas shard : placement.get().copies()) {
+        List<PeerAddress> holders =
+            shard.storingNodes().stream().map(byName::get).filter(Objects::nonNull).toList();
+        if (holders.stream().noneMatch(usable::containsKey)) {
+          awaited.addAll(holders);
+        }
+      }
+      awaited.removeAll(overdue);
+    }
+    return awaited;
+  }
+
+  private Map<String, PeerAddress> withoutFlapping(Map<PeerAddress, String> usable) {
+    Map<String, PeerAddress> steady = byName(usable);
+    steady.values().removeIf(registry.drops::isBackingOff);
+    return steady.isEmpty() ? byName(usable) : steady;
+  }
+
+  private static Map<String, PeerAddress> byName(Map<PeerAddress, String> nodes) {
+    Map<String, PeerAddress> byName = new LinkedHashMap<>();
+    nodes.forEach((address, name) -> byName.put(name, address));
+    return byName;
+  }
+
+  private ShardRunners assign(Map<String, PeerAddress> present, int shards) {
+    Set<PeerAddress> spared = slowOrCold(present.values());
+    List<List<String>> able = new ArrayList<>();
+    List<List<String>> candidates = new ArrayList<>();
+    ShardPlacement placed = placement.get().forShards(shards);
+    for (List<String> all : nodesWithFiles(present, placed)) {
+      List<String> quick = all.stream().filter(id -> !spared.contains(present.get(id))).toList();
+      List<String> chosen = quick.isEmpty() ? all : quick;
+      // The third node has nothing of the shard in memory, so it only stands in for both others.
+      List<String> fetching = placed.copies().get(able.size()).fetching();
+      List<String> usual =
+          all.stream()
+              .limit(2)
+              .filter(id -> chosen.contains(id) && !fetching.contains(id))
+              .toList();
+      // A shard without holders gets a name of its own, which no node has.
+      candidates.add(
+          usual.isEmpty() ? List.of(Iterables.getFirst(chosen, "#" + able.size())) : usual);
+      able.add(chosen);
+    }
+    List<List<PeerAddress>> holders =
+        Streams.zip(
+                TaskAssigner.balance(candidates, registry.speeds::cost).stream(),
+                able.stream(),
+                (first, others) -> Stream.concat(first.stream(), others.stream()).distinct())
+            .map(ids -> ids.map(present::get).filter(Objects::nonNull).toList())
+            .toList();
+    // A slow node would be a slow relay too.
+    List<PeerAddress> nodes =
+        present.values().stream()
+            .filter(
+                node ->
+                    !spared.contains(node) || holders.stream().anyMatch(of -> of.contains(node)))
+            .toList();
+    return new ShardRunners(nodes.isEmpty() ? present.values() : nodes, holders);
+  }
+
+  /**
+   * By shard: those that serve it, then the other owners of its files, and last those that still
+   * fetch them.
+   */
+  private List<List<String>> nodesWithFiles(
+      Map<String, PeerAddress> present, ShardPlacement placed) {
+    int shards = placed.shards();
+    ReplicaPlan plan = replicaPlan.get();
+    List<List<String>> byShard = new ArrayList<>();
+    for (int shard = 0; shard < shards; shard++) {
+      Set<String> nodes = new LinkedHashSet<>(placed.copies().get(shard).storingNodes());
+      if (plan.shards() == shards) {
+        plan.owners().get(shard).forEach(it -> nodes.add(registry.nameOf(Transport.workerAt(it))));
+      }
+      List<String> fetching = placed.copies().get(shard).fetching();
+      byShard.add(
+          nodes.stream()
+              .filter(present::containsKey)
+              .sorted(Comparator.comparing(fetching::contains))
+              .toList());
+    }
+    return byShard;
+  }
+
+  /** The nodes that get no shard that another holder can run. */
+  private Set<PeerAddress> slowOrCold(Collection<PeerAddress> nodes) {
+    // A few warm workers would take as long for twice their share as the cold ones for theirs.
+    boolean fewAreCold = 2 * nodes.stream().filter(registry::isCold).count() <= nodes.size();
+    double maxCost = nodes.size() > settings.directNodes() ? MAX_COST_OF_RELAY : Double.MAX_VALUE;
+    return nodes.stream()
+        .filter(
+            node ->
+                registry.drops.isSlow(node)
+                    || registry.speeds.cost(registry.nameOf(node)) >= maxCost
+                    || (fewAreCold && registry.isCold(node)))
+        .collect(Collectors.toSet());
+  }
+
+  /** An attempt that tells the status what it is doing. */
+  private final class Watched implements EpochWorkers {
+    private final ResidentAttempt attempt;
+
+    Watched(ResidentAttempt attempt) {
+      this.attempt = attempt;
+    }
+
+    @Override
+    public Sharding sharding() {
+      return attempt.sharding();
+    }
+
+    @Override
+    public Counters run(Stage next) {
+      stage = next.name();
+      try {
+        return attempt.run(next);
+      } catch (AttemptFailedException e) {
+        sharedFault = e.reason != AttemptFailedException.Reason.MACHINES;
+        throw e;
+      } finally {
+        stage = null;
+      }
+    }
+
+    @Override
+    public List<StageReport> reports() {
+      return attempt.reports();
+    }
+
+    @Override
+    public void close() {
+      attempt.close();
+    }
+  }
+
+  @Override
+  public int cores() {
+    return registry.usableCores();
+  }
+
+  /** The wait for workers has timeouts of its own. */
+  @Override
+  public OptionalLong remoteProgress() {
+    return stage == null ? OptionalLong.empty() : OptionalLong.of(registry.progress());
+  }
+
+  /** Says where the shards' files are. Call it before the first epoch. */
+  public void setPlacement(Supplier<ShardPlacement> placement) {
+    this.placement = placement;
+  }
+
+  /** Says which further nodes have the files, without serving them. */
+  public void setReplicaPlan(Supplier<ReplicaPlan> replicaPlan) {
+    this.replicaPlan = replicaPlan;
+  }
+
+  /** The nodes whose workers answer. */
+  public List<String> executors() {
+    return List.copyOf(registry.usable().values());
+  }
+
+  /** Those of them that get no tasks for now. */
+  public List<String> slow() {
+    Map<PeerAddress, String> usable = registry.usable();
+    usable.keySet().removeIf(it -> !registry.drops.isSlow(it) && !registry.drops.isBackingOff(it));
+    return List.copyOf(usable.values());
+  }
+
+  /** The stage under way, or null. */
+  public String stage() {
+    return stage;
+  }
+
+  /** Why no epoch can run, for the operator; or null. */
+  public String problem() {
+    if (!hasWaitedForWorkers(USUAL_START_TIME)) {
+      return null;
+    }
+    return registry
+        .otherVersion()
+        .map(
+            other ->
+                "The distributor runs coref %s, and the workers %s. Run one version on all nodes."
+                    .formatted(registry.version, other))
+        .orElse(
+            "No worker answers the distributor. Check that it can reach port +8 of every node."
+                + " The nodes' logs/executor.log tell more.");
+  }
+
+  private boolean hasWaitedForWorkers(Duration time) {
+    Long since = withoutWorkersSince;
+    return since != null && scheduler.since(since).compareTo(time) > 0;
+  }
+
+  /** Whether the last attempt failed for a reason that another distributor would meet too. */
+  public boolean hasSharedFault() {
+    return sharedFault;
+  }
+
+  /** Whether this distributor should resign. */
+  public boolean isStopped() {
+    return registry.isDeposed()
+        || hasWaitedForWorkers(hasHadWorkers ? NO_WORKERS_TIMEOUT : FIRST_WORKER_TIMEOUT);
+  }
+}

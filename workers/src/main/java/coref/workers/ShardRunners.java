@@ -1,0 +1,88 @@
+package coref.workers;
+
+import coref.rpc.RpcClient.PeerAddress;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The nodes that are left in an attempt, and which of them runs each shard. */
+final class ShardRunners {
+  private final List<List<PeerAddress>> holders;
+  private final PeerAddress[] runners;
+
+  /** How many shards each node runs. */
+  private final Map<PeerAddress, Integer> loads = new LinkedHashMap<>();
+
+  /** The shards whose runners have yet to be told of them, and to catch up. */
+  final BitSet moved = new BitSet();
+
+  /**
+   * @param nodes all that may take part
+   * @param holders by shard, those of them that have its files, with the runner first
+   */
+  ShardRunners(Collection<PeerAddress> nodes, List<List<PeerAddress>> holders) {
+    this.holders = holders;
+    runners = new PeerAddress[holders.size()];
+    nodes.forEach(node -> loads.put(node, 0));
+    IntStream.range(0, runners.length).forEach(this::place);
+  }
+
+  /** On a holder if one is left. Otherwise the least loaded node fetches its files. */
+  private void place(int shard) {
+    runners[shard] =
+        holders.get(shard).stream()
+            .filter(loads::containsKey)
+            .findFirst()
+            .or(() -> loads.keySet().stream().min(Comparator.comparing(loads::get)))
+            .orElseThrow();
+    loads.merge(runners[shard], 1, Integer::sum);
+    moved.set(shard);
+  }
+
+  int shards() {
+    return runners.length;
+  }
+
+  Set<PeerAddress> nodes() {
+    return loads.keySet();
+  }
+
+  PeerAddress runner(int shard) {
+    return runners[shard];
+  }
+
+  /** Another node that is left and has the shard's files; or else its runner. */
+  PeerAddress secondHolder(int shard) {
+    return holders.get(shard).stream()
+        .filter(node -> !node.equals(runners[shard]) && loads.containsKey(node))
+        .findFirst()
+        .orElse(runners[shard]);
+  }
+
+  IntStream shardsOf(PeerAddress node) {
+    return IntStream.range(0, runners.length).filter(shard -> runners[shard].equals(node));
+  }
+
+  /** Whether its shards could move without any being fetched. */
+  boolean isReplaceable(PeerAddress node) {
+    return loads.size() > 1
+        && shardsOf(node)
+            .allMatch(
+                shard ->
+                    holders.get(shard).stream()
+                        .anyMatch(other -> !other.equals(node) && loads.containsKey(other)));
+  }
+
+  /** At least one node has to stay. */
+  void remove(Collection<PeerAddress> nodes) {
+    nodes.forEach(loads::remove);
+    IntStream.range(0, runners.length)
+        .filter(shard -> !loads.containsKey(runners[shard]))
+        .forEach(this::place);
+  }
+}

@@ -1,0 +1,234 @@
+package coref.workers;
+
+import coref.rpc.RpcClient.PeerAddress;
+import coref.rpc.RpcMethod;
+import coref.rpc.Scheduler;
+import coref.workers.protocol.Heartbeat;
+import coref.workers.protocol.Transport;
+import coref.workers.stragglers.NodeSpeeds;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * What one distributor knows of the workers. It sends them {@link Heartbeat}s in turn, which also
+ * keeps a connection to each ready for the moment when all have to be asked at once. Thread-safe.
+ */
+final class WorkerRegistry {
+  private static final Duration TICK = Duration.ofSeconds(1);
+
+  /** Up to so many workers get a heartbeat at every tick. */
+  private static final int MIN_PER_TICK = 50;
+
+  /** Each worker gets one within so many ticks. */
+  private static final int MAX_TICKS_PER_ROUND = 20;
+
+  private static final class Entry {
+    String name;
+
+    /** Null if its last heartbeat was not answered. */
+    Heartbeat.Reply reply;
+
+    CompletableFuture<Void> lastHeartbeat;
+    boolean probed;
+  }
+
+  final long term;
+  final String version;
+  final Scheduler scheduler;
+  final Transport transport;
+  final DropHistory drops;
+  final NodeSpeeds speeds = new NodeSpeeds();
+  private final Supplier<Map<PeerAddress, String>> liveNodes;
+  private final Map<PeerAddress, Entry> workers = new HashMap<>();
+
+  /** The nodes that take part in each open attempt. */
+  private final Map<Long, Set<PeerAddress>> attempts = new TreeMap<>();
+
+  private final List<PeerAddress> seats = new ArrayList<>();
+  private long nextAttempt;
+  private int nextInTurn;
+  private long progress;
+  private boolean deposed;
+
+  /**
+   * @param firstAttempt an id far from those of any other distributor
+   * @param liveNodes the workers' addresses and their nodes' names, in a steady order
+   */
+  WorkerRegistry(
+      long term,
+      long firstAttempt,
+      String version,
+      Scheduler scheduler,
+      Transport transport,
+      Supplier<Map<PeerAddress, String>> liveNodes) {
+    this.term = term;
+    this.nextAttempt = firstAttempt;
+    this.version = version;
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.liveNodes = liveNodes;
+    drops = new DropHistory(scheduler);
+    scheduler.repeat(TICK, this::tick);
+  }
+
+  /** A node that has lost its ZooKeeper session may still be at work, and needs its lease. */
+  private synchronized void tick() {
+    Set<PeerAddress> wanted = new LinkedHashSet<>(live().keySet());
+    attempts.values().forEach(wanted::addAll);
+    workers.keySet().retainAll(wanted);
+    List<PeerAddress> all = List.copyOf(wanted);
+    int count = Math.min(all.size(), Math.max(MIN_PER_TICK, all.size() / MAX_TICKS_PER_ROUND));
+    for (int i = 0; i < count && !deposed; i++) {
+      nextInTurn = (nextInTurn + 1) % all.size();
+      var unused = probe(all.get(nextInTurn));
+    }
+  }
+
+  /** The workers of the nodes that are members, whether or not they answer. */
+  synchronized Map<PeerAddress, String> live() {
+    Map<PeerAddress, String> live = liveNodes.get();
+    live.forEach((node, name) -> entry(node).name = name);
+    return live;
+  }
+
+  /** Those of them that can be given work. */
+  synchronized Map<PeerAddress, String> usable() {
+    Map<PeerAddress, String> usable = new LinkedHashMap<>(live());
+    usable.keySet().removeIf(node -> !isUsable(node));
+    return usable;
+  }
+
+  /** The cores of those. */
+  synchronized int usableCores() {
+    return usable().keySet().stream().mapToInt(node -> entry(node).reply.cores()).sum();
+  }
+
+  private Entry entry(PeerAddress node) {
+    return workers.computeIfAbsent(node, any -> new Entry());
+  }
+
+  /** Whether it has answered its last heartbeat, and runs this version of coref. */
+  synchronized boolean isUsable(PeerAddress node) {
+    Heartbeat.Reply reply = entry(node).reply;
+    return reply != null && reply.version().equals(version);
+  }
+
+  synchronized boolean isCold(PeerAddress node) {
+    Heartbeat.Reply reply = entry(node).reply;
+    return reply != null && reply.cold();
+  }
+
+  synchronized boolean wasProbed(PeerAddress node) {
+    return entry(node).probed;
+  }
+
+  /** The version of some worker that is left out for it. */
+  synchronized Optional<String> otherVersion() {
+    return workers.values().stream()
+        .filter(worker -> worker.reply != null && !worker.reply.version().equals(version))
+        .map(worker -> worker.reply.version())
+        .findAny();
+  }
+
+  synchronized String nameOf(PeerAddress node) {
+    String name = entry(node).name;
+    return name == null ? node.host() + ":" + node.port() : name;
+  }
+
+  /** Sends a heartbeat, unless one is under way. Completes when that is answered or has failed. */
+  synchronized CompletableFuture<Void> probe(PeerAddress node) {
+    Entry worker = entry(node);
+    if (worker.lastHeartbeat == null || worker.lastHeartbeat.isDone()) {
+      List<Long> open =
+          attempts.keySet().stream().filter(id -> attempts.get(id).contains(node)).toList();
+      worker.lastHeartbeat =
+          transport
+              .call(node, RpcMethod.HEARTBEAT, new Heartbeat(term, nextAttempt, open).toBytes())
+              .thenApply(Heartbeat.Reply::of)
+              .exceptionally(failure -> null)
+              .thenAccept(reply -> record(worker, reply));
+    }
+    return worker.lastHeartbeat;
+  }
+
+  CompletableFuture<Void> probeAll(Collection<PeerAddress> nodes) {
+    return CompletableFuture.allOf(
+        nodes.stream().map(this::probe).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private synchronized void record(Entry worker, Heartbeat.Reply reply) {
+    if (reply != null && worker.reply != null && reply.progress() != worker.reply.progress()) {
+      progress++;
+    }
+    deposed |= reply != null && reply.term() > term;
+    worker.reply = reply;
+    worker.probed = true;
+  }
+
+  /** It is left out until it answers a heartbeat. */
+  synchronized void markUnreachable(PeerAddress node) {
+    entry(node).reply = null;
+  }
+
+  /** Changes whenever a worker's tasks have got anywhere, or a stage has ended. */
+  synchronized long progress() {
+    return progress;
+  }
+
+  synchronized void onProgress() {
+    progress++;
+  }
+
+  /** Whether a worker has said that it knows a later distributor. */
+  synchronized boolean isDeposed() {
+    return deposed;
+  }
+
+  synchronized void markDeposed() {
+    deposed = true;
+  }
+
+  /** Returns the new attempt's id. */
+  synchronized long open(Collection<PeerAddress> nodes) {
+    attempts.put(nextAttempt, new LinkedHashSet<>(nodes));
+    return nextAttempt++;
+  }
+
+  /** The node's next heartbeat tells it to drop what it has of the attempt. */
+  synchronized void leave(long attempt, PeerAddress node) {
+    attempts.get(attempt).remove(node);
+  }
+
+  synchronized void close(long attempt) {
+    attempts.remove(attempt);
+  }
+
+  /**
+   * These nodes in their places in the grid. A newcomer or the last node fills a gap, so that all
+   * others keep their rows and columns, and with them their connections.
+   */
+  synchronized List<PeerAddress> seat(Set<PeerAddress> nodes) {
+    Set<PeerAddress> seated = new HashSet<>(seats);
+    nodes.stream().filter(node -> !seated.contains(node)).forEach(seats::add);
+    for (int seat = seats.size() - 1; seat >= 0; seat--) {
+      if (!nodes.contains(seats.get(seat))) {
+        Collections.swap(seats, seat, seats.size() - 1);
+        seats.remove(seats.size() - 1);
+      }
+    }
+    return List.copyOf(seats);
+  }
+}

@@ -1,0 +1,233 @@
+package coref.workers.executor;
+
+import coref.rpc.Scheduler;
+import coref.workers.protocol.Outcome;
+import coref.workers.protocol.OutcomeCollector;
+import coref.workers.protocol.View;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/**
+ * Runs a node's tasks of one stage, and lends those that have yet to begin to idle {@link
+ * Borrower}s. Thread-safe. See journal/stragglers.md.
+ *
+ * <p>A shard keeps its runner, which stores a returned result as if it were its own, so views and
+ * recovery know nothing of loans. No failure of a loan is reported: the task is then run here.
+ */
+final class Lender {
+  /** The transfer both ways, on a slow network. */
+  private static final long NANOS_PER_BYTE = 20;
+
+  /** A loan has to promise so much, since both times are guesses. */
+  private static final double MIN_SPEEDUP = 1.25;
+
+  private static final int TIMEOUT_FACTOR = 4;
+  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final int OVERLAPPED_TASKS_PER_CORE = 6;
+
+  /** Tasks overlap only if together they hold no more of the heap than one for each core may. */
+  private static final int OVERLAP_HEAP_DIVISOR = 4;
+
+  /** Mail takes up to about so many times its bytes, once it is decoded and applied. */
+  private static final int MAIL_EXPANSION = 8;
+
+  /** A shard with so many times the mean of mail is heavy. */
+  private static final double HEAVY_RATIO = 1.25;
+
+  private record Task(ResidentShard shard, CompletableFuture<Outcome> outcome) {}
+
+  private final View view;
+  private final int stage;
+  private final BooleanSupplier needsMail;
+  private final Scheduler loop;
+  private final Machine machine;
+  private final Function<ResidentShard, Outcome> runner;
+  private final long began;
+
+  // Guarded by this.
+  private final List<Task> waiting = new ArrayList<>();
+  private final Map<Integer, Task> lent = new HashMap<>();
+  private int begun;
+
+  /** By node: how long it expects its own tasks to take. */
+  private final Map<Integer, Long> forecasts = new ConcurrentHashMap<>();
+
+  /**
+   * @param needsMail whether a shard without mail has nothing to do
+   * @param runner runs a shard's task unless it has a result, and sends its mail. It never throws
+   */
+  Lender(
+      View view,
+      int stage,
+      BooleanSupplier needsMail,
+      Scheduler loop,
+      Machine machine,
+      Function<ResidentShard, Outcome> runner) {
+    this.view = view;
+    this.stage = stage;
+    this.needsMail = needsMail;
+    this.loop = loop;
+    this.machine = machine;
+    this.runner = runner;
+    began = loop.nanoTime();
+  }
+
+  /** Completes when each shard has its result, wherever that was computed. */
+  synchronized CompletableFuture<Outcome> run(Collection<ResidentShard> shards) {
+    OutcomeCollector all = new OutcomeCollector();
+    for (ResidentShard shard : shards) {
+      Task task = new Task(shard, new CompletableFuture<>());
+      waiting.add(task);
+      all.expect(task.outcome);
+    }
+    for (int core = 0; core < Math.min(machine.coreCount(), shards.size()); core++) {
+      machine.cores().execute(() -> runNext(machine.cores()));
+    }
+    return all.close();
+  }
+
+  /**
+   * Has several tasks share each core, so that one computes while others wait for the storage.
+   * Called on the mail thread, after {@link #run}.
+   */
+  void overlap(Collection<ResidentShard> shards) {
+    long bytes =
+        shards.stream()
+            .mapToLong(shard -> shard.writtenBytes() + MAIL_EXPANSION * shard.mailBytes(stage))
+            .sum();
+    if (bytes <= machine.heapBytes() / OVERLAP_HEAP_DIVISOR) {
+      int threads = Math.min(shards.size(), OVERLAPPED_TASKS_PER_CORE * machine.coreCount());
+      for (int thread = machine.coreCount(); thread < threads; thread++) {
+        machine.spareThreads().execute(() -> runNext(machine.spareThreads()));
+      }
+    }
+  }
+
+  private void runNext(Executor threads) {
+    for (Task task : leastWorthLendingFirst(waiting())) {
+      if (begin(task)) {
+        task.outcome.complete(runner.apply(task.shard));
+        break;
+      }
+    }
+    if (!waiting().isEmpty()) {
+      threads.execute(() -> runNext(threads));
+    }
+  }
+
+  /**
+   * A heavy shard goes first, so that the others can be lent while it runs. Those are left for last
+   * whose other holders will be idle soonest.
+   */
+  private List<Task> leastWorthLendingFirst(List<Task> tasks) {
+    Map<Task, Long> bytes = new HashMap<>();
+    tasks.forEach(task -> bytes.put(task, task.shard.mailBytes(stage)));
+    double heavy = HEAVY_RATIO * tasks.stream().mapToLong(bytes::get).average().orElse(0);
+    Map<Integer, Long> known = new HashMap<>(forecasts);
+    ToLongFunction<Task> borrowerIdleAfter =
+        task ->
+            bytes.get(task) > heavy
+                ? Long.MAX_VALUE
+                : known.getOrDefault(view.secondHolder(task.shard.index), Long.MAX_VALUE);
+    tasks.sort(
+        Comparator.comparingLong(borrowerIdleAfter).thenComparingLong(bytes::get).reversed());
+    return tasks;
+  }
+
+  /** Hears how long another node expects its own tasks of a stage to take. */
+  void onForecast(int borrowerStage, int borrower, long nanos) {
+    if (borrowerStage == stage) {
+      forecasts.put(borrower, nanos);
+    }
+  }
+
+  private synchronized List<Task> waiting() {
+    return new ArrayList<>(waiting);
+  }
+
+  private synchronized boolean begin(Task task) {
+    boolean first = waiting.remove(task);
+    begun += first ? 1 : 0;
+    return first;
+  }
+
+  /**
+   * A task that the borrower would finish sooner than this node. Called on the mail thread.
+   *
+   * @param borrowerNanos what each of its own tasks took
+   * @param tables those that they read
+   */
+  Optional<Loan> lend(int borrowerStage, int borrower, long borrowerNanos, long tables) {
+    long nanosLeft = nanosLeft();
+    long affordableBytes = (long) (nanosLeft / MIN_SPEEDUP - borrowerNanos) / NANOS_PER_BYTE;
+    long maxBytes = Math.min(affordableBytes, Loan.maxBytes(machine));
+    for (Task task : waiting()) {
+      if (borrowerStage == stage
+          && view.secondHolder(task.shard.index) == borrower
+          && (task.shard.mailBytes(stage) > 0 || !needsMail.getAsBoolean())) {
+        Optional<Loan> loan = task.shard.copyTask(stage, tables, maxBytes);
+        if (loan.isPresent() && markLent(task)) {
+          loop.schedule(
+              MIN_TIMEOUT.plusNanos(TIMEOUT_FACTOR * nanosLeft), () -> recall(task.shard.index));
+          return loan;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** At the pace so far, if the task under way is half done. */
+  private synchronized long nanosLeft() {
+    return (long)
+        (loop.since(began).toNanos() * (waiting.size() + 0.5) / Math.max(0.5, begun - 0.5));
+  }
+
+  private synchronized boolean markLent(Task task) {
+    if (!waiting.remove(task)) {
+      return false;
+    }
+    lent.put(task.shard.index, task);
+    return true;
+  }
+
+  private synchronized Task endLoan(int shard) {
+    return lent.remove(shard);
+  }
+
+  /** Runs the task here after all, unless its result has come. */
+  private void recall(int shard) {
+    Task task = endLoan(shard);
+    if (task != null) {
+      machine.cores().execute(() -> task.outcome.complete(runner.apply(task.shard)));
+    }
+  }
+
+  /** One that comes too late is dropped. Called on the mail thread. */
+  void takeBack(Loan result) {
+    if (result.stage() != stage) {
+      return;
+    }
+    if (result.isRefusal()) {
+      recall(result.shard());
+      return;
+    }
+    Task task = endLoan(result.shard());
+    if (task != null) {
+      task.shard.storeResult(result);
+      task.outcome.complete(runner.apply(task.shard));
+    }
+  }
+}

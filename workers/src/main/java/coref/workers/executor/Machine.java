@@ -1,0 +1,51 @@
+package coref.workers.executor;
+
+import coref.dataflow.Packet;
+import coref.rpc.RpcClient.PeerAddress;
+import coref.store.worker.ShardTask;
+import coref.store.worker.StageWrites;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+
+/** The threads, the memory and the disk that a {@link Worker} runs on. */
+public interface Machine {
+  /** Runs the tasks, as many at once as the node has cores. */
+  Executor cores();
+
+  default int coreCount() {
+    return 1;
+  }
+
+  /** Runs further tasks at once, of a stage that mostly waits for the storage. */
+  default Executor spareThreads() {
+    return cores();
+  }
+
+  /** One thread, which moves mail into and out of buffers that may be on the disk. */
+  Executor mailThread();
+
+  /** Runs a task on the calling thread. */
+  ShardTask.Result run(ShardTask task, List<StageWrites> earlier, List<Packet> received);
+
+  /** Names the worker from which tasks get their models, or none for the storage. */
+  default void setModelSource(Optional<PeerAddress> worker) {}
+
+  long heapBytes();
+
+  Path spillFolder();
+
+  long processCpuNanos();
+
+  /** Of the calling thread. */
+  long threadCpuNanos();
+
+  /** A figure that changes whenever a task or the mail thread gets anywhere. */
+  long progress();
+
+  /** Whether it is still warming up, and would rather get no shards. */
+  default boolean isCold() {
+    return false;
+  }
+}

@@ -1,0 +1,292 @@
+package coref.workers.executor;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.runAsync;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import com.google.common.base.Suppliers;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.rpc.RpcMethod;
+import coref.rpc.Scheduler;
+import coref.workers.protocol.Failure;
+import coref.workers.protocol.Heartbeat;
+import coref.workers.protocol.Mail;
+import coref.workers.protocol.ObjectCodec;
+import coref.workers.protocol.Outcome;
+import coref.workers.protocol.OutcomeCollector;
+import coref.workers.protocol.View;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker's part in one view of an attempt: it runs its shards, receives and relays mail, and
+ * passes orders on if it is the first of its row. Called on the event loop only.
+ */
+final class Participant {
+  private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
+
+  private final Peers peers;
+  private final Map<Integer, ResidentShard> shards;
+  private final Scheduler loop;
+  private final Machine machine;
+  private final Borrower.ShardOpener opener;
+  private final Relay relay;
+  private volatile boolean superseded;
+  private volatile long renewedAt;
+  private Outbox outbox;
+  private Lender lender;
+  private Borrower borrower;
+  private long cpuAtStart;
+
+  Participant(
+      Peers peers,
+      Map<Integer, ResidentShard> shards,
+      Scheduler loop,
+      Machine machine,
+      Borrower.ShardOpener opener) {
+    this.opener = opener;
+    this.peers = peers;
+    this.shards = shards;
+    this.loop = loop;
+    this.machine = machine;
+    relay = new Relay(peers);
+    renewedAt = loop.nanoTime();
+  }
+
+  View.Id id() {
+    return peers.view().id;
+  }
+
+  void renewLease() {
+    renewedAt = loop.nanoTime();
+  }
+
+  boolean hasExpired() {
+    return loop.since(renewedAt).compareTo(Heartbeat.LEASE) > 0;
+  }
+
+  /**
+   * @param in the payload, after the view's id
+   */
+  CompletableFuture<Outcome> answer(RpcMethod method, ByteReader in, byte[] payload) {
+    return switch (method) {
+      case ROW_RUN -> runRow(in);
+      case RUN -> run(in);
+      case MAIL, RELAY -> receive(method, in, payload);
+      case FORECAST -> {
+        if (lender != null) {
+          lender.onForecast(in.count(), in.count(), in.varint());
+        }
+        yield completedFuture(new Outcome());
+      }
+      case BORROW -> lend(in);
+      case RETURN -> takeBack(in.bytes());
+      case FLUSH -> relay.flush();
+      case PROGRESS -> {
+        Outcome soFar = new Outcome();
+        soFar.lastNodeCpuNanos = machine.processCpuNanos() - cpuAtStart;
+        yield completedFuture(soFar);
+      }
+      case ROW_END -> {
+        peers.ownRow().forEach(node -> peers.call(node, RpcMethod.END, payload));
+        yield completedFuture(new Outcome());
+      }
+      default -> throw new IllegalArgumentException("a worker does not answer " + method);
+    };
+  }
+
+  /** Has the row's nodes run a stage, and then its relays pass their mail on. */
+  private CompletableFuture<Outcome> runRow(ByteReader in) {
+    BitSet busy = BitSet.valueOf(in.bytes());
+    StragglerWatch stragglers = new StragglerWatch(loop, peers, in.varint());
+    byte[] order = in.bytes();
+    OutcomeCollector ran = new OutcomeCollector();
+    peers
+        .ownRow()
+        .filter(busy::get)
+        .forEach(
+            node -> ran.expect(stragglers.watch(node, peers.call(node, RpcMethod.RUN, order))));
+    return ran.close()
+        .applyToEither(stragglers.verdict(), first -> first)
+        .thenCompose(row -> row.failed() ? completedFuture(row) : flushRelays(row));
+  }
+
+  private CompletableFuture<Outcome> flushRelays(Outcome row) {
+    byte[] order = peers.view().message(0).toBytes();
+    OutcomeCollector all = new OutcomeCollector();
+    row.relays.stream().forEach(node -> all.expect(peers.call(node, RpcMethod.FLUSH, order)));
+    row.relays.clear();
+    return all.close().thenApply(flushed -> flushed.failed() ? flushed : row);
+  }
+
+  /** Completes once every shard has run the stage and its mail has left. */
+  private CompletableFuture<Outcome> run(ByteReader in) {
+    int number = in.count();
+    BitSet recipients = BitSet.valueOf(in.bytes());
+    boolean waitsForStorage = in.count() == 1;
+    byte[] code = in.bytes();
+    long began = loop.nanoTime();
+    Supplier<Stage> stage = Suppliers.memoize(() -> ObjectCodec.read(code, Stage.class));
+    Outbox out = new Outbox(peers, number, recipients, delivery(number), machine.mailThread());
+    outbox = out;
+    cpuAtStart = machine.processCpuNanos();
+    AtomicLong cpu = new AtomicLong();
+    stopBorrowing();
+    Borrower next = new Borrower(peers, machine, opener, number, stage);
+    borrower = next;
+    lender =
+        new Lender(
+            peers.view(),
+            number,
+            () -> stage.get().needsMail(),
+            loop,
+            machine,
+            shard -> {
+              Outcome task = run(shard, number, stage, out, cpu);
+              next.forecast(task.taskNanos, shards.size());
+              return task;
+            });
+    CompletableFuture<Outcome> ran = lender.run(shards.values());
+    if (waitsForStorage) {
+      Lender current = lender;
+      machine.mailThread().execute(() -> current.overlap(shards.values()));
+      ran = ran.thenApply(own -> countingOverlapsOnce(own, began));
+    }
+    if (recipients.isEmpty()) {
+      var unused = ran.thenAccept(next::start);
+    }
+    OutcomeCollector all = new OutcomeCollector();
+    all.expect(out.delivered());
+    all.expect(ran.thenApply(own -> finish(own, out, cpu.get())));
+    return all.close();
+  }
+
+  private Outcome run(
+      ResidentShard shard, int number, Supplier<Stage> stage, Outbox out, AtomicLong cpu) {
+    if (superseded || hasExpired()) {
+      return Outcome.of(ended());
+    }
+    long began = loop.nanoTime();
+    long cpuBefore = machine.threadCpuNanos();
+    Outcome outcome = new Outcome();
+    try {
+      outcome.add(shard.run(number, stage.get(), out::send));
+    } catch (RuntimeException | Error e) {
+      return failed(e);
+    }
+    if (outcome.times.hasLent()) {
+      // Or else this node would seem to have been starved for that time.
+      cpu.addAndGet(outcome.taskNanos);
+      return outcome;
+    }
+    outcome.exchangeNanos = Math.max(0, loop.nanoTime() - began - outcome.taskNanos);
+    long cpuNanos = machine.threadCpuNanos() - cpuBefore;
+    cpu.addAndGet(cpuNanos);
+    outcome.times.add(shard.index, outcome.taskNanos + outcome.exchangeNanos, cpuNanos);
+    return outcome;
+  }
+
+  private Outcome countingOverlapsOnce(Outcome own, long began) {
+    own.taskNanos = Math.min(own.taskNanos, machine.coreCount() * (loop.nanoTime() - began));
+    return own;
+  }
+
+  private CompletableFuture<Outcome> lend(ByteReader in) {
+    Lender current = lender;
+    Supplier<Outcome> lend =
+        () -> {
+          Outcome answer = new Outcome();
+          if (current != null) {
+            current
+                .lend(in.count(), in.count(), in.varint(), in.fixed64())
+                .ifPresent(task -> answer.loan = task.toBytes());
+          }
+          return answer;
+        };
+    return supplyAsync(lend, machine.mailThread());
+  }
+
+  private CompletableFuture<Outcome> takeBack(byte[] result) {
+    Lender current = lender;
+    return runAsync(() -> current.takeBack(Loan.of(result)), machine.mailThread())
+        .thenApply(stored -> new Outcome());
+  }
+
+  private void stopBorrowing() {
+    if (borrower != null) {
+      borrower.stop();
+    }
+  }
+
+  private Outcome failed(Throwable thrown) {
+    if (superseded || hasExpired()) {
+      return Outcome.of(ended());
+    }
+    LOG.warn("A task failed", thrown);
+    return Outcome.of(Failure.thrownOn(peers.self(), thrown));
+  }
+
+  private Failure ended() {
+    return Failure.of(Failure.Kind.REFUSED, peers.self(), peers.self(), "it has left this view");
+  }
+
+  private Outcome finish(Outcome own, Outbox out, long cpuNanos) {
+    if (!own.failed()) {
+      own.lastNode = peers.self();
+      own.lastNodeCpuNanos = cpuNanos;
+      own.lastNodeNanos = own.taskNanos;
+      own.nodeNanos = own.taskNanos;
+      own.nodesRun = 1;
+      out.close();
+    }
+    return own;
+  }
+
+  /** Mail is acknowledged only once it is in its inbox, which holds the sender back. */
+  private CompletableFuture<Outcome> receive(RpcMethod method, ByteReader in, byte[] payload) {
+    int stage = in.count();
+    if (in.fixed32() != Mail.checksum(payload, in.position())) {
+      return CompletableFuture.failedFuture(new IOException("mail has the wrong checksum"));
+    }
+    int start = in.position();
+    if (method == RpcMethod.RELAY) {
+      return relay.add(stage, payload, start);
+    }
+    Supplier<Outcome> deliver =
+        () -> {
+          Mail.forEach(payload, start, delivery(stage));
+          return new Outcome();
+        };
+    return supplyAsync(deliver, machine.mailThread()).exceptionally(this::failed);
+  }
+
+  private Mail.Visitor delivery(int stage) {
+    return (to, bytes, from, length) -> shards.get(to).receive(stage + 1, bytes, from, length);
+  }
+
+  /**
+   * Hands the shards to the next view. A task that has begun goes on, and that finds its result.
+   */
+  Map<Integer, ResidentShard> supersede() {
+    superseded = true;
+    stopBorrowing();
+    if (outbox != null) {
+      outbox.abandon(ended());
+    }
+    return new TreeMap<>(shards);
+  }
+
+  void end() {
+    for (ResidentShard shard : supersede().values()) {
+      machine.mailThread().execute(shard::close);
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package coref.workers.executor;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import coref.dataflow.Sharding;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.rpc.RpcClient.PeerAddress;
+import coref.rpc.RpcMethod;
+import coref.rpc.RpcServer;
+import coref.rpc.Scheduler;
+import coref.store.snapshot.Segment;
+import coref.store.worker.ShardTask;
+import coref.workers.protocol.Failure;
+import coref.workers.protocol.Failure.Kind;
+import coref.workers.protocol.Heartbeat;
+import coref.workers.protocol.Outcome;
+import coref.workers.protocol.OutcomeCollector;
+import coref.workers.protocol.Transport;
+import coref.workers.protocol.View;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+
+/**
+ * A node's end of the protocol. It only answers calls, and outlives distributors. Every wait is an
+ * open call, so whoever waits for a dead or silent node hears of it from the {@link Transport}, and
+ * names that node in its own answer.
+ *
+ * <p>This class decides which orders are obeyed, and when an attempt's data is dropped. A {@link
+ * Participant} carries the orders out. Used on the event loop only.
+ */
+public final class Worker implements RpcServer.RpcHandler {
+  /**
+   * How long orders of an earlier term are refused after the last word of a later one. The fence
+   * only saves work, since the epoch pointer is what stops a deposed distributor. It expires
+   * because terms start again if ZooKeeper is restored.
+   */
+  private static final Duration FENCE = Duration.ofSeconds(30);
+
+  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /** Inboxes and writes may take a quarter of the heap. */
+  private static final int LIVE_DIVISOR = 4;
+
+  /** Sent mail is seldom read twice, so little of it stays in the heap. */
+  private static final int SENT_DIVISOR = 64;
+
+  private final PeerAddress address;
+  private final String version;
+  private final Scheduler loop;
+  private final Transport transport;
+  private final Machine machine;
+  private final GridConnections connections;
+  private final SpillBuffer.Budget liveBudget;
+  private final SpillBuffer.Budget sentBudget;
+  private final Map<Long, Participant> attempts = new TreeMap<>();
+  private long term;
+  private long termHeardAt;
+
+  /**
+   * @param version of coref. A view of any other is refused
+   */
+  public Worker(
+      PeerAddress address, String version, Scheduler loop, Transport network, Machine machine) {
+    this.address = address;
+    this.version = version;
+    this.loop = loop;
+    this.machine = machine;
+    transport =
+        (peer, method, payload) ->
+            peer.equals(address)
+                ? supplyAsync(() -> answer(method, payload), loop).thenCompose(answer -> answer)
+                : network.call(peer, method, payload);
+    connections = new GridConnections(loop, network);
+    liveBudget = budget(LIVE_DIVISOR);
+    sentBudget = budget(SENT_DIVISOR);
+    loop.repeat(LEASE_CHECK_INTERVAL, () -> end(Participant::hasExpired));
+  }
+
+  private SpillBuffer.Budget budget(int divisor) {
+    AtomicLong bytes = new AtomicLong(machine.heapBytes() / divisor);
+    return new SpillBuffer.Budget(bytes, machine.spillFolder());
+  }
+
+  /** What its attempts hold in the heap, apart from running tasks and partly filled batches. */
+  public long bufferedBytes() {
+    long granted = machine.heapBytes() / LIVE_DIVISOR + machine.heapBytes() / SENT_DIVISOR;
+    return granted - liveBudget.left().get() - sentBudget.left().get();
+  }
+
+  @Override
+  public CompletableFuture<byte[]> answer(RpcMethod method, byte[] payload) {
+    return switch (method) {
+      case HEARTBEAT -> completedFuture(renew(Heartbeat.of(payload)).toBytes());
+      case VIEW, ROW_VIEW -> answerView(method, payload).thenApply(Outcome::toBytes);
+      default -> answerInView(method, payload).thenApply(Outcome::toBytes);
+    };
+  }
+
+  private Heartbeat.Reply renew(Heartbeat heartbeat) {
+    if (accept(heartbeat.term())) {
+      end(attempt -> heartbeat.hasEnded(attempt.id().attempt()));
+      heartbeat.open().stream()
+          .filter(attempts::containsKey)
+          .forEach(open -> attempts.get(open).renewLease());
+    }
+    return new Heartbeat.Reply(
+        version,
+        term,
+        attempts.isEmpty() ? 0 : machine.progress(),
+        machine.isCold(),
+        machine.coreCount());
+  }
+
+  /** Whether to obey a distributor of this term. If it is a new one, the old one's work ends. */
+  private boolean accept(long offered) {
+    if (offered < term && loop.since(termHeardAt).compareTo(FENCE) < 0) {
+      return false;
+    }
+    if (offered != term) {
+      end(all -> true);
+    }
+    term = offered;
+    termHeardAt = loop.nanoTime();
+    return true;
+  }
+
+  private void end(Predicate<Participant> which) {
+    for (Participant attempt : attempts.values().stream().filter(which).toList()) {
+      attempts.remove(attempt.id().attempt());
+      attempt.end();
+    }
+  }
+
+  private CompletableFuture<Outcome> answerInView(RpcMethod method, byte[] payload) {
+    ByteReader in = new ByteReader(payload);
+    View.Id id = View.Id.read(in);
+    if (!accept(id.term())) {
+      return deposed();
+    }
+    Participant attempt = attempts.get(id.attempt());
+    if (attempt == null || !attempt.id().equals(id) || attempt.hasExpired()) {
+      return refuse(Kind.REFUSED, "it is not in this view, so it may have been restarted");
+    }
+    if (method == RpcMethod.END) {
+      end(attempt::equals);
+      return completedFuture(new Outcome());
+    }
+    return attempt.answer(method, in, payload);
+  }
+
+  /** The distributor's version, the view, and then the segments of the shards that have moved. */
+  private CompletableFuture<Outcome> answerView(RpcMethod method, byte[] payload) {
+    ByteReader in = new ByteReader(payload);
+    String offered = in.string();
+    if (!offered.equals(version)) {
+      return refuse(Kind.REFUSED, "it runs coref " + version + ", and not " + offered);
+    }
+    byte[] encoded = in.bytes();
+    View view = View.of(encoded);
+    if (!accept(view.id.term())) {
+      return deposed();
+    }
+    Peers peers = new Peers(view, view.nodes.indexOf(address), transport);
+    CompletableFuture<Void> connected = connections.connect(peers);
+    return method == RpcMethod.VIEW
+        ? adopt(peers, in).thenCombine(connected, (outcome, done) -> outcome)
+        : connected.thenCompose(done -> passToRow(peers, encoded, in));
+  }
+
+  private CompletableFuture<Outcome> passToRow(Peers peers, byte[] view, ByteReader segments) {
+    Map<Integer, ByteWriter> orders = new TreeMap<>();
+    peers.ownRow().forEach(node -> orders.put(node, new ByteWriter().string(version).bytes(view)));
+    while (segments.hasMore()) {
+      int shard = segments.count();
+      orders.get(peers.view().runner(shard)).varint(shard).bytes(segments.bytes());
+    }
+    OutcomeCollector all = new OutcomeCollector();
+    orders.forEach((node, order) -> all.expect(peers.call(node, RpcMethod.VIEW, order.toBytes())));
+    return all.close();
+  }
+
+  private CompletableFuture<Outcome> adopt(Peers peers, ByteReader segments) {
+    View view = peers.view();
+    end(Participant::hasExpired);
+    Participant before = attempts.get(view.id.attempt());
+    if (before != null && before.id().version() >= view.id.version()) {
+      return refuse(Kind.REFUSED, "it knows a later view");
+    }
+    Map<Integer, ResidentShard> shards = before == null ? new TreeMap<>() : before.supersede();
+    while (segments.hasMore()) {
+      int shard = segments.count();
+      shards.putIfAbsent(shard, open(view, shard, segments.bytes()));
+    }
+    Participant attempt =
+        new Participant(peers, shards, loop, machine, (shard, files) -> open(view, shard, files));
+    attempts.put(view.id.attempt(), attempt);
+    machine.setModelSource(view.parentInRow(peers.self()));
+    if (!view.shardsOf(peers.self()).allMatch(shards::containsKey)) {
+      end(attempt::equals);
+      return refuse(Kind.REFUSED, "it has lost its shards, so it may have been restarted");
+    }
+    return completedFuture(new Outcome());
+  }
+
+  private ResidentShard open(View view, int shard, byte[] segments) {
+    List<Segment> base = Segment.read(new ByteReader(segments));
+    Sharding sharding = view.sharding();
+    ResidentShard.Rows rows =
+        (stage, earlier, mail) ->
+            machine.run(new ShardTask(stage, sharding, shard, base), earlier, mail);
+    return new ResidentShard(
+        shard, segments, rows, view.settings.batchBytes(), liveBudget, sentBudget);
+  }
+
+  private CompletableFuture<Outcome> deposed() {
+    return refuse(Kind.DEPOSED, "it obeys the distributor of term " + term);
+  }
+
+  private static CompletableFuture<Outcome> refuse(Kind kind, String reason) {
+    return completedFuture(Outcome.of(Failure.ofCallee(kind, reason)));
+  }
+}

@@ -1,0 +1,69 @@
+package coref.workers.protocol;
+
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the distributor sends each worker every few seconds. It renews the leases of the worker's
+ * attempts, and ends those whose end the worker has missed. Its layout and its reply's may only
+ * grow at the end, since they are how two versions of coref recognize each other.
+ *
+ * @param nextAttempt ids rise, and this one has yet to be used
+ * @param open the attempts that this worker still takes part in
+ */
+public record Heartbeat(long term, long nextAttempt, List<Long> open) {
+  /** A worker drops an attempt's rows and mail after so long without a word of it. */
+  public static final Duration LEASE = Duration.ofSeconds(60);
+
+  /**
+   * @param version of the worker's coref
+   * @param term the greatest that the worker has heard of lately
+   * @param progress changes whenever its tasks get anywhere
+   * @param cold whether it is still warming up
+   * @param cores how many tasks it runs at once
+   */
+  public record Reply(String version, long term, long progress, boolean cold, int cores) {
+    public byte[] toBytes() {
+      return new ByteWriter()
+          .string(version)
+          .varint(term)
+          .fixed64(progress)
+          .varint(cold ? 1 : 0)
+          .varint(cores)
+          .toBytes();
+    }
+
+    public static Reply of(byte[] bytes) {
+      ByteReader in = new ByteReader(bytes);
+      return new Reply(
+          in.internedString(),
+          in.varint(),
+          in.fixed64(),
+          in.count() == 1,
+          in.hasMore() ? in.count() : 0);
+    }
+  }
+
+  /** An attempt that began after this was sent may have reached the worker before it. */
+  public boolean hasEnded(long attempt) {
+    return attempt < nextAttempt && !open.contains(attempt);
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter().varint(term).fixed64(nextAttempt);
+    open.forEach(out::fixed64);
+    return out.toBytes();
+  }
+
+  public static Heartbeat of(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    Heartbeat heartbeat = new Heartbeat(in.varint(), in.fixed64(), new ArrayList<>());
+    while (in.hasMore()) {
+      heartbeat.open.add(in.fixed64());
+    }
+    return heartbeat;
+  }
+}

@@ -1,0 +1,251 @@
+package coref.workers;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.coordination.placement.ShardPlacement;
+import coref.dataflow.Packet;
+import coref.rpc.RpcClient.PeerAddress;
+import coref.rpc.RpcMethod;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.ShardTask;
+import coref.store.worker.StageWrites;
+import coref.store.worker.TaskEnvironment;
+import coref.workers.executor.Machine;
+import coref.workers.executor.Worker;
+import coref.workers.protocol.ExchangeSettings;
+import coref.workers.protocol.Transport;
+import coref.workers.protocol.WorkerExit;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** Real workers and distributors on a {@link SimulatedNetwork}, with simulated supervisors. */
+final class SimulatedCluster {
+  static final String VERSION = "1.0";
+  static final String DISTRIBUTOR = "distributor";
+  static final int KILLED = 137;
+  private static final Duration RESTART_TIME = Duration.ofSeconds(4);
+
+  final SimulatedNetwork network;
+  final List<Node> nodes = new ArrayList<>();
+  final int shards;
+  ExchangeSettings settings = ExchangeSettings.STANDARD;
+
+  /** Is called before each task. */
+  BiConsumer<Node, ShardTask> beforeTask = (node, task) -> {};
+
+  /** Where tasks find storage; or null for stages that need none. */
+  TaskEnvironment environment;
+
+  private final Path folder;
+  private long terms;
+
+  SimulatedCluster(long seed, int nodeCount, int shards, Path folder) {
+    this.network = new SimulatedNetwork(seed);
+    this.shards = shards;
+    this.folder = folder;
+    IntStream.range(0, nodeCount).forEach(index -> nodes.add(new Node("n" + index)));
+  }
+
+  /** Elects a new distributor. Each of a node's shards has another second holder. */
+  ResidentEngine elect() {
+    SimulatedNetwork.Process process = network.new Process(DISTRIBUTOR);
+    Map<PeerAddress, String> live = new LinkedHashMap<>();
+    nodes.forEach(node -> live.put(node.address, node.name));
+    terms++;
+    ResidentEngine engine =
+        new ResidentEngine(
+            new WorkerRegistry(terms, terms << 32, VERSION, process, process, () -> live),
+            settings);
+    int count = nodes.size();
+    List<ShardPlacement.Replicas> copies = new ArrayList<>();
+    for (int shard = 0; shard < shards; shard++) {
+      int second = (shard + 1 + shard / count % Math.max(1, count - 1)) % count;
+      List<String> holders = List.of(nodes.get(shard % count).name, nodes.get(second).name);
+      copies.add(new ShardPlacement.Replicas(holders, holders));
+    }
+    ShardPlacement placement = new ShardPlacement(copies);
+    engine.setPlacement(() -> placement);
+    return engine;
+  }
+
+  EpochWorkers begin(ResidentEngine engine) {
+    return engine.begin(Manifest.empty(shards, 0), 0);
+  }
+
+  /** Cuts a node off from all others and from the distributor, both ways; or heals that. */
+  void isolate(Node node, boolean cut) {
+    BiConsumer<String, String> change = cut ? network::cut : network::heal;
+    List<String> hosts = new ArrayList<>(List.of(DISTRIBUTOR));
+    nodes.stream().filter(other -> !other.equals(node)).forEach(other -> hosts.add(other.name));
+    for (String host : hosts) {
+      change.accept(node.name, host);
+      change.accept(host, node.name);
+    }
+  }
+
+  final class Node implements Machine {
+    final String name;
+    final PeerAddress address;
+    String version = VERSION;
+    long heapBytes = 1L << 30;
+    long taskNanos = MILLISECONDS.toNanos(10);
+
+    /** By what factor other processes keep its tasks from the CPU. */
+    int slowness = 1;
+
+    /** Its calls to other workers fail at once, as behind a firewall. Their calls to it do not. */
+    Predicate<PeerAddress> reaches = peer -> true;
+
+    long mostUnacknowledgedBytes;
+    int tasksBegun;
+    boolean cold;
+    int tasksRun;
+    int exits;
+    SimulatedNetwork.Process process;
+    Worker worker;
+    private Executor core;
+    private Executor mailThread;
+    private long unacknowledgedBytes;
+    private long cpuNanos;
+    private Duration exitedAt;
+    private int exitCode;
+
+    Node(String name) {
+      this.name = name;
+      address = new PeerAddress(name, 7008);
+      network.new Process(name)
+          .listen(
+              Transport.supervisorOf(address),
+              (method, question) -> completedFuture(WorkerExit.answer(question, this::exitCode)));
+      start();
+    }
+
+    private OptionalInt exitCode(Duration within) {
+      return exits > 0 && network.now().minus(exitedAt).compareTo(within) <= 0
+          ? OptionalInt.of(exitCode)
+          : OptionalInt.empty();
+    }
+
+    /** Replaces the worker at once, with this node's present settings. */
+    void start() {
+      if (process != null) {
+        process.kill();
+      }
+      spilled().forEach(File::delete);
+      process = network.new Process(name);
+      core = process.thread(() -> taskNanos * slowness);
+      mailThread = process.thread(() -> network.random.nextInt(200_000));
+      worker = new Worker(address, version, process, this::call, this);
+      process.listen(address, worker);
+    }
+
+    private CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod method, byte[] payload) {
+      if (!reaches.test(peer)) {
+        return CompletableFuture.failedFuture(new IOException("cannot be reached"));
+      }
+      unacknowledgedBytes += payload.length;
+      mostUnacknowledgedBytes = Math.max(mostUnacknowledgedBytes, unacknowledgedBytes);
+      return process
+          .call(peer, method, payload)
+          .whenComplete((answer, failure) -> unacknowledgedBytes -= payload.length);
+    }
+
+    /** Its supervisor starts it again. */
+    void exit(int code) {
+      if (!process.isDead()) {
+        process.kill();
+        exits++;
+        exitedAt = network.now();
+        exitCode = code;
+        network.after(RESTART_TIME, this::start);
+      }
+    }
+
+    List<File> spilled() {
+      File[] files = folder.resolve(name).toFile().listFiles();
+      return files == null ? List.of() : List.of(files);
+    }
+
+    boolean holdsData() {
+      return worker.bufferedBytes() > 0 || !spilled().isEmpty();
+    }
+
+    @Override
+    public Executor cores() {
+      return core;
+    }
+
+    @Override
+    public Executor spareThreads() {
+      return process.thread(() -> taskNanos * slowness);
+    }
+
+    @Override
+    public Executor mailThread() {
+      return mailThread;
+    }
+
+    @Override
+    public ShardTask.Result run(ShardTask task, List<StageWrites> earlier, List<Packet> received) {
+      tasksBegun++;
+      beforeTask.accept(this, task);
+      tasksRun++;
+      cpuNanos += taskNanos;
+      ShardTask.Result result =
+          environment == null
+              ? task.runWithoutStorage(earlier, received)
+              : task.run(environment, earlier, received);
+      return new ShardTask.Result(
+          result.writes(),
+          result.packets(),
+          result.counters(),
+          taskNanos * slowness,
+          result.tablesRead());
+    }
+
+    @Override
+    public long heapBytes() {
+      return heapBytes;
+    }
+
+    @Override
+    public Path spillFolder() {
+      folder.resolve(name).toFile().mkdirs();
+      return folder.resolve(name);
+    }
+
+    @Override
+    public long processCpuNanos() {
+      return cpuNanos;
+    }
+
+    @Override
+    public long threadCpuNanos() {
+      return cpuNanos;
+    }
+
+    @Override
+    public boolean isCold() {
+      return cold;
+    }
+
+    @Override
+    public long progress() {
+      return cpuNanos;
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package coref.workers;
+
+import static coref.workers.ResidentSimulationTest.resultOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.config.NodeAddress;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Table;
+import coref.replication.replicas.ReplicaPlan;
+import coref.store.worker.EpochWorkers;
+import coref.workers.SimulatedCluster.Node;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which nodes run the tasks when some are cold or slow. */
+class StragglersTest {
+  private static final int NODES = 8;
+  private static final int SHARDS = 4 * NODES;
+
+  @TempDir Path folder;
+  private SimulatedCluster cluster;
+  private ResidentEngine engine;
+
+  @BeforeEach
+  void start() {
+    cluster = new SimulatedCluster(1, NODES, SHARDS, folder);
+    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofMillis(200).toNanos());
+    engine = cluster.elect();
+  }
+
+  /** How many tasks each node runs in the last stage of an epoch. */
+  private List<Integer> tasksOfAStage(int stages) {
+    // With no room for a loan, each task runs where it was assigned.
+    cluster.nodes.forEach(node -> node.heapBytes = 0);
+    cluster.network.pass(Duration.ofSeconds(2));
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      for (int number = 0; number < stages; number++) {
+        cluster.nodes.forEach(node -> node.tasksRun = 0);
+        attempt.run(new Scatter(number, 5, 16, true, false));
+      }
+    }
+    return cluster.nodes.stream().map(node -> node.tasksRun).toList();
+  }
+
+  @Test
+  void aWorkerGetsNoShardsUntilItIsWarm() {
+    cluster.nodes.get(0).cold = true;
+    assertThat(tasksOfAStage(1)).startsWith(0).allMatch(tasks -> tasks <= 5);
+    cluster.nodes.get(0).cold = false;
+    assertThat(tasksOfAStage(1)).containsOnly(4);
+  }
+
+  @Test
+  void briefStallsOfOneNodeAfterAnotherDoNotLeaveThemAllOut() {
+    cluster = new SimulatedCluster(1, 40, 160, folder);
+    engine = cluster.elect();
+    cluster.nodes.forEach(node -> node.heapBytes = 0);
+    for (int epoch = 0; epoch < 5; epoch++) {
+      Node stalled = cluster.nodes.get(8 * epoch);
+      stalled.slowness = 40;
+      try (EpochWorkers attempt = cluster.begin(engine)) {
+        attempt.run(new Scatter(0, 5, 16, true, false));
+      }
+      stalled.slowness = 1;
+    }
+    assertThat(engine.slow()).hasSize(1);
+
+    cluster.nodes.get(20).slowness = 200;
+    tasksOfAStage(1);
+    assertThat(engine.slow()).contains("n20");
+  }
+
+  @Test
+  void aSlowerNodeGetsFewerShardsUntilItHasRecovered() {
+    cluster.nodes.get(0).taskNanos *= 2;
+    tasksOfAStage(20);
+    assertThat(tasksOfAStage(1)).startsWith(2).allMatch(tasks -> tasks <= 5);
+    cluster.nodes.get(0).taskNanos /= 2;
+    tasksOfAStage(40);
+    assertThat(tasksOfAStage(1)).containsOnly(4);
+  }
+
+  @Test
+  void oneLongStageDoesNotMakeANodeSlow() {
+    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofSeconds(3).toNanos());
+    tasksOfAStage(20);
+    cluster.nodes.get(0).taskNanos *= 2;
+    tasksOfAStage(1);
+    assertThat(tasksOfAStage(1)).containsOnly(4);
+  }
+
+  @Test
+  void aStarvedNodeComesBackWithOneShard() {
+    cluster.nodes.get(0).slowness = 200;
+    tasksOfAStage(3);
+    cluster.nodes.get(0).slowness = 1;
+    cluster.network.pass(Duration.ofMinutes(2));
+    assertThat(tasksOfAStage(1)).startsWith(1);
+  }
+
+  @Test
+  void aThirdOwnerRunsAShardWhoseServersAreBothStarved() {
+    List<List<NodeAddress>> owners =
+        Collections.nCopies(SHARDS, List.of(new NodeAddress("n6", 7000)));
+    engine.setReplicaPlan(() -> new ReplicaPlan(1, List.of(), owners, false));
+    cluster.nodes.get(0).slowness = 200;
+    cluster.nodes.get(1).slowness = 200;
+    assertThat(tasksOfAStage(3)).startsWith(0, 0);
+  }
+
+  /**
+   * Runs stages of which the second finds the first node slow, and returns that one's time.
+   *
+   * @param onLoan is called on a borrower, before it runs the task
+   */
+  private Duration stageWithASlowNode(Consumer<Node> onLoan) {
+    Node slow = cluster.nodes.get(0);
+    cluster.beforeTask =
+        (node, task) -> {
+          if (task.shard() % NODES == 0 && !node.equals(slow)) {
+            onLoan.accept(node);
+          }
+        };
+    try (EpochWorkers attempt = cluster.begin(engine);
+        InMemoryWorkers oneProcess = new InMemoryWorkers(SHARDS, 1)) {
+      for (int number = 0; number < 4; number++) {
+        slow.slowness = number == 1 ? 2 : 1;
+        Stage stage = number < 3 ? new Scatter(number, 5, 16, true, false) : new Scatter.ListRows();
+        assertThat(resultOf(attempt, stage)).isEqualTo(resultOf(oneProcess, stage));
+      }
+      return Duration.ofMillis(attempt.reports().get(1).millis());
+    }
+  }
+
+  @Test
+  void idleHoldersRunTheTasksThatASlowNodeHasNotBegun() {
+    assertThat(stageWithASlowNode(borrower -> {})).isLessThan(Duration.ofMillis(7 * 200));
+  }
+
+  @Test
+  void aSlowNodeLeavesForLastATaskThatItsOnlyQuickPartnerCanBorrow() {
+    for (int partner = 1; partner <= SHARDS / NODES; partner++) {
+      start();
+      Node quick = cluster.nodes.get(partner);
+      cluster.nodes.forEach(node -> node.slowness = node.equals(quick) ? 1 : 2);
+      List<Integer> begun = new ArrayList<>();
+      cluster.beforeTask =
+          (node, task) -> {
+            if (node.equals(cluster.nodes.get(0))) {
+              begun.add(task.shard());
+            }
+          };
+      try (EpochWorkers attempt = cluster.begin(engine)) {
+        attempt.run(new Scatter(0, 5, 16, true, false));
+      }
+      int shared = NODES * (partner - 1);
+      assertThat(begun.subList(1, 3)).doesNotContain(shared);
+    }
+  }
+
+  /** Gives each shard a row that is too large to lend on a small heap. */
+  private record WriteLargeRow() implements Stage {
+    static final Table TABLE = new Table(2, "large", Table.Kind.SCRATCH);
+
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.put(TABLE, shard.sharding().firstKey(shard.index()), new byte[100_000]);
+    }
+  }
+
+  /** Only the first node's shards read that row, so no borrower can foresee it. */
+  private record ReadLargeRow() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      long key = shard.sharding().firstKey(shard.index());
+      if (shard.index() % NODES == 0 && shard.get(WriteLargeRow.TABLE, key) != null) {
+        counters.add("found", 1);
+      }
+    }
+  }
+
+  @Test
+  void aTaskIsLentWithoutTheWritesThatItDoesNotReadAndRunsAgainIfItDoes() {
+    cluster.nodes.forEach(node -> node.heapBytes = 1 << 20);
+    Node slow = cluster.nodes.get(0);
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      attempt.run(new WriteLargeRow());
+      slow.slowness = 2;
+      slow.tasksRun = 0;
+      attempt.run(new Scatter(1, 0, 0, true, false));
+      assertThat(slow.tasksRun).isLessThan(SHARDS / NODES);
+      assertThat(attempt.run(new ReadLargeRow()).get("found")).isEqualTo(SHARDS / NODES);
+    }
+  }
+
+  @Test
+  void tasksThatWaitForTheStorageShareACoreIfTheirMemoryAllows() {
+    assertThat(millisOfAWaitingStage()).isLessThan(2 * 200);
+    cluster.nodes.forEach(node -> node.heapBytes = 1 << 20);
+    assertThat(millisOfAWaitingStage()).isGreaterThanOrEqualTo(4 * 200);
+  }
+
+  private long millisOfAWaitingStage() {
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      attempt.run(new Scatter(0, 100, 1000, true, false));
+      attempt.run(new Scatter.ListRows());
+      return attempt.reports().get(1).millis();
+    }
+  }
+
+  @Test
+  void aTaskThatFailsOnItsBorrowerRunsOnItsRunner() {
+    int[] loans = {0};
+    stageWithASlowNode(
+        borrower -> {
+          loans[0]++;
+          throw new IllegalStateException("this disk is bad");
+        });
+    assertThat(loans[0]).isPositive();
+    assertThat(engine.slow()).isEmpty();
+  }
+
+  @Test
+  void aBorrowerThatDiesCostsOnlyTime() {
+    stageWithASlowNode(
+        borrower -> {
+          cluster.beforeTask = (node, task) -> {};
+          borrower.exit(SimulatedCluster.KILLED);
+        });
+    assertThat(cluster.nodes).anyMatch(node -> node.exits == 1);
+  }
+
+  @Test
+  void whereMostWorkersAreColdAllTakeTheirShareAtOnce() {
+    cluster.nodes.stream().skip(1).forEach(node -> node.cold = true);
+    assertThat(tasksOfAStage(1)).containsOnly(4);
+    assertThat(cluster.network.now()).isLessThan(Duration.ofSeconds(4));
+  }
+}

@@ -1,0 +1,69 @@
+package coref.workers.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.dataflow.Stage;
+import java.nio.file.Path;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class ResidentShardTest {
+  private static final Stage ANY = (shard, exchange, counters) -> {};
+
+  @TempDir Path folder;
+
+  private ResidentShard shard(ResidentShard.Rows rows) {
+    SpillBuffer.Budget none = new SpillBuffer.Budget(new AtomicLong(), folder);
+    return new ResidentShard(0, new byte[0], rows, 1, none, none);
+  }
+
+  @Test
+  void theEndOfTheAttemptInterruptsItsTaskAndNoLaterOne() throws InterruptedException {
+    CountDownLatch begun = new CountDownLatch(1);
+    ResidentShard shard =
+        shard(
+            (stage, earlier, received) -> {
+              begun.countDown();
+              while (!Thread.currentThread().isInterrupted()) {
+                LockSupport.park();
+              }
+              throw new CancellationException();
+            });
+    CompletableFuture<Boolean> stillInterrupted =
+        CompletableFuture.supplyAsync(
+            () -> {
+              assertThatThrownBy(() -> shard.run(0, ANY, mail -> {}))
+                  .isInstanceOf(CancellationException.class);
+              return Thread.interrupted();
+            });
+    begun.await();
+    shard.close();
+
+    assertThat(stillInterrupted.join()).isFalse();
+  }
+
+  @Test
+  void aTaskThatFailedIsNotRunAgainWithoutItsMail() {
+    AtomicInteger runs = new AtomicInteger();
+    ResidentShard shard =
+        shard(
+            (stage, earlier, received) -> {
+              runs.incrementAndGet();
+              throw new ArithmeticException();
+            });
+    for (int order = 0; order < 2; order++) {
+      assertThatThrownBy(() -> shard.run(0, ANY, mail -> {}))
+          .isInstanceOf(ArithmeticException.class);
+    }
+    assertThat(runs).hasValue(1);
+  }
+}
