@@ -3,6 +3,7 @@
 import configparser
 import os
 import random
+import re
 import secrets
 import shlex
 import shutil
@@ -15,10 +16,12 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from links import broken_links
 from running import ENVIRONMENT, ROOT, Service, eventually, unreachable_url
 
 JDK_ONLY = ("jdk.compiler", "jdk.jartool", "jdk.javadoc", "jdk.jdeps", "jdk.jlink", "jdk.jpackage", "jdk.jshell")
 OFFICERS = ["--type", "person", "--map", "id=ref", "--map", "name=first_name+surname"]
+SERVING = re.compile(r"Serving at (http://[\d.]+:\d+)\D")
 
 
 def run(*command: object, folder: Path, environment: dict[str, str]) -> str:
@@ -81,6 +84,10 @@ def test_the_archive_has_the_clients_of_kafka_and_s3_apart_from_the_service(home
             assert cause in done.stderr
 
 
+def test_every_link_works_in_the_archive(home: Path):
+    assert broken_links(home) == []
+
+
 def test_the_archive_has_all_that_its_dockerfile_copies(home: Path):
     lines = [line.split() for line in (home / "deploy/Dockerfile").read_text().splitlines()]
     copied = [name for line in lines if line[:1] == ["COPY"] for name in line[1:-1]]
@@ -123,12 +130,55 @@ def is_ready(host: str) -> bool:
         return False
 
 
-def test_the_wheel_resolves_a_data_frame_with_no_server_and_no_java_installed(dist: Path, tmp_path: Path):
+def install(requirement: object, folder: Path) -> Path:
+    """Returns the `bin` of a new virtual environment that has the requirement."""
+    run(sys.executable, "-m", "venv", "venv", folder=folder, environment=dict(os.environ))
+    pinned = ROOT / "acceptance/requirements.txt"
+    run("venv/bin/pip", "install", "--constraint", pinned, requirement, folder=folder, environment=dict(os.environ))
+    return folder / "venv/bin"
+
+
+@pytest.fixture(scope="module")
+def installed(dist: Path, tmp_path_factory: pytest.TempPathFactory) -> Path:
     wheel = next(dist.glob("*.whl"))
     assert wheel.stat().st_size < 100e6
-    run(sys.executable, "-m", "venv", "venv", folder=tmp_path, environment=dict(os.environ))
-    pinned = ROOT / "acceptance/requirements.txt"
-    run("venv/bin/pip", "install", "--constraint", pinned, wheel, folder=tmp_path, environment=dict(os.environ))
+    return install(wheel, tmp_path_factory.mktemp("wheel"))
+
+
+def test_the_command_of_the_wheel_serves_and_uses_a_service_with_no_java_installed(installed: Path, tmp_path: Path):
+    command = installed / "coref"
+    environment = {"PATH": "", "LC_ALL": "C", "COREF_TOKEN": secrets.token_hex(16)}
+    environment["COREF_JAVA_OPTS"] = ENVIRONMENT["COREF_JAVA_OPTS"]
+    log = tmp_path / "serve.log"
+    with ExitStack() as running:
+        serve = [command, "serve", "--dir", tmp_path / "data", "--port", "0"]
+        output = running.enter_context(log.open("w"))
+        service = running.enter_context(subprocess.Popen(serve, env=environment, stdout=output, stderr=output))
+        running.callback(service.terminate)
+        eventually(lambda: service.poll() is not None or SERVING.search(log.read_text()))
+        assert service.poll() is None, log.read_text()
+        environment["COREF_URL"] = SERVING.search(log.read_text())[1]
+
+        def coref(*arguments: object) -> str:
+            return run(command, *arguments, folder=tmp_path, environment=environment)
+
+        coref("ingest", ROOT / "docs/officers.csv", *OFFICERS, "--wait")
+        assert coref("search", "María Okafor") == coref("search", "Maria Okafor") != ""
+        coref("export", "--out", "resolved.parquet")
+        assert pq.read_table(tmp_path / "resolved.parquet").num_rows == 30
+    assert "resolve" in coref("--help")
+
+    refused = subprocess.run([command, "demo", "--nodes=3"], env=environment, capture_output=True, text=True)
+    assert refused.returncode == 2 and "release archive" in refused.stderr
+
+
+def test_pip_installs_the_package_from_the_root_of_a_checkout_as_it_does_from_a_git_url(tmp_path: Path):
+    resolve = [install(ROOT, tmp_path) / "coref", "resolve", ROOT / "docs/officers.csv", *OFFICERS]
+    run(*resolve, "--out", "entities.tsv", folder=tmp_path, environment={"PATH": ""})
+    assert len((tmp_path / "entities.tsv").read_text().splitlines()) == 30
+
+
+def test_the_wheel_resolves_a_data_frame_with_no_server_and_no_java_installed(installed: Path, tmp_path: Path):
     shutil.copy(ROOT / "docs/officers.csv", tmp_path)
     script = """
 import coref, pandas as pd
@@ -157,7 +207,7 @@ for codec in "snappy", "gzip", "lz4", "zstd":
     for codec in "snappy", "gzip", "lz4", "zstd":
         table = pa.table({"id": ["1"], "type": ["person"], "name": ["Ada King"]})
         pq.write_table(table, tmp_path / f"{codec}.parquet", compression=codec)
-    by_wheel = run("venv/bin/python", "-c", script, folder=tmp_path, environment={"PATH": ""})
+    by_wheel = run(installed / "python", "-c", script, folder=tmp_path, environment={"PATH": ""})
 
     command = [ROOT / "coref", "resolve", "officers.csv", *OFFICERS, "--map", "doc=filing", "--map", "context=notice"]
     run(*command, "--out", "entities.tsv", folder=tmp_path, environment=ENVIRONMENT)
