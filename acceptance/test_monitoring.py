@@ -101,8 +101,8 @@ TROUBLES = [
 ]
 
 
-def test_every_alert_has_its_line_in_the_runbook_and_a_trouble_here() -> None:
-    assert set(re.findall(r"^\| \**`(Coref\w+)`", (ROOT / "docs/runbook.md").read_text(), re.MULTILINE)) == ALERTS
+def test_every_alert_has_its_line_in_the_manual_and_a_trouble_here() -> None:
+    assert set(re.findall(r"^\| \**`(Coref\w+)`", (ROOT / "docs/operations.md").read_text(), re.MULTILINE)) == ALERTS
     assert {f"Coref{name}" for *_, firing in TROUBLES for name in firing.split()} == ALERTS
 
 

@@ -2,7 +2,7 @@
 #
 #     docker build --file deploy/Dockerfile --tag coref:0.2.0 .
 #
-# It has never been built or run: docs/containers.md says what is tested.
+# It has never been built or run: docs/deploy.md says what is tested.
 FROM eclipse-temurin:17-jre
 
 RUN groupadd --gid 7700 coref \

@@ -1,4 +1,4 @@
-# A cluster of five nodes. docs/containers.md says how to found it, and what is tested:
+# A cluster of five nodes. docs/deploy.md says how to found it, and what is tested:
 # these manifests have never been applied to a Kubernetes cluster.
 
 # Gives each pod its name, also before it is ready, since the nodes have to find each other first.

@@ -1,4 +1,4 @@
-# Alert rules for Prometheus. docs/runbook.md says what to do about each, and how to load them.
+# Alert rules for Prometheus. docs/operations.md says what to do about each, and how to load them.
 # They expect every node of one service in the job "coref". Figures of the whole cluster come from
 # each of its voters, so those rules combine them into one alert.
 groups:

@@ -5,7 +5,7 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 entry has overtaken it, its first lines say so. "The starting design" and "the early trials" are a sketch
 and some throwaway prototypes from before this repository.
 
-Older entries use the names of their time; [the glossary](../docs/glossary.md#former-names) translates them.
+Older entries use the names of their time; [a table at the end](#former-names) translates them.
 
 ## Ten decisions that shape today's design
 
@@ -194,6 +194,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [The checks of release 0.1.0](checks-of-0.1.0.md), and [of 0.2.0](checks-of-0.2.0.md)
 - [Fuzzing that luck cannot fail](fuzzing.md)
 - [Measuring the main job without flattering it](measuring-the-main-job.md)
+- [Earlier runs of the main job](earlier-runs-of-the-main-job.md)
 
 **Input**
 
@@ -202,3 +203,19 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 ## Bugs
 
 Each mended bug has an entry in [`bugs/`](bugs/README.md), sorted by theme.
+
+## Former names
+
+Older entries, and a few names in stored files and reports, use these.
+
+| then | now |
+| --- | --- |
+| Read, Admit, Dispatch, Route, Gather | `ReadMentionsStage`, `AdmitMentionsStage`, `SummarizeMentionsStage`, `RouteMentionsStage`, `InitialClusteringStage` |
+| Probe, Offer, Score, Place, Own | `BlockingStage`, `SelectCandidatesStage`, `ScoreCandidatesStage`, `FormSuperEntitiesStage`, `SampleSuperEntitiesStage` |
+| Report, Index | `EmitIndexDeltasStage`, `UpdateQueryIndexStage` |
+| key index, holder, offer | blocking index, member of a block, scored pair |
+| part, sealed, unsealed, giant | unit, collapsed, expanded, very large entity |
+| host, visitor, newcomer, restless | center, satellite, new mention, unsettled |
+| ruling, verdict, docket, tie, circle | decision event, decision state, decision store, constraint, must-link component |
+| trait or slot, circumstances, clan, rarity, slip | single-valued field, multi-valued fields, surname block, IDF, typo |
+| mail, tally | a stage's messages, its counters |

@@ -81,7 +81,7 @@ We chose between the designs by a throwaway **simulation, and timed neither on r
 | and a second run of a task that has begun | 1.51 | | |
 | and a third holder that may borrow | 1.40 | 1.25 | |
 
-With tasks that vary by 25%, the order gives 1.49 for 1.53. **Eight shards a node are the next thing to try on real machines,** and need only `--shards`. A third holder needs [the replica store](../docs/replica-store.md), and would read from a cold cache.
+With tasks that vary by 25%, the order gives 1.49 for 1.53. **Eight shards a node are the next thing to try on real machines,** and need only `--shards`. A third holder needs [the replica store](../docs/cluster.md#the-replica-store), and would read from a cold cache.
 
 ## Compiling while the node waits
 

@@ -1,7 +1,7 @@
 # The cluster's health in `/metrics`, and alerts on it
 
 A new operator found that a cluster node's `/metrics` had the same families as `serve`. None told of nodes, copies, voters or disks, so nothing could alert on a lost copy.
-The status had those figures. [The runbook](../docs/runbook.md#alerts) lists what there is now.
+The status had those figures. [The runbook](../docs/operations.md#alerts) lists what there is now.
 
 ## Who reports on the cluster
 

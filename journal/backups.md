@@ -28,7 +28,7 @@ A pin in the manifest would cost two epochs for each backup, and a successor doe
 
 ## Measured
 
-`bench/backup`, on a machine with a load of 60 to 130, so CPU time is compared. [The guide](../docs/backup.md#what-it-costs) has the method.
+`bench/backup`, on a machine with a load of 60 to 130, so CPU time is compared. [The guide](#the-cost-of-a-backup) has the method.
 
 | | seed 41, a folder | seed 42, SeaweedFS |
 | --- | --- | --- |
@@ -49,3 +49,13 @@ On 600,000 mentions, 14 days took turns without backups and with one every secon
 - **A refusal of `--time` named a time that was itself refused.** `RestorePlanTest` found that.
 - **An old copy of a service would have been refused only until its counters had passed the backup's.** Each target now has the number of the last point that the service wrote there.
 - **Each backup listed the whole target and read every kept manifest.** By estimate that takes minutes at 4,000 shards. A schedule now does it hourly, and otherwise trusts the last manifest.
+
+## The cost of a backup
+
+`bench/backup` runs `coref serve` on three cores of a busy machine, with a million generated mentions and then ten days of 3%. Each backup waits for its day's merges.
+
+| | |
+| --- | --- |
+| The first backup | 431 MB, and 3.3 core-seconds of the service, to S3 on loopback |
+| The backup after a day | 7.2% of those bytes on average, and 10.5% at most. It takes 0.5 to 0.7 core-seconds, beside 8 to 10 for the day |
+| A restore of 1.3 million mentions from a folder | 4.9 to 5.5 core-seconds, the command included. From an export it is 142 to 164 |

@@ -40,7 +40,7 @@ Three nodes on one machine, each pinned to one core, with 4 GiB and a disk of 8 
 **We expected the passes to be the gain, and it is the refit that is saved.** A pass by name took about 50 s for a million mentions, and a late ordinary epoch about 75. But most of that is lost again:
 the feed has to arrive first, and the first pass fits a second model and rescores the first epoch. A refit also searches every entity once more, which is our guess at why the ordinary load ends a little better.
 
-On real nodes of one core (`820cea6f`, one run each; [the runs](../bench/README.md#on-real-nodes)), 32 nodes loaded 96 million in **22.1 minutes**, against 33 and a refit of 20. Eight loaded 24 million in 21.6, against 19.2 for an
+On real nodes of one core (`820cea6f`, one run each; [the runs](earlier-runs-of-the-main-job.md#on-real-nodes)), 32 nodes loaded 96 million in **22.1 minutes**, against 33 and a refit of 20. Eight loaded 24 million in 21.6, against 19.2 for an
 ordinary load that kept its first model, on a network that was then less busy. Alone on their network, at `57dfe437`, eight took 18.5. **The aim of 12 is missed.** Of the 32 nodes' time, 194 s were the first epoch, 966 the long one (257 for the fit and the first pass, and 110 to 132 for each other),
 and 126 the 7 million that the disks' reserve had kept out. An executor got 0.45 of its core, and the machines were idle for over a quarter of the time.
 

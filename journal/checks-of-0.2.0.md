@@ -103,7 +103,7 @@ The case then ends in a refit, and asks each such mention again with no allowanc
 
 In the first example of that failure, a search for similar names to "T. Jozidibe" listed "Vuzitopu Hekahi Ltd", with a score of 74. By the code, the two words fold to one sound but for their first letters, and count as another romanization.
 The other 40 were not looked at. The check is older than the search by sound, and would also refuse "Qadhafi" for "Gaddafi". But these two words are no romanizations of one name, so the check was not widened to let them pass.
-It stays failing on that seed, and [the limits](../docs/limits.md#queries) say so.
+It stays failing on that seed, and [the limits](../docs/limits.md#queries-and-decisions) say so.
 
 ### The control of the founders' copies
 

@@ -3,7 +3,7 @@
 Most of this is the first climb. [The second](#the-second-climb) has overtaken its figures, and its bugs are mended.
 
 **The question.** Does the design that works on eight nodes work on hundreds, at 3 million mentions each? We ran 8, 32 and 128 nodes in one
-afternoon, with [the ladder's scripts](../bench/ladder/README.md). [The figures](../bench/README.md#on-real-nodes) and
+afternoon, with [the ladder's scripts](../bench/ladder/README.md). [The figures](earlier-runs-of-the-main-job.md#on-real-nodes) and
 [every run](../bench/results/scale.csv) are kept with the benchmarks; this is what we learned. We did not run 300.
 
 The machines were one-core AMD EPYC VMs. Their network is a mesh of tunnels that uses the same core, and with about 240 of them up,
@@ -73,7 +73,7 @@ killed in them; that was tried on 128 nodes only at a sixth of the size. We then
 ## The second climb
 
 At `6cdf22f`, with 68 machines in the mesh, 32 nodes loaded 96 million in 23 minutes [without a refit](loading-a-base.md), caught up four days, lost a node in the last, and were verified.
-An early epoch of the load took 74 to 79 s there, and 63 to 76 s on eight nodes. [The figures](../bench/README.md#on-real-nodes) are with the benchmarks.
+An early epoch of the load took 74 to 79 s there, and 63 to 76 s on eight nodes. [The figures](earlier-runs-of-the-main-job.md#on-real-nodes) are with the benchmarks.
 
 - **A rehearsal on eight nodes stopped the epochs.** With disks at 7 GB we killed a node, and rebuilding its copies filled the other seven. Every bookie went read-only, so no epoch could be
   written, and only epochs compact. [Rebuilding now leaves room](room.md). A loss adds 14% to each disk of eight nodes, and 3% on 32.

@@ -1,7 +1,7 @@
 # Confidence, the review queue, strictness and learning from answers
 
 **The problem.** The pages judged a mention by its own gain, and called two thirds of the misplaced ones "strong evidence". There was no way to be stricter, and nothing that an analyst knew reached the model.
-[The guide](../docs/confidence.md) has the current figures. Those here are from one run each, on a shared machine; times are CPU time.
+[The guide](../docs/analysts.md#confidence) has the current figures. Those here are from one run each, on a shared machine; times are CPU time.
 
 ## Finding an entity's weak cuts
 
@@ -74,3 +74,34 @@ A question's id encodes its evidence, without any tuning. So the service stores 
 The price is that users keep the files, and that pairs of their own choosing cannot be given. Those would bias the offset anyway.
 
 With 300 answers the measured gap of close calls is noisy, and where it begins near .05, as on the generated sets, a draw can leave it higher.
+
+## On eight sets
+
+![Stated confidence against the share of mentions that are right](../docs/pictures/calibration.svg)
+
+| set | gap | wrong mentions that are among the least sure 5% | both, in entities of over 20 mentions | missed recall that suggestions show | suggestions for each entity |
+| --- | --- | --- | --- | --- | --- |
+| aminer_authors | .023 | 30% | .033, 35% | 42% | 4.3 |
+| febrl3 | .010 | – | – | 100% | 0.0 |
+| fec_committees | .043 | 26% | – | 29% | 0.3 |
+| generated_ordinary | .005 | 54% | .007, 32% | 52% | 0.5 |
+| generated_skewed | .008 | 61% | .010, 68% | 47% | 0.7 |
+| historical_50k | .012 | 81% | .020, 58% | 36% | 0.6 |
+| ofac_sanctions | .038 | 19% | .543, 4% | 41% | 1.1 |
+| patstat_companies | .024 | – | .023, – | 21% | 0.8 |
+
+Most of the wrong mentions in the large entities of ofac_sanctions are one charity, which is listed in eight countries under the same aliases.
+
+| set | precision / recall at strictness -4 | 0 | 4 | 8 | gap of close calls | after 300 answers | F1 gained by them |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| aminer_authors | .745 / .905 | .930 / .848 | .980 / .731 | .990 / .572 | .081 | .022 to .027 | -.002 to +.001 |
+| febrl3 | 1.000 / .999 | 1.000 / .999 | 1.000 / .999 | 1.000 / .999 | – | it has 2 questions | +.000 to +.000 |
+| fec_committees | .914 / .938 | .951 / .926 | .966 / .901 | .977 / .842 | .129 | .049 to .093 | -.001 to +.000 |
+| generated_ordinary | .962 / .969 | .975 / .964 | .983 / .945 | .987 / .890 | .045 | .041 to .062 | +.000 to +.001 |
+| generated_skewed | .949 / .961 | .975 / .957 | .985 / .927 | .988 / .858 | .040 | .026 to .061 | +.000 to +.001 |
+| historical_50k | .972 / .964 | .990 / .960 | .998 / .928 | .999 / .848 | .052 | .024 to .039 | +.000 to +.000 |
+| ofac_sanctions | .894 / .847 | .961 / .785 | .981 / .724 | .996 / .639 | .147 | .023 to .030 | +.013 to +.015 |
+| patstat_companies | 1.000 / .851 | 1.000 / .847 | 1.000 / .839 | 1.000 / .773 | – | it has 34 questions | +.004 to +.004 |
+
+The *gap* is the mean difference between the stated and the true rate, over ten bins. Precision, recall and F1 are B-cubed. The labels stood in for the analyst, and the last two columns give the range of three draws.
+The generated sets have 100,000 mentions, from seed 11. [`bench/confidence`](../bench/README.md#other-benchmarks) measures it all, and [here is its output](../bench/results/confidence.txt).

@@ -28,5 +28,17 @@ A plain hash leaves about a third of N clients idle on N files, so the numbers i
 
 At first an entry of the rejects was known by all its bytes. The test of a repeated command then found one twice: the reason for too high a revision names a limit that grows with each epoch. The reason is now left out of the comparison.
 
-The aim was 80% of a local file's speed. By the medians in [Feeds](../docs/feeds.md#speed), S3 has 89% and Kafka 96%, but single runs of one source differ by more than that, and the worst pair was 73% for S3.
+The aim was 80% of a local file's speed. By the medians in [Feeds](#the-speed-of-each-source), S3 has 89% and Kafka 96%, but single runs of one source differ by more than that, and the worst pair was 73% for S3.
 The client's CPU time is steadier: `--rejects` by itself adds 2 µs a mention, and S3 or Kafka about 3 more, the loading of their classes included. A distant store, and a prefix of many small objects, were not timed. A client reads one object at a time.
+
+## The speed of each source
+
+The time until 500,000 generated mentions (154 MB of NDJSON) are acknowledged by a new `coref serve --backlog 2000000`, with the client's start.
+The client, the service and the source shared four cores of a busy machine, on loopback, so the times are rough. Files and S3 had `--no-check`. These are medians of three runs in turn, with their ranges.
+
+| source | seconds | the client's CPU seconds |
+| --- | --- | --- |
+| a local file | 9.0 (8.2 to 10.0) | 5.4 |
+| a local file, with `--rejects` | 8.7 (7.5 to 13.2) | 6.5 |
+| S3, with `--rejects` | 10.1 (8.5 to 11.2) | 7.8 |
+| Kafka with four partitions, with `--rejects` | 9.4 (7.6 to 9.5) | 8.1 |

@@ -72,7 +72,7 @@ with four shards and a heap of 3.6 GB, and `coref search-loss` before and after.
 So a pass costs 50 to 65 µs a mention with its writes, and it converged in nine minutes. The loss went from .0159 to **.0066**, and precision and recall from
 .958, .938 to .955, .946. The folder stayed between 1.2 and 1.3 GB. On Spark a slice has about eight stages, which would add some 40 s to a pass (extrapolated).
 
-**On 32 real nodes with 105 million mentions it is three times slower than that, and still meets the aim** (`820cea6f`; [the run](../bench/README.md#thirty-two-and-eight-nodes-with-a-bulk-load)). A slice had ten stages and took 78 to 88 s,
+**On 32 real nodes with 105 million mentions it is three times slower than that, and still meets the aim** (`820cea6f`; [the run](earlier-runs-of-the-main-job.md#thirty-two-and-eight-nodes-with-a-bulk-load)). A slice had ten stages and took 78 to 88 s,
 so the first pass needs 12 minutes. We had expected four. These figures are of one sample of 39,889 mentions:
 
 | minutes of search | slices done, of 9 | recall lost to the search | precision, recall |

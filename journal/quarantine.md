@@ -4,7 +4,7 @@ An outside check sent 120,000 mentions of 4 KB, each with 1,280 values and one a
 of memory, and the same cut was tried again without end: nothing was published in 600 s. In twelve instalments the same mentions took 172 s.
 [Our earlier search](epochs-that-cannot-succeed.md) had bounded the two stages that it found, and rejected shrinking after a failure, because a
 dead executor looks like an outage. Both were wrong: the next input found a third stage, and there will always be a bug that we have not found.
-[The docs](../docs/quarantine.md) say what is done now.
+[The docs](../docs/operations.md#when-epochs-fail) say what is done now.
 
 All figures are single runs on a shared 32-core VM at a load average of 70 to 110. They compare designs, and are no benchmark.
 

@@ -1,6 +1,6 @@
 # Segments that belong to their shard
 
-[The manual](../docs/replica-store.md) says how the replica store works. This entry says why, and how it was first tested. [The next](only-the-replica-store.md) makes it the only store.
+[The manual](../docs/cluster.md#the-replica-store) says how the replica store works. This entry says why, and how it was first tested. [The next](only-the-replica-store.md) makes it the only store.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # The distributor runs its own resident workers
 
 **The problem.** With [a Spark job for each stage](stock-spark.md), 24 nodes waited at barriers for 73% of a day. Spark's driver takes 1.6 ms of CPU for a task, which at 4,000 shards
-extrapolates to five minutes a day. And each new distributor starts all executors cold. [docs/resident-workers.md](../docs/resident-workers.md) describes the result.
+extrapolates to five minutes a day. And each new distributor starts all executors cold. [the manual](../docs/cluster.md#workers) describes the result.
 It is behind `--set engine=resident` for one release, so that both can be compared on real machines. The two share only the interface `Engine`.
 
 ## What it gains

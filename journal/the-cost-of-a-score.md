@@ -13,7 +13,7 @@ otherwise. One and the same run varied from 80 to 125 with the load, so most cha
 their share of the profile.
 
 **The outcome** is 68 CPU-seconds where it was 117, on an idle machine, against Splink's 137
-([the comparison](../docs/comparison.md)). That is half of Splink's, and far from a tenth.
+([the comparison](strong-rivals.md#results-against-splink-5)). That is half of Splink's, and far from a tenth.
 
 ## What we changed
 
@@ -96,7 +96,7 @@ The load on the machine differed, and by the second time the model [read more](o
 | the compilers, the collector, fresh pages, starting and writing | 26.7 | 21.7 | |
 | all | 97 | 74 | |
 
-On an idle machine that is 57 CPU-seconds for 67, and 0.38 of Splink's ([the comparison](../docs/comparison.md)). We had set
+On an idle machine that is 57 CPU-seconds for 67, and 0.38 of Splink's ([the comparison](strong-rivals.md#results-against-splink-5)). We had set
 out to halve it, and did not. The shares above flatter the gain: the second profile ran two threads and wrote no output.
 
 **What did not pay.**

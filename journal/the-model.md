@@ -133,3 +133,60 @@ we stopped it. Nearly every real gain came from reading errors with their terms.
 Nicknames and abbreviations learned from the sample (in the generated corpora, conflicts of names
 are the largest cause of lost recall). Two mentions of one `doc` as evidence against, which would make
 a giant's summary grow with its size. A sample that grows with the corpus.
+
+## Accuracy, with a third of each set held out
+
+One configuration and no labels. `bench/accuracy DATA --held-out`, one run each, *before* at `f378582` and *now* at `d7d06bb`. The figures do not depend on the machine, except that a service's
+depend on where its epochs fall. [All rows](../bench/results/accuracy), with nineteen variants of the sets.
+
+A third of each set's true entities was held out while the model was changed from the one to the other. They come from the same sets as the rest, so they show no more than that the constants are not fitted to single entities. Whole sets were looked at for their largest errors, and for aminer, historical_50k, febrl3 and patstat, part of the held-out third was in view by mistake while the factor for text was tuned.
+A false merge "8 of 15" is an entity of 15 mentions, of which 8 are outside its largest true entity. Unlabelled and generated mentions count as outside.
+
+| B-cubed / pairwise F1 | whole set, before | now | held out, before | now | worst false merge, before | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| fec_committees | .854 / .463 | .938 / .839 | .852 / .458 | .939 / .841 | 130 of 136 | 9 of 10 |
+| ofac_sanctions | .817 / .472 | .863 / .560 | .817 / .467 | .863 / .537 | 99 of 112 | 110 of 126 |
+| patentsview_inventors | .917 / .611 | .929 / .921 | .904 / .522 | .918 / .895 | 2732 of 3795 | 369 of 370 |
+| gleif_distinct | precision .852 | precision .974 | precision .852 | precision .974 | 126 of 127 | 62 of 63 |
+| aminer_long_text | .406 / .226 | .892 / .968 | .498 / .541 | .913 / .991 | 2 of 231 | 6 of 15 |
+| historical_50k | .974 / .973 | .975 / .972 | .976 / .975 | .975 / .972 | 17 of 35 | 23 of 43 |
+| febrl3 | 1.000 / 1.000 | 1.000 / 1.000 | 1.000 / 1.000 | 1.000 / 1.000 | none | none |
+| patstat_companies | .917 / .828 | .917 / .826 | .976 / .980 | .975 / .982 | none | none |
+| aminer_authors | .888 / .930 | .889 / .931 | .887 / .915 | .894 / .923 | 19 of 39 | 39 of 59 |
+| generated_ordinary | .963 / .963 | .969 / .988 | .963 / .985 | .969 / .983 | 46 of 250 | 9 of 15 |
+| generated_text | .960 / .963 | .965 / .979 | .961 / .981 | .965 / .978 | 12 of 40 | 15 of 312 |
+| generated_skewed | .959 / .998 | .964 / .997 | .966 / .999 | .969 / .997 | 27 of 501 | 22 of 495 |
+| generated_mixed |  | .961 / .973 |  | .961 / .973 |  | 9 of 237 |
+| generated_news |  | .870 / .862 |  | .867 / .763 |  | 309 of 1454 |
+
+Each mention of gleif_distinct is a different company, so only precision counts. The generated sets have 200,000 mentions.
+
+[The results](../docs/results.md#accuracy) have the figures of 0.2.0.
+
+Some things got worse. The worst false merges of ofac_sanctions, aminer_authors and historical_50k grew. Among the variants, B-cubed F1 fell on bare affiliation strings (.756 to .720) and on
+five common names alone (.838 to .795). At `98ec7cd` patentsview_inventors had .933, and the five names .828: today's wider search finds more of the false merges that the model prefers. That explains the former, and half of the latter; the other half came with changes to the model.
+
+At sizes that one machine cannot resolve, by `bench/vast/run` at `d7d06bb`, one run each. A cut has no false merges between different family names, so a whole corpus's precision is some .007 lower.
+
+| B-cubed | precision | recall | recall lost to the model |
+| --- | --- | --- | --- |
+| a cut of 394,000 from a billion generated mentions | .976 | .952 | .038 |
+| the same without identifiers, emails, phones, employers and associates | .960 | .862 | .121 |
+| the first cut under a model for 3 billion (extrapolated: namesakes crowd as in one billion) | .979 | .947 | .044 |
+| one name on 5 million of 20 million (`X 20000000 1 0.25`) | .961 | .791 | .182 |
+
+Beside a million generated mentions (`--mix 1000000`), and sent to a `coref serve` that had settled on them (`--serve PORT`), with no request for a refit:
+
+| B-cubed precision / F1 / pairwise F1; worst false merge | alone | resolved together | sent to the service, at `98ec7cd` |
+| --- | --- | --- | --- |
+| fec_committees | .951 / .938 / .839; 9 of 10 | .952 / .939 / .839; 17 of 20 | .951 / .938 / .834; 76 of 78 |
+| ofac_sanctions | .961 / .863 / .560; 110 of 126 | .964 / .839 / .519; 96 of 108 | .965 / .836 / .523; 63 of 71 |
+| patentsview_inventors | .914 / .929 / .921; 369 of 370 | .910 / .927 / .921; 369 of 370 | .913 / .930 / .889; 571 of 575 |
+| gleif_distinct | .974 / .987 / .000; 62 of 63 | .973 / .986 / .000; 161 of 162 | .973 / .986 / .000; 62 of 63 |
+| aminer_long_text | .977 / .892 / .968; 6 of 15 | .976 / .888 / .967; 10 of 19 | .978 / .938 / .977; 4 of 10 |
+| historical_50k | .987 / .975 / .972; 23 of 43 | .985 / .972 / .969; 23 of 43 | .983 / .972 / .967; 23 of 43 |
+| febrl3 | 1.000 / 1.000 / 1.000; none | .996 / .998 / .994; 10 of 16 | .997 / .998 / .994; 10 of 16 |
+| patstat_companies | 1.000 / .917 / .826; none | 1.000 / .918 / .828; 1 of 10 | 1.000 / .919 / .827; none |
+| aminer_authors | .937 / .889 / .931; 39 of 59 | .937 / .887 / .923; 41 of 61 | .941 / .886 / .929; 27 of 81 |
+
+The service's figures are those of its next settled snapshot. Until its refit is done a new source is [left in pieces](a-new-source.md), and not merged wrongly.

@@ -38,7 +38,7 @@ Three generated corpora of 400,000 mentions and six days amended nothing but the
 spoil a true identifier. Fewer than that go unnoticed.
 
 **We were wrong that the limit of a millionth makes this rare.** At 96 million on 32 nodes, each of three days amended the model, and that took 27 s of a day's 90
-([the run](../bench/README.md#thirty-two-nodes-on-stock-spark)). At 24 million none did.
+([the run](earlier-runs-of-the-main-job.md#thirty-two-nodes-on-stock-spark)). At 24 million none did.
 
 ## Only a surge amends the model (`b761e02c`)
 

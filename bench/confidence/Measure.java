@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 
 /**
  * Measures confidence, suggestions, strictness and learning on fully labelled sets, for
- * docs/confidence.md. The truth stands in for the analyst.
+ * docs/analysts.md. The truth stands in for the analyst.
  *
  * <pre>java -cp 'cli/target/jars/*' bench/confidence/Measure.java SET...</pre>
  */

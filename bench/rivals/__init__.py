@@ -1,1 +1,1 @@
-"""Other ways to resolve a corpus, and the comparison with them. See docs/comparison.md."""
+"""Other ways to resolve a corpus, and the comparison with them. See bench/README.md."""

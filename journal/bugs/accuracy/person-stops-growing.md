@@ -37,7 +37,7 @@ An entity whose mentions share neither an identifier nor a name could not be lis
 
 **Test.** `EntityLimitTest.oneThatOutgrowsItsRowWhileARefitRescoresIsWholeInTheEnd`.
 
-**Cost.** A refit's last slice reads all rows of entities, and all mentions if one is that large. Until then the further mentions are apart, as [before any refit](../../../docs/quarantine.md#memory), in snapshots that are not `settled`.
+**Cost.** A refit's last slice reads all rows of entities, and all mentions if one is that large. Until then the further mentions are apart, as [before any refit](../../../docs/inference.md#memory), in snapshots that are not `settled`.
 
 ## Under a given model: no bug
 

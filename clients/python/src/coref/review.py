@@ -1,4 +1,4 @@
-"""The calls of `Client` that list the model's doubts, and that tune it. docs/confidence.md explains them."""
+"""The calls of `Client` that list the model's doubts, and that tune it. docs/analysts.md explains them."""
 
 import json
 from collections.abc import Iterator, Mapping

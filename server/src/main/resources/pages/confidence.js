@@ -3,7 +3,7 @@
 import { h } from "./dom.js";
 import { badge } from "./parts.js";
 
-/** From which confidence on, a tone, the words, and how many in 100 were wrong at most (docs/confidence.md). */
+/** From which confidence on, a tone, the words, and how many in 100 were wrong at most (docs/analysts.md). */
 const BANDS = [
   [0.99, "good", "very likely", 5],
   [0.9, "good", "likely", 11],

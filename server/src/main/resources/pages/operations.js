@@ -38,7 +38,7 @@ export async function operations({ epoch }) {
   return { title: "Operations", epoch: newest, content, reloadMillis: RELOAD_MILLIS };
 }
 
-/** What an operator should know first. docs/runbook.md says what to do about each. */
+/** What an operator should know first. docs/operations.md says what to do about each. */
 function findings(status) {
   const { snapshot, epochs, lost, nodes, storage, distributor, warnings, backup, purge_waiting_for: unpurged } = status;
   const found = [];

@@ -48,7 +48,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "DIR", description = "An export, or all of its slices.")
   List<Path> paths;
 
-  @ArgGroup(heading = "For a snapshot too large for one machine (see docs/verify.md):%n")
+  @ArgGroup(heading = "For a snapshot too large for one machine (see docs/commands.md):%n")
   StepOptions step = new StepOptions();
 
   @Option(
