@@ -57,7 +57,7 @@ final class SafeEvidence {
             : features.identifier() != null;
     double prior = (double) weights.priorOdds() / FixedPoint.NAT;
     return decided
-        ? Summary.ANY_NAME_WEIGHT
+        ? MentionSummarizer.ANY_NAME_WEIGHT
         : Math.max(prior - NEEDED_BESIDE_A_NAME, MIN_NAME_SHARE * prior);
   }
 }
