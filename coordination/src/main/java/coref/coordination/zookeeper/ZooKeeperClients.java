@@ -1,5 +1,8 @@
 package coref.coordination.zookeeper;
 
+import static org.apache.zookeeper.CreateMode.PERSISTENT;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
 import com.google.common.collect.Lists;
 import coref.config.NodeConfig;
 import java.io.IOException;
@@ -141,5 +144,16 @@ public final class ZooKeeperClients {
             return path;
           }
         });
+  }
+
+  /** The operation that creates an ordinary znode. */
+  public static Op create(String znode, byte[] bytes) {
+    return Op.create(znode, bytes, OPEN_ACL_UNSAFE, PERSISTENT);
+  }
+
+  /** Whether a transaction certainly failed, because another came first. */
+  public static boolean isRefusal(IOException failure) {
+    return failure.getCause() instanceof KeeperException cause
+        && List.of(Code.BADVERSION, Code.NODEEXISTS, Code.NONODE).contains(cause.code());
   }
 }

@@ -12,6 +12,9 @@ import coref.config.NodePort;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.dataflow.Sharding;
 import coref.model.mentions.Mention;
+import coref.replication.audit.AuditArchives;
+import coref.replication.audit.AuditRecordFolders;
+import coref.replication.audit.RecentAuditRecords;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.bookkeeper.naming.LedgerZnodes;
@@ -471,7 +474,7 @@ class ClusterStorageTest extends StorageContract {
     ClusterAccessStore store = (ClusterAccessStore) fixture.storage(0).access();
     store.appendAudit(new byte[] {1});
     List<byte[]> expected = auditTrail(store);
-    new AuditRecordFolders(curator, ClusterAccessStore.RECORDS, 1)
+    new AuditRecordFolders(curator, RecentAuditRecords.RECORDS, 1)
         .append(List.of(new byte[] {2}), List.of());
     expected.add(new byte[] {2});
     assertThat(auditTrail(store)).containsExactlyElementsOf(expected);
@@ -518,7 +521,7 @@ class ClusterStorageTest extends StorageContract {
     curator
         .getZookeeperClient()
         .getZooKeeper()
-        .multi(Collections.nCopies(ClusterAccessStore.MAX_ZNODES, create));
+        .multi(Collections.nCopies(AuditArchives.MAX_ZNODES, create));
 
     assertThatThrownBy(() -> store.appendAudit(new byte[1])).hasMessageContaining("three bookies");
     StorageTestCluster.retry(
@@ -526,12 +529,12 @@ class ClusterStorageTest extends StorageContract {
           store.appendAudit(new byte[1]);
           return null;
         });
-    assertThat(auditTrail(store)).hasSize(before + ClusterAccessStore.MAX_ZNODES + 2);
+    assertThat(auditTrail(store)).hasSize(before + AuditArchives.MAX_ZNODES + 2);
   }
 
   private static AuditRecordFolders auditFolders() {
     return new AuditRecordFolders(
-        curator, ClusterAccessStore.RECORDS, AuditRecordFolders.RECORDS_PER_FOLDER);
+        curator, RecentAuditRecords.RECORDS, AuditRecordFolders.RECORDS_PER_FOLDER);
   }
 
   private static List<byte[]> auditTrail(AccessStore store) throws IOException {

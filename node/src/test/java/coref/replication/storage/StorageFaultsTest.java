@@ -23,6 +23,7 @@ import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.inference.schema.ResolutionState;
+import coref.replication.audit.RecentAuditRecords;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.LedgerInventory;
 import coref.replication.bookkeeper.naming.BookieZones;
@@ -320,7 +321,7 @@ class StorageFaultsTest {
 
   private static Set<String> recordsAndWitnesses(CuratorFramework curator) throws Exception {
     Set<String> znodes = new HashSet<>();
-    for (String parent : List.of(ClusterAccessStore.RECORDS, EpochPointerState.TICKETS)) {
+    for (String parent : List.of(RecentAuditRecords.RECORDS, EpochPointerState.TICKETS)) {
       curator.getChildren().forPath(parent).forEach(name -> znodes.add(parent + "/" + name));
     }
     return znodes;

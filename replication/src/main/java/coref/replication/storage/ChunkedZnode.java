@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import coref.coordination.register.RegisterValue;
+import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.store.AccessStore.Versioned;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -62,10 +63,10 @@ record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks)
     byte[] data = cutInto(next, bytes);
     List<Op> ops = new ArrayList<>();
     int version = document.version();
-    ops.add(version < 0 ? EpochPointerReader.create(path, data) : Op.setData(path, data, version));
+    ops.add(version < 0 ? ZooKeeperClients.create(path, data) : Op.setData(path, data, version));
     next.keySet().stream()
         .filter(name -> !chunks.containsKey(name))
-        .forEach(name -> ops.add(EpochPointerReader.create(path + "/" + name, next.get(name))));
+        .forEach(name -> ops.add(ZooKeeperClients.create(path + "/" + name, next.get(name))));
     chunks.keySet().stream()
         .filter(name -> !next.containsKey(name))
         .forEach(name -> ops.add(Op.delete(path + "/" + name, -1)));

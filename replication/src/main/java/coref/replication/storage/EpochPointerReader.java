@@ -1,8 +1,5 @@
 package coref.replication.storage;
 
-import static org.apache.zookeeper.CreateMode.PERSISTENT;
-import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.config.NodeConfig;
@@ -22,7 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.curator.utils.ThreadUtils;
-import org.apache.zookeeper.Op;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -152,10 +148,6 @@ final class EpochPointerReader implements AutoCloseable {
 
   ThreeDisks disks() {
     return new ThreeDisks(node);
-  }
-
-  static Op create(String znode, byte[] bytes) {
-    return Op.create(znode, bytes, OPEN_ACL_UNSAFE, PERSISTENT);
   }
 
   private Manifest parse(long epoch, byte[] outline) {

@@ -60,7 +60,7 @@ record PointerZnodes(
           .commit(
               session(),
               seen == null
-                  ? EpochPointerReader.create(znode, bytes)
+                  ? ZooKeeperClients.create(znode, bytes)
                   : Op.setData(znode, bytes, seen.getVersion()));
       return true;
     } catch (IOException e) {
@@ -74,7 +74,7 @@ record PointerZnodes(
 
   private Op put(String znode, byte[] bytes) throws IOException {
     boolean exists = ZooKeeperClients.call(() -> curator.checkExists().forPath(znode)) != null;
-    return exists ? Op.setData(znode, bytes, -1) : EpochPointerReader.create(znode, bytes);
+    return exists ? Op.setData(znode, bytes, -1) : ZooKeeperClients.create(znode, bytes);
   }
 
   ZooKeeper session() throws IOException {

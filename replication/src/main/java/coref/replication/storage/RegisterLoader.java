@@ -1,6 +1,6 @@
 package coref.replication.storage;
 
-import static coref.replication.storage.EpochPointerReader.create;
+import static coref.coordination.zookeeper.ZooKeeperClients.create;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 

@@ -181,9 +181,9 @@ final class ZooKeeperEpochPointer implements EpochPointer {
       staging.addAll(ManifestZnodes.useArchive(archive.getKey(), archive.getValue(), pageWriter()));
     }
     staging.add(set(now.staging(next.epoch(), durable), stat.getVersion()));
-    staging.add(EpochPointerReader.create(znode, outline));
+    staging.add(ZooKeeperClients.create(znode, outline));
     staging.add(
-        EpochPointerReader.create(
+        ZooKeeperClients.create(
             EpochPointerState.manifestZnode(next.epoch()), ManifestZnodes.valueOf(next)));
     znodes.commitAsLeader(staging.toArray(Op[]::new));
     if (completeAndRead(stat).epoch() < next.epoch()) {

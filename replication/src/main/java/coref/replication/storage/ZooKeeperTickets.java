@@ -58,7 +58,7 @@ record ZooKeeperTickets(PointerZnodes znodes, EpochPointerReader latest) impleme
             long ticket = (random << VERSION_BITS) + version + 1;
             List<Op> draw = new ArrayList<>();
             draw.add(Op.setData(TICKETS, EMPTY, version));
-            draw.add(EpochPointerReader.create(witnessOf(ticket), EMPTY));
+            draw.add(ZooKeeperClients.create(witnessOf(ticket), EMPTY));
             session.getChildren(TICKETS, false).stream()
                 .filter(name -> !name.startsWith(CONFIRMING))
                 .map(Long::valueOf)

@@ -1,4 +1,4 @@
-package coref.replication.storage;
+package coref.replication.audit;
 
 import com.google.common.primitives.Longs;
 import coref.coordination.zookeeper.ThreeDisks;
@@ -16,20 +16,20 @@ import org.apache.zookeeper.data.Stat;
  * reader can tell what will last while a voter is away, and cannot be asked. What it says stays
  * true whatever is lost, and it only grows.
  */
-record DurableMark(ZooKeeper session, String znode) {
+public record DurableMark(ZooKeeper session, String znode) {
   /** All that is older than the znode counts as durable, since version 0.1 has shown it. */
   void create() throws IOException {
     ZooKeeperClients.call(
         () -> {
           try {
-            return session.multi(List.of(EpochPointerReader.create(znode, new byte[0])));
+            return session.multi(List.of(ZooKeeperClients.create(znode, new byte[0])));
           } catch (KeeperException.NodeExistsException anotherWasQuicker) {
             return null;
           }
         });
   }
 
-  long zxid() throws IOException {
+  public long zxid() throws IOException {
     return read(new Stat());
   }
 
@@ -43,7 +43,7 @@ record DurableMark(ZooKeeper session, String znode) {
    *
    * @param barrier that of the transaction, if it had one
    */
-  void raiseTo(long zxid, OptionalLong barrier, ThreeDisks disks) throws IOException {
+  public void raiseTo(long zxid, OptionalLong barrier, ThreeDisks disks) throws IOException {
     long durable = disks.await(session, barrier);
     if (durable < zxid) {
       throw ThreeDisks.lost();

@@ -1,4 +1,4 @@
-package coref.replication.storage;
+package coref.replication.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

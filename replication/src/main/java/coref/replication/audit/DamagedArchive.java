@@ -1,4 +1,4 @@
-package coref.replication.storage;
+package coref.replication.audit;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;

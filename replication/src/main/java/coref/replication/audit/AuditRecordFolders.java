@@ -1,4 +1,4 @@
-package coref.replication.storage;
+package coref.replication.audit;
 
 import static org.apache.zookeeper.CreateMode.PERSISTENT_SEQUENTIAL;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
@@ -28,16 +28,16 @@ import org.apache.zookeeper.data.Stat;
  *
  * @param recordsPerFolder how many records a folder takes before the next is begun
  */
-record AuditRecordFolders(CuratorFramework curator, String first, long recordsPerFolder) {
-  static final long RECORDS_PER_FOLDER = 1L << 30;
+public record AuditRecordFolders(CuratorFramework curator, String first, long recordsPerFolder) {
+  public static final long RECORDS_PER_FOLDER = 1L << 30;
 
   private static final int COUNTER_BITS = 31;
 
   /** The number of the first of some consecutive records, and the transaction that stored them. */
-  record Appended(long number, OptionalLong barrier) {}
+  public record Appended(long number, OptionalLong barrier) {}
 
   /** Stores the records in one transaction with the other changes and a barrier. */
-  Appended append(List<byte[]> auditRecords, List<Op> together) throws IOException {
+  public Appended append(List<byte[]> auditRecords, List<Op> together) throws IOException {
     while (true) {
       int folder = folderWithRoom();
       List<Op> ops = new ArrayList<>();
@@ -69,7 +69,7 @@ record AuditRecordFolders(CuratorFramework curator, String first, long recordsPe
         commitUnlessSuperseded(
             List.of(
                 Op.setData(first, new byte[0], folder),
-                EpochPointerReader.create(path(folder + 1), new byte[0])));
+                ZooKeeperClients.create(path(folder + 1), new byte[0])));
     return folder + 1;
   }
 
@@ -90,7 +90,7 @@ record AuditRecordFolders(CuratorFramework curator, String first, long recordsPe
   }
 
   /** Of the records from this one on, in order. */
-  List<Long> numbers(long from) throws IOException {
+  public List<Long> numbers(long from) throws IOException {
     List<Long> numbers = new ArrayList<>();
     for (int folder : foldersInUse()) {
       ZooKeeperClients.call(() -> curator.getChildren().forPath(path(folder)))
@@ -99,7 +99,7 @@ record AuditRecordFolders(CuratorFramework curator, String first, long recordsPe
     return numbers.stream().filter(number -> number >= from).sorted().toList();
   }
 
-  int count() throws IOException {
+  public int count() throws IOException {
     return statsInUse().stream().mapToInt(Stat::getNumChildren).sum();
   }
 
@@ -108,7 +108,7 @@ record AuditRecordFolders(CuratorFramework curator, String first, long recordsPe
     return statsInUse().stream().mapToLong(Stat::getPzxid).max().orElseThrow();
   }
 
-  String znode(long number) {
+  public String znode(long number) {
     long counter = number & ((1L << COUNTER_BITS) - 1);
     return String.format(Locale.ROOT, "%s/%010d", path((int) (number >> COUNTER_BITS)), counter);
   }
