@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cli.DecodedFiles.Hit;
 import coref.client.CorefClient;
-import coref.client.ExportClient;
+import coref.client.backup.ExportClient;
 import coref.distributor.rebuild.Purger;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;

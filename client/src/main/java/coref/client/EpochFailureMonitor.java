@@ -39,7 +39,7 @@ public final class EpochFailureMonitor {
   }
 
   /** Throws once the timeout has passed. */
-  void check() throws IOException, InterruptedException {
+  public void check() throws IOException, InterruptedException {
     long now = System.nanoTime();
     if (now - askedAt < POLL_INTERVAL.toNanos()) {
       return;

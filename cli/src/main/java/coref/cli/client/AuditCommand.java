@@ -1,8 +1,8 @@
 package coref.cli.client;
 
 import coref.cli.options.ClientOptions;
-import coref.client.AuditClient;
 import coref.client.CorefClient;
+import coref.client.backup.AuditClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -3,7 +3,7 @@ package coref.cli.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.batch.output.LocalPaths;
 import coref.cli.options.ClientOptions;
-import coref.client.RestoreClient;
+import coref.client.backup.RestoreClient;
 import coref.model.mentions.BadInputException;
 import coref.store.backup.Backup;
 import coref.store.export.ExportVerifier;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
-import coref.client.BackupOrdersClient;
 import coref.client.CorefClient;
 import coref.client.ErrorResponseException;
+import coref.client.backup.BackupOrdersClient;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.io.InputStreamReader;

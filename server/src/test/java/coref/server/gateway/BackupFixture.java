@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.client.BackupClient;
 import coref.client.CorefClient;
-import coref.client.RestoreClient;
+import coref.client.backup.BackupClient;
+import coref.client.backup.RestoreClient;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
 import coref.store.local.LocalStorage;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import coref.client.RestoreClient;
+import coref.client.backup.RestoreClient;
 import coref.distributor.backup.BackupScheduler;
 import coref.distributor.backup.BackupSource;
 import coref.distributor.disk.GarbageCollector;

@@ -3,8 +3,8 @@ package coref.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.client.BackupClient;
 import coref.client.CorefClient;
+import coref.client.backup.BackupClient;
 import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.client.CorefClient;
 import coref.client.ErrorResponseException;
-import coref.client.RestoreClient;
+import coref.client.backup.RestoreClient;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
 import coref.server.gateway.http.GatewayLimits;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.client.RestoreClient;
+import coref.client.backup.RestoreClient;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
 import coref.server.gateway.GatewayFixture.TestResponse;

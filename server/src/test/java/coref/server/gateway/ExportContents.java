@@ -3,7 +3,7 @@ package coref.server.gateway;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.client.CorefClient;
-import coref.client.ExportClient;
+import coref.client.backup.ExportClient;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.ExportVerifier;

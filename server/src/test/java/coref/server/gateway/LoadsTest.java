@@ -7,9 +7,9 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.client.IngestClient.LineFormat;
-import coref.client.ListedConflicts;
-import coref.client.RestoreClient;
 import coref.client.TableSample;
+import coref.client.backup.ListedConflicts;
+import coref.client.backup.RestoreClient;
 import coref.inference.batch.LocalFile;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.http.GatewayLimits;

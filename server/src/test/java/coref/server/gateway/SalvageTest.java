@@ -10,9 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.client.BackupOrdersClient;
 import coref.client.IngestClient;
-import coref.client.RestoreClient;
+import coref.client.backup.BackupOrdersClient;
+import coref.client.backup.RestoreClient;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.EntityIds;

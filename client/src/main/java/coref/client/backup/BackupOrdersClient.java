@@ -1,7 +1,8 @@
-package coref.client;
+package coref.client.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.client.CorefClient;
 import coref.model.mentions.BadInputException;
 import coref.store.export.DecisionJson;
 import coref.store.export.ExportFile;

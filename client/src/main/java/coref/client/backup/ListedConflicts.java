@@ -1,6 +1,9 @@
-package coref.client;
+package coref.client.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.client.CorefClient;
+import coref.client.ErrorResponseException;
+import coref.client.IngestClient;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;

@@ -1,9 +1,13 @@
-package coref.client;
+package coref.client.backup;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.client.CorefClient;
+import coref.client.ErrorResponseException;
+import coref.client.HeldSnapshot;
+import coref.client.ParallelTasks;
 import coref.model.mentions.BadInputException;
 import coref.query.results.HandleRange;
 import coref.store.export.ExportFile;

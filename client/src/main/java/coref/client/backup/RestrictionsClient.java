@@ -1,8 +1,9 @@
-package coref.client;
+package coref.client.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.client.CorefClient;
 import coref.model.mentions.BadInputException;
 import coref.store.export.ExportFolder;
 import coref.store.restore.StagedChunk;
@@ -47,7 +48,7 @@ record RestrictionsClient(CorefClient client) {
   void upload(
       Path export,
       boolean keepSharedTokens,
-      RestoreClient.Uploader uploader,
+      SliceUploader.Uploader uploader,
       Consumer<String> progress)
       throws IOException, InterruptedException {
     Restrictions wanted = inExport(export);

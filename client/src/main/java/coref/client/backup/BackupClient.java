@@ -1,7 +1,8 @@
-package coref.client;
+package coref.client.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.client.CorefClient;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,10 +1,12 @@
-package coref.client;
+package coref.client.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.client.CorefClient;
+import coref.client.ErrorResponseException;
 import coref.store.restore.StagedChunk;
 import java.io.IOException;
 import java.io.Writer;
@@ -82,7 +84,7 @@ public record AuditClient(CorefClient client) {
   }
 
   /** Skips the entries that the service has: they may have been imported before. */
-  void upload(Path file, RestoreClient.Uploader uploader) throws IOException, InterruptedException {
+  void upload(Path file, SliceUploader.Uploader uploader) throws IOException, InterruptedException {
     if (!Files.exists(file)) {
       return;
     }
