@@ -35,6 +35,15 @@ public final class Sampler {
    */
   private static final int WORK_PER_MENTION = 400;
 
+  /**
+   * The budget of {@link #tryEdgeMoves} for sub-entities, for each unit. Such a move costs the size
+   * of the sub-entity, so trying it for every edge of a large entity would take quadratic time.
+   */
+  private static final int EDGE_WORK_PER_UNIT = 64;
+
+  /** That budget's minimum, which entities of an ordinary size do not use up. */
+  private static final int MIN_EDGE_WORK = 1 << 14;
+
   /** In mentions. Sweeps over large collapsed units are expensive, and hardly ever move them. */
   private static final int MAX_REHEATED_UNIT = 4096;
 
@@ -54,6 +63,7 @@ public final class Sampler {
   private final Move move = new Move();
   private Observer observer = (made, gained) -> {};
   private long gained;
+  private long edgeWorkLeft;
 
   /** Sees each move after it was made, with the gain so far. For checks against recomputation. */
   interface Observer {
@@ -65,6 +75,7 @@ public final class Sampler {
     this.entities = entities;
     this.samplerSettings = samplerSettings;
     this.work = work;
+    edgeWorkLeft = MIN_EDGE_WORK + (long) EDGE_WORK_PER_UNIT * entities.units();
     random = new SplittableRandom(seed);
     acceptance = new MetropolisHastings(random);
     index = new LocalBlockingIndex(entities);
@@ -199,19 +210,30 @@ public final class Sampler {
 
   /**
    * Tries the moves by which an edge between two units' entities was scored: their merge, or else
-   * moving the units with the key from either to the other. Returns whether a move was made.
+   * moving the units with one of the keys from either to the other. Returns whether a move was made.
    */
-  public boolean tryEdgeMoves(int unit, int other, long key) {
+  public boolean tryEdgeMoves(int unit, int other, long... keys) {
     OwnedEntity ours = entities.entityOf(unit);
     OwnedEntity theirs = entities.entityOf(other);
     if (ours == theirs || !samplerSettings.subEntities()) {
       return false;
     }
     splitMerge.merge(ours, theirs, move);
-    int block = index.blockOf(key);
-    return acceptOrReject(0)
-        || (block >= 0
-            && (moveUnitsWithKey(block, ours, theirs) || moveUnitsWithKey(block, theirs, ours)));
+    if (acceptOrReject(0)) {
+      return true;
+    }
+    for (int i = 0; i < keys.length && edgeWorkLeft > 0; i++) {
+      int block = index.blockOf(keys[i]);
+      long before = work.work();
+      boolean moved =
+          block >= 0
+              && (moveUnitsWithKey(block, ours, theirs) || moveUnitsWithKey(block, theirs, ours));
+      edgeWorkLeft -= work.work() - before;
+      if (moved) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void observe(Observer observer) {

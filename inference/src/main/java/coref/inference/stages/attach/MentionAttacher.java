@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -118,8 +117,7 @@ final class MentionAttacher {
           for (int i = 0; i < members.size(); i++) {
             int part = center.units().size() + i;
             // If an earlier mention keeps it out, any key may lead to the part that is its own.
-            if (Arrays.stream(members.get(i).keys())
-                .noneMatch(key -> sampler.tryEdgeMoves(part, 0, key))) {
+            if (!sampler.tryEdgeMoves(part, 0, members.get(i).keys())) {
               sampler.enqueue(part);
             }
           }
