@@ -35,6 +35,7 @@ final class ValueCountsDelta {
   long total;
   long withAliases;
   long withTopName;
+  long maxWithOtherName;
   long terms;
   long conflictingMentions;
   long unrelated;
@@ -52,10 +53,13 @@ final class ValueCountsDelta {
     long needed = ValueCounts.minTopCount(total);
     withAliases = factor.withAliases() + sign * other.withAliases();
     count(factor, other, sign, factor.contenders(needed));
-    withTopName = factor.withTopName() + changeOfName(factor.topValue());
+    long ofTopName = changeOfName(factor.topValue());
+    withTopName = factor.withTopName() + ofTopName;
+    long ofOtherNames = sign > 0 ? other.mentions() - ofTopName : 0;
+    maxWithOtherName = Math.min(total - withTopName, factor.maxWithOtherName() + ofOtherNames);
     rank(needed);
     boolean anew = mayMissTop(factor, needed);
-    if (withAliases > 0 && 2 * withTopName > total) {
+    if (withAliases > 0 && withTopName > maxWithOtherName) {
       anew |= mayMissTrueValue(factor, needed);
       putFirst(factor.topValue(), needed);
     } else if (withAliases > 0) {
@@ -69,6 +73,9 @@ final class ValueCountsDelta {
     }
     int unchanged = unchanged(factor);
     if (unchanged == 0 && topValues > 0) {
+      if (!values[ranked[0]].saysTheSameAs(factor.topValue())) {
+        maxWithOtherName = Math.max(maxWithOtherName, withTopName);
+      }
       withTopName = mentionsOfName(values[ranked[0]]);
     }
     long rivalry = 0;
@@ -118,7 +125,7 @@ final class ValueCountsDelta {
     count(factor, other, sign, factor.distinct());
     rank(needed);
     if (withAliases > 0) {
-      putFirst(2 * withTopName > total ? factor.topValue() : commonestName(), needed);
+      putFirst(withTopName > maxWithOtherName ? factor.topValue() : commonestName(), needed);
     } else {
       putCommonestFirst();
     }
@@ -170,21 +177,28 @@ final class ValueCountsDelta {
     return mentions;
   }
 
-  /** A value with the main name that most mentions give. All values have to be rows. */
+  /**
+   * A value with the main name that most mentions give. All values have to be rows. It also makes
+   * {@link #maxWithOtherName} exact, so that the next changes need not count again.
+   */
   private WeightedValue commonestName() {
     Object2LongOpenHashMap<WeightedValue> votes = new Object2LongOpenHashMap<>(rows);
+    WeightedValue[] names = new WeightedValue[rows];
     for (int row = 0; row < rows; row++) {
-      votes.addTo(values[row].bare(), after[row]);
+      names[row] = values[row].bare();
+      votes.addTo(names[row], after[row]);
     }
     int best = 0;
     long most = 0;
     for (int row = 0; row < rows; row++) {
-      long count = after[row] == 0 ? 0 : votes.getLong(values[row].bare());
+      long count = after[row] == 0 ? 0 : votes.getLong(names[row]);
       if (count > most || (count == most && outranks(row, best))) {
         best = row;
         most = count;
       }
     }
+    votes.removeLong(names[best]);
+    maxWithOtherName = votes.values().longStream().max().orElse(0);
     return values[best];
   }
 

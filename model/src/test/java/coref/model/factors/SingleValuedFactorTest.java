@@ -187,6 +187,36 @@ class SingleValuedFactorTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({"3,2", "5,300", "40,10"})
+  void theCommonestNameLeadsThoughItHasNoMajority(int names, int oneInAliased) {
+    Random random = new Random(TestRegister.seed());
+    IntFunction<ValueWords> named =
+        name ->
+            new ValueWords(
+                new String[] {"n" + name},
+                new int[] {40},
+                80,
+                NameForm.PLAIN,
+                name < 0 || random.nextInt(oneInAliased) == 0
+                    ? new ValueWords("a" + random.nextInt(50), 80, 40)
+                    : null);
+    assertExact(random, step -> named.apply(random.nextInt(names)));
+
+    SingleValuedFactor factor = new SingleValuedFactor(NOISE, WeightedValue.of(named.apply(-1)));
+    int[] counts = new int[names];
+    for (int step = 0; step < 2000; step++) {
+      int name = random.nextInt(names);
+      counts[name]++;
+      factor.add(new SingleValuedFactor(NOISE, WeightedValue.of(named.apply(name))), 1);
+      int most = IntStream.of(counts).max().orElseThrow();
+      if (most > 1) {
+        int top = Integer.parseInt(factor.topValue().words().words[0].substring(1));
+        assertThat(counts[top]).isEqualTo(most);
+      }
+    }
+  }
+
   private static void assertExact(Random random, IntFunction<ValueWords> values) {
     assertExact(NOISE, random, step -> WeightedValue.of(values.apply(step)));
   }
