@@ -86,6 +86,29 @@ final class SamplerTest {
   }
 
   @Test
+  void followingTheEdgesOfALargeEntityTakesLinearWork() {
+    long seed = TestPopulation.seed();
+    TestPopulation people = new TestPopulation(seed);
+    int size = 2000;
+    List<UnpackedEntity> alone =
+        singletons(
+                IntStream.range(0, 2 * size)
+                    .mapToObj(i -> people.mention("m" + i, i < size ? 0 : i, 0))
+                    .toList())
+            .entities();
+    List<MoveUnit> members = alone.stream().limit(size).map(one -> one.units().get(0)).toList();
+    List<UnpackedEntity> start = new ArrayList<>(alone.subList(size, 2 * size));
+    start.add(0, UnpackedEntity.of(members, MODEL));
+    WorkCounter work = new WorkCounter();
+    Sampler sampler =
+        new Sampler(new OwnedEntities(MODEL, start), SamplerSettings.STANDARD, seed, work);
+    for (int stranger = size; stranger < 2 * size; stranger++) {
+      sampler.tryEdgeMoves(stranger, 0, members.get(stranger - size).keys());
+    }
+    assertThat(work.work()).isLessThan(200L * size);
+  }
+
+  @Test
   void theGreedyFinishPartsAnEntityThatSwallowedOthers() {
     long seed = TestPopulation.seed();
     TestPopulation people = new TestPopulation(seed);
