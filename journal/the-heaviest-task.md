@@ -2,7 +2,7 @@
 
 **The problem.** [At 1.5 billion mentions](the-full-size.md), two tasks of `InitialClusteringStage` took 23 and 35 s of a day's 146 s, while 499 nodes waited. A mean task took under 2 s.
 
-**Our guesses were wrong.** We suspected the name that is on 5 million mentions, and planned to divide tasks among nodes. But that name's mentions are already [dealt out in groups](skew.md), and in a cut of it no group took a second.
+**Our guesses were wrong.** We suspected the name that is on 5 million mentions, and planned to divide tasks among nodes. But that name's mentions are already [dealt out in groups](skew.md), and in a cut of 1.5 million of them no group took a second.
 The cause was the ordinary corpus's largest entities, which grow with it, and two costs that were quadratic in their size. Dividing a task would not have helped, since each time it was one entity.
 
 ## Finding it on one machine
@@ -13,7 +13,7 @@ A throwaway build drew only those eight (seed 904), and timed each super-entity.
 | each with those above it; one run, on a busy machine | CPU µs a mention | slowest attaching, s | slowest expansion, s |
 | --- | --- | --- | --- |
 | before | 642 | 210 | 14.1 |
-| a budget for the moves along edges | 162 | 4.4 | not noted |
+| a budget for the moves along edges | 162 | 4.4 | 11.5 |
 | names are counted only when the lead may have changed | 133 | 4.1 | 3.5 |
 | a larger cache of comparisons for large entities | 126 | 1.7 | 3.2 |
 

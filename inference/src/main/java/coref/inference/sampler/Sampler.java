@@ -210,7 +210,8 @@ public final class Sampler {
 
   /**
    * Tries the moves by which an edge between two units' entities was scored: their merge, or else
-   * moving the units with one of the keys from either to the other. Returns whether a move was made.
+   * moving the units with one of the keys from either to the other. Returns whether a move was
+   * made.
    */
   public boolean tryEdgeMoves(int unit, int other, long... keys) {
     OwnedEntity ours = entities.entityOf(unit);

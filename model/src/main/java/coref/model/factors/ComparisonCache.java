@@ -49,7 +49,8 @@ final class ComparisonCache {
    */
   @SuppressWarnings("ReferenceEquality") // Comparing two models would take far longer.
   int compare(WeightedValue value, WeightedValue leader, CostsBySource costs) {
-    int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (comparedUnder.length - 1));
+    int at =
+        3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (comparedUnder.length - 1));
     if (comparisons[at] != value.fingerprint
         || comparisons[at + 1] != leader.fingerprint
         || comparedUnder[at / 3] != costs
