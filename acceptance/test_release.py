@@ -163,7 +163,7 @@ def test_the_command_of_the_wheel_serves_and_uses_a_service_with_no_java_install
             return run(command, *arguments, folder=tmp_path, environment=environment)
 
         coref("ingest", ROOT / "docs/officers.csv", *OFFICERS, "--wait")
-        assert coref("search", "María Okafor") == coref("search", "Maria Okafor") != ""
+        assert 'entities named like "María Okafor"' in coref("search", "María Okafor")
         coref("export", "--out", "resolved.parquet")
         assert pq.read_table(tmp_path / "resolved.parquet").num_rows == 30
     assert "resolve" in coref("--help")

@@ -89,6 +89,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Pages without a build tool](pages-without-a-build.md)
 - [Named users, and an audit trail beside erasure](named-users.md)
 - [A release: an archive, and a wheel with its own Java](release.md)
+- [A short manual](the-manual.md)
 - [Reading CSV and Parquet](tables-in.md)
 - [Tables as people save them, and a profile of each](tables-as-saved.md)
 - [Flat JSON is stored as it was sent, and read as attributes](flat-json.md)

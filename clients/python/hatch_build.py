@@ -32,9 +32,11 @@ OTHER_PLATFORM = re.compile(
 
 class JarsHook(BuildHookInterface[WheelBuilderConfig]):
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
+        self.staging = Path(tempfile.mkdtemp())
+        if version == "editable":
+            return
         checkout = Path(self.root).parents[1]
         subprocess.run([checkout / "coref", "--version"], check=True)
-        self.staging = Path(tempfile.mkdtemp())
         for module, pattern, folder in (
             ("cli", "*", "."),
             ("feeds", "*", "feeds"),

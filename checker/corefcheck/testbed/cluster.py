@@ -161,7 +161,7 @@ class Cluster:
         return [node for node in self.nodes if node.address in voters]
 
     def has_all_copies(self, nodes):
-        """Whether these nodes alone are live, and have the "full margin" of docs/operations.md."""
+        """Whether these nodes alone are live, and "fully replicated" as docs/operations.md defines it."""
         status = self.status(nodes)
         storage = status.get("storage") or {}
         live = {entry["address"] for entry in status.get("nodes", []) if entry["live"]}

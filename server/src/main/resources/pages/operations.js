@@ -87,7 +87,7 @@ function findings(status) {
     note(
       found.length === 0,
       "good",
-      `The cluster has its full margin: ${up} nodes are up, and no copy is missing.`,
+      `The cluster is fully replicated: ${up} nodes are up, and no copy is missing.`,
     );
   } else {
     note(true, "plain", "This is one process, with one fsynced copy of the data. A cluster keeps three.");

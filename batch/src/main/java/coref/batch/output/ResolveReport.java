@@ -15,7 +15,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 
-/** What {@code --report} writes. See docs/inference.md. */
+/** What {@code --report} writes. See docs/commands.md. */
 public final class ResolveReport {
   private static final int SUSPECTS = 20;
 

@@ -13,7 +13,7 @@ import java.util.zip.GZIPOutputStream;
 
 /**
  * A part of the list of what a salvage could not save: lines of TSV, compressed by gzip. Parts are
- * joined by writing one after the other. docs/operations.md describes the lines.
+ * joined by writing one after the other. docs/backup.md describes the lines.
  */
 public final class LossList {
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();

@@ -26,7 +26,7 @@ public record ClusterState(
   public record Node(String id, NodeAddress address, String zone, boolean voter, boolean leads) {}
 
   /**
-   * A cluster is sound if it has its full margin, as docs/operations.md defines it, and all its
+   * A cluster is sound if it is fully replicated, as docs/operations.md defines it, and all its
    * workers.
    */
   public static ClusterState of(

@@ -51,7 +51,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Every build has to take the folders and exports that earlier ones wrote. The fixtures are in
  * src/test/resources/upgrade, with the script that makes one. If this fails, mend the code and not
- * the fixture: docs/upgrading.md says what may change.
+ * the fixture: docs/storage-format.md says what may change.
  */
 class UpgradeTest {
   private static final Path FIXTURES = Path.of("src/test/resources/upgrade");
