@@ -57,6 +57,10 @@ public record Sharding(int shards, int keyParts) implements Serializable {
     return (neighbour & ~LOW) | (hash & LOW);
   }
 
+  public static int bucketOf(long key) {
+    return (int) (key >>> LOW_BITS);
+  }
+
   public int shardOf(long key) {
     return (int) ((key >>> LOW_BITS) * shards / BUCKETS);
   }

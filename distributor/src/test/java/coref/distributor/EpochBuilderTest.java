@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.query.SearchRequest;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -235,7 +236,50 @@ final class EpochBuilderTest {
     assertThat(reader.changes(ChangeFeed.of(0, 1, 2, EntityChange.KINDS), 10).join().items())
         .extracting(change -> change.kind() + " " + change.mentions())
         .containsExactlyInAnyOrder("CREATED 100", "SPLIT 100");
-    scan(IndexTables.POSTPONED_MOVES, row -> fail("the index is behind"));
+    scan(IndexTables.POSTPONED_MENTIONS, row -> fail("the index is behind"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aVeryCommonNameOrValueIsIndexedInFurtherPasses(boolean byName) throws IOException {
+    InferenceSettings small = InferenceSettings.STANDARD.withTaskBytes(200_000);
+    // Only the index's limits are small, so that no pass is divided for its memory.
+    builder =
+        new EpochBuilder(
+            local.environment,
+            local.workers,
+            InferenceSettings.STANDARD.withFullMentions(150),
+            models -> EpochBuilder.inference(models, small));
+    int count = 1200;
+    IntFunction<Mention> mentions =
+        i -> {
+          Mention firm = company("m" + i % count, i, i / count);
+          Map<String, String> attrs = new HashMap<>(firm.attrs());
+          attrs.put("email", byName ? "firm" + i + "@example.com" : "office@example.com");
+          String name = byName ? "Northgate Ltd" : firm.name();
+          return new Mention(firm.id(), null, firm.type(), name, attrs, null, i / count, Map.of());
+        };
+
+    // The second pass revises some that the first has postponed.
+    build(count + 200, mentions);
+
+    assertThat(passes).isGreaterThan(2);
+    scan(IndexTables.POSTPONED_MENTIONS, row -> fail("the index is behind"));
+    assertThat(snapshot.report().totals().get("change_log_total_created"))
+        .isEqualTo(snapshot.resolution().entities());
+    SnapshotReader reader = local.reader(snapshot);
+    SearchRequest all =
+        byName
+            ? new SearchRequest("Northgate Ltd", null, Map.of(), 1)
+            : new SearchRequest(null, null, Map.of("email", "office@example.com"), 1);
+    assertThat(reader.search(all, null).join().total()).isEqualTo(snapshot.resolution().entities());
+    List<String> entities = entitiesOf(count);
+    for (int i = 0; i < count + 200; i++) {
+      Mention one = mentions.apply(i);
+      assertThat(reader.search(new SearchRequest(one.name(), null, one.attrs(), 2)).join())
+          .extracting(hit -> hit.entity().id())
+          .isEqualTo(i < 200 ? List.of() : List.of(entities.get(i % count)));
+    }
   }
 
   @Test

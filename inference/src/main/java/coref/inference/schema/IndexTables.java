@@ -44,9 +44,9 @@ public final class IndexTables {
 
   /**
    * Between the passes of an epoch: handle to the entity under which this index still has a mention
-   * that has moved. It is empty in every snapshot.
+   * that has moved, or to nothing if it does not have the mention yet. It is empty in every snapshot.
    */
-  public static final Table POSTPONED_MOVES = new Table(44, "postponed moves", Kind.PACKED);
+  public static final Table POSTPONED_MENTIONS = new Table(44, "postponed moves", Kind.PACKED);
 
   /** An identifier, phone, e-mail or address to the first part of the list of its entities. */
   public static final Table VALUE_HEADS = new Table(45, "value heads", Kind.PACKED);

@@ -7,6 +7,8 @@ import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.inference.schema.EntityIds;
+import coref.query.postings.Posting;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
@@ -33,7 +35,9 @@ import java.util.Map;
  *
  * <p>One event can move any number of old mentions, as when a very large entity takes another id,
  * and no smaller pass makes those fewer. So a home is sent only so many values of mentions that
- * merely move. The others wait in {@link IndexTables#POSTPONED_MOVES} for a further pass.
+ * merely move. Likewise any number of mentions may have one name or value, so its list is sent only
+ * so many postings. The other mentions wait in {@link IndexTables#POSTPONED_MENTIONS} for a further
+ * pass, which runs only the stages of the query index. See journal/a-faster-load.md.
  *
  * @param movableBytes about how much of those values all shards together send to one
  */
@@ -42,13 +46,30 @@ record EmitIndexDeltasStage(
   /** Bounds what one pass writes for mentions that share their few values. */
   private static final int MAX_RESUMED = 1 << 17;
 
+  /**
+   * A list may be sent one posting for so many of the movable bytes. Its task then needs at most a
+   * third of its budget for that list.
+   */
+  private static final int MOVABLE_BYTES_PER_POSTING = 8;
+
+  /** The least that a shard may send to one list, however many shards there are. */
+  private static final int MIN_POSTINGS = 64;
+
+  /** The row of a postponed mention that the index does not have at all. */
+  private static final byte[] NOT_INDEXED = {};
+
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, resolution);
     ChangeHistory.MentionFlows flows = new ChangeHistory.MentionFlows();
     MentionErasures erasures = new MentionErasures(shard, epoch);
-    long maxTerms = movableBytes / Summary.BYTES_PER_VALUE / shard.sharding().shards();
-    DeltaCombiner combiner = new DeltaCombiner(exchange, shard.sharding(), maxTerms);
+    long share = movableBytes / shard.sharding().shards();
+    DeltaCombiner combiner =
+        new DeltaCombiner(
+            exchange,
+            shard.sharding(),
+            share / Summary.BYTES_PER_VALUE,
+            Math.max(MIN_POSTINGS, share / MOVABLE_BYTES_PER_POSTING));
     shard.scan(
         InferenceTables.CHANGES,
         (handle, row) -> {
@@ -56,7 +77,7 @@ record EmitIndexDeltasStage(
           return true;
         });
     erasures.save(counters);
-    resumeMoves(shard, lookup, combiner, counters);
+    resume(shard, lookup, combiner, counters);
     combiner.close();
     if (pass == PassPosition.ONLY) {
       flows.send(exchange);
@@ -72,61 +93,92 @@ record EmitIndexDeltasStage(
       MentionErasures erasures,
       DeltaCombiner combiner) {
     Assignment now = lookup.assignment(handle);
+    Mention mention = null;
+    long indexed = EntityIds.NONE;
     if (change.before() == null) {
-      Mention mention = lookup.effectiveMention(handle);
-      combiner.add(now.entity(), ProfileDelta.adding(mention), true);
+      mention = lookup.effectiveMention(handle);
       combiner.documents.send(handle, null, mention);
-      return;
+    } else {
+      long from = change.before().entity();
+      byte[] postponed = shard.get(IndexTables.POSTPONED_MENTIONS, handle);
+      indexed = postponed == null ? from : indexedEntity(postponed);
+      if (postponed != null) {
+        shard.delete(IndexTables.POSTPONED_MENTIONS, handle);
+      }
+      if (change.replaced() != null) {
+        mention = now == null ? null : lookup.effectiveMention(handle);
+        combiner.documents.send(handle, change.replaced(), mention);
+        if (indexed != EntityIds.NONE) {
+          combiner.add(indexed, ProfileDelta.removing(change.replaced()), true);
+          indexed = EntityIds.NONE;
+        }
+      }
+      if (now == null) { // It was erased.
+        erasures.add(handle, from);
+        return;
+      }
+      flows.add(from, now.entity());
     }
-    long from = change.before().entity();
-    byte[] postponed = shard.get(IndexTables.POSTPONED_MOVES, handle);
-    if (postponed != null) {
-      from = new ByteReader(postponed).key();
-      shard.delete(IndexTables.POSTPONED_MOVES, handle);
-    }
-    if (now == null) { // It was erased.
-      erasures.add(handle, from);
-      combiner.documents.send(handle, change.replaced(), null);
-      combiner.add(from, ProfileDelta.removing(change.replaced()), true);
-      return;
-    }
-    flows.add(from, now.entity());
-    if (change.replaced() != null) {
-      combiner.add(from, ProfileDelta.removing(change.replaced()), true);
-      Mention mention = lookup.effectiveMention(handle);
-      combiner.add(now.entity(), ProfileDelta.adding(mention), true);
-      combiner.documents.send(handle, change.replaced(), mention);
-    } else if (from != now.entity() && !move(lookup, handle, from, now.entity(), combiner)) {
-      shard.put(IndexTables.POSTPONED_MOVES, handle, new ByteWriter().key(from).toBytes());
+    boolean done =
+        mention != null
+            ? add(mention, now.entity(), combiner)
+            : indexed == now.entity() || move(lookup, handle, indexed, now.entity(), combiner);
+    if (!done) {
+      shard.put(
+          IndexTables.POSTPONED_MENTIONS,
+          handle,
+          indexed == EntityIds.NONE ? NOT_INDEXED : new ByteWriter().key(indexed).toBytes());
     }
   }
 
-  private static void resumeMoves(
+  /** The entity under which the index has a postponed mention, or {@link EntityIds#NONE}. */
+  private static long indexedEntity(byte[] row) {
+    return row.length == 0 ? EntityIds.NONE : new ByteReader(row).key();
+  }
+
+  private static void resume(
       Shard shard, ShardLookup lookup, DeltaCombiner combiner, Counters counters) {
-    LongList moved = new LongArrayList();
+    LongList resumed = new LongArrayList();
     shard.scan(
-        IndexTables.POSTPONED_MOVES,
+        IndexTables.POSTPONED_MENTIONS,
         (handle, row) -> {
-          long from = new ByteReader(row).key();
-          if (moved.size() < MAX_RESUMED
-              && move(lookup, handle, from, lookup.assignment(handle).entity(), combiner)) {
-            return moved.add(handle);
+          long from = indexedEntity(row);
+          long to = lookup.assignment(handle).entity();
+          if (resumed.size() < MAX_RESUMED
+              && (from == EntityIds.NONE
+                  ? add(lookup.effectiveMention(handle), to, combiner)
+                  : move(lookup, handle, from, to, combiner))) {
+            return resumed.add(handle);
           }
           counters.add(QueryIndex.BEHIND, 1);
           return false;
         });
-    moved.forEach((long handle) -> shard.delete(IndexTables.POSTPONED_MOVES, handle));
+    resumed.forEach((long handle) -> shard.delete(IndexTables.POSTPONED_MENTIONS, handle));
   }
 
-  /** Returns whether both homes had room for it. */
+  /** Returns whether its lists had room for it. */
+  private static boolean add(Mention mention, long to, DeltaCombiner combiner) {
+    ProfileDelta added = ProfileDelta.adding(mention);
+    if (combiner.hasFullList(to, added)) {
+      return false;
+    }
+    combiner.add(to, added, true);
+    return true;
+  }
+
+  /** Returns whether both homes and its lists had room for it. */
   private static boolean move(
       ShardLookup lookup, long handle, long from, long to, DeltaCombiner combiner) {
     if (combiner.isFull(from) || combiner.isFull(to)) {
       return false;
     }
     Mention mention = lookup.effectiveMention(handle);
+    ProfileDelta added = ProfileDelta.adding(mention);
+    if (combiner.hasFullList(from, added) || combiner.hasFullList(to, added)) {
+      return false;
+    }
     combiner.add(from, ProfileDelta.removing(mention), false);
-    combiner.add(to, ProfileDelta.adding(mention), false);
+    combiner.add(to, added, false);
     return true;
   }
 
@@ -150,7 +202,14 @@ record EmitIndexDeltasStage(
 
     private final long maxMovedTerms;
 
-    DeltaCombiner(Exchange exchange, Sharding sharding, long maxMovedTerms) {
+    /** The postings that were sent to the lists of each bucket. */
+    private final int[] postings = new int[Sharding.BUCKETS];
+
+    private final long maxPostings;
+    private boolean anyListIsFull;
+
+    DeltaCombiner(Exchange exchange, Sharding sharding, long maxMovedTerms, long maxPostings) {
+      this.maxPostings = maxPostings;
       this.exchange = exchange;
       this.sharding = sharding;
       this.documents = new DocumentIndex(exchange, sharding);
@@ -160,6 +219,21 @@ record EmitIndexDeltasStage(
 
     boolean isFull(long entity) {
       return movedTerms[sharding.shardOf(entity)] > maxMovedTerms;
+    }
+
+    /** Whether the list of the mention's name, or of one of its values, may be sent no more. */
+    boolean hasFullList(long entity, ProfileDelta mention) {
+      if (!anyListIsFull) {
+        return false;
+      }
+      LongList lists = new LongArrayList(NamePostingList.keysOf(mention.spelling()));
+      ValueIndex.forEachChange(entity, mention, sharding, (change, list) -> lists.add(list));
+      return lists.longStream().anyMatch(list -> postings[Sharding.bucketOf(list)] >= maxPostings);
+    }
+
+    private ByteWriter sendPosting(int channel, long list) {
+      anyListIsFull |= ++postings[Sharding.bucketOf(list)] >= maxPostings;
+      return exchange.send(channel, list);
     }
 
     void add(long entity, ProfileDelta mention, boolean textChanged) {
@@ -183,14 +257,18 @@ record EmitIndexDeltasStage(
     }
 
     private void send(long entity, ProfileDelta mentions) {
-      ValueIndex.send(entity, mentions, sharding, exchange);
-      NamePostingDelta posting = NamePostingDelta.of(entity, mentions);
+      ValueIndex.forEachChange(
+          entity,
+          mentions,
+          sharding,
+          (change, list) -> change.writeChange(sendPosting(MessageChannels.VALUE_DELTAS, list)));
+      Posting posting = new Posting(entity, mentions.mentions());
       List<SearchName> names = SearchName.readings(mentions.spelling());
       long[] lists = new long[names.size()];
       for (int i = 0; i < lists.length; i++) {
         lists[i] = NamePostingList.keyOf(names.get(i), mentions.spelling().type());
         NameDelta.of(posting, names.get(i))
-            .writeTo(exchange.send(MessageChannels.POSTING_DELTAS, lists[i]));
+            .writeTo(sendPosting(MessageChannels.POSTING_DELTAS, lists[i]));
       }
       mentions.withLists(lists).writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
     }

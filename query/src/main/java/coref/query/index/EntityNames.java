@@ -3,6 +3,7 @@ package coref.query.index;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongList;
 import coref.inference.schema.MessageChannels;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -47,7 +48,7 @@ final class EntityNames {
       long entity,
       List<ProfileDelta> contributions,
       TermCounts terms,
-      LongCollection newTerms,
+      LongList newTerms,
       Exchange exchange) {
     Long2LongMap after = new Long2LongLinkedOpenHashMap(counts);
     for (ProfileDelta more : contributions) {
@@ -65,13 +66,11 @@ final class EntityNames {
       return;
     }
     counts.putAll(after);
-    if (counts.size() > 1) {
-      for (long list : after.keySet()) {
-        if (!joined.contains(list)) {
-          send(list, entity, codes(newTerms), exchange);
-        } else {
-          sendAll(list, entity, terms, exchange);
-        }
+    for (long list : after.keySet()) {
+      if (joined.contains(list)) {
+        sendAll(list, entity, terms, exchange);
+      } else {
+        send(list, entity, codes(newTerms), exchange);
       }
     }
   }
@@ -81,15 +80,20 @@ final class EntityNames {
         list, entity, tooMany || terms.hasOverflowed() ? UNKNOWN : codes(terms.inline()), exchange);
   }
 
-  private static int[] codes(LongCollection terms) {
-    return terms.size() > TermCounts.MAX_INLINE
-        ? UNKNOWN
-        : terms.longStream().mapToInt(TermIndex::code).toArray();
+  private static int[] codes(LongList terms) {
+    if (terms.size() > TermCounts.MAX_INLINE) {
+      return UNKNOWN;
+    }
+    int[] codes = new int[terms.size()];
+    for (int i = 0; i < codes.length; i++) {
+      codes[i] = TermIndex.code(terms.getLong(i));
+    }
+    return codes;
   }
 
   private static void send(long list, long entity, int[] codes, Exchange exchange) {
     if (codes.length > 0) {
-      new NamePostingDelta(entity, 0, codes)
+      new EntityTerms(entity, codes)
           .writeTo(exchange.send(MessageChannels.SHARED_TERMS, list));
     }
   }

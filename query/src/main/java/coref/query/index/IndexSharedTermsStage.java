@@ -7,8 +7,7 @@ import coref.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
 
 /**
- * The query index's third stage: a crowded name's {@link TermIndex} takes the terms that its
- * entities have under their other names, as {@link EntityNames} sent them. The {@link
+ * The query index's third stage: a crowded name's {@link TermIndex} takes the terms of its entities, as {@link EntityNames} sent them. The {@link
  * FuzzyNameIndex} takes the names that came or went. It sends nothing.
  */
 record IndexSharedTermsStage() implements Stage {
@@ -17,10 +16,10 @@ record IndexSharedTermsStage() implements Stage {
     TermIndex.EntryWriter terms = new TermIndex.EntryWriter(exchange.budget());
     exchange.forEachKey(
         MessageChannels.SHARED_TERMS,
-        NamePostingDelta::readFrom,
-        (key, postings) -> {
+        EntityTerms::readFrom,
+        (key, entities) -> {
           if (new NamePostingList(shard, key).isIndexed()) {
-            postings.forEach(posting -> terms.add(key, posting));
+            entities.forEach(entity -> terms.add(key, entity));
           }
         });
     terms.save(shard);

@@ -47,11 +47,11 @@ public final class NamePostingList {
    * @param order the {@link SearchName#order} of the words
    * @param words packed, since they are read only if the order is new to the list or has left it
    */
-  record NameDelta(NamePostingDelta posting, long order, byte[] words) {
-    static NameDelta of(NamePostingDelta posting, SearchName name) {
+  record NameDelta(Posting change, long order, byte[] words) {
+    static NameDelta of(Posting change, SearchName name) {
       ByteWriter words = new ByteWriter(48);
       name.words().forEach(words::string);
-      return new NameDelta(posting, name.order(), words.toBytes());
+      return new NameDelta(change, name.order(), words.toBytes());
     }
 
     SearchName name() {
@@ -63,12 +63,12 @@ public final class NamePostingList {
     }
 
     void writeTo(ByteWriter out) {
-      posting.writeTo(out);
+      change.writeChange(out);
       out.varint(order).bytes(words);
     }
 
     static NameDelta readFrom(ByteReader in) {
-      return new NameDelta(NamePostingDelta.readFrom(in), in.varint(), in.bytes());
+      return new NameDelta(Posting.readChange(in), in.varint(), in.bytes());
     }
   }
 
@@ -161,22 +161,17 @@ public final class NamePostingList {
         .toList();
   }
 
-  /** Applies the deltas, and writes the list. */
+  /** Applies the deltas, and writes the list. The terms of its new entities follow a stage later. */
   void update(Shard shard, List<NameDelta> deltas, TermIndex.EntryWriter terms, Exchange exchange) {
     countOrders(deltas, shard.sharding(), exchange);
     List<Posting> changes = new ArrayList<>(deltas.size());
-    for (NameDelta delta : deltas) {
-      changes.add(new Posting(delta.posting().entity(), delta.posting().mentions()));
-    }
+    deltas.forEach(delta -> changes.add(delta.change()));
     long room = MAX_UNINDEXED - list.size();
     if (!isIndexed()
         && changes.size() > room
         && changes.stream().mapToLong(Posting::member).distinct().limit(room + 1).count() > room) {
       forEachEntity(old -> terms.addWithUnknownTerms(key, old));
       list.mark();
-    }
-    if (isIndexed()) {
-      deltas.forEach(delta -> terms.add(key, delta.posting()));
     }
     list.update(shard, changes);
   }
@@ -192,7 +187,7 @@ public final class NamePostingList {
     // Those that join are counted first, so that a mention that only moves reports nothing.
     for (int sign = 1; sign >= -1; sign -= 2) {
       for (NameDelta delta : deltas) {
-        int change = delta.posting().mentions();
+        int change = (int) delta.change().mentions();
         int filed = Integer.signum(change) == sign ? count(counts, delta.order(), change) : 0;
         if (filed != 0) {
           FuzzyNameIndex.send(delta.name(), TypeBit.in(key), filed, sharding, exchange);

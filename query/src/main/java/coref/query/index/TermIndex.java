@@ -100,12 +100,12 @@ final class TermIndex {
       this.budget = budget;
     }
 
-    void add(long list, NamePostingDelta posting) {
-      long position = ListPlace.positionOf(posting.entity());
-      for (int code : posting.codes()) {
+    void add(long list, EntityTerms terms) {
+      long position = ListPlace.positionOf(terms.entity());
+      for (int code : terms.codes()) {
         keys.add(firstKey(list, code) | position);
       }
-      budget.reserve((long) Long.BYTES * posting.codes().length);
+      budget.reserve((long) Long.BYTES * terms.codes().length);
     }
 
     void addWithUnknownTerms(long list, long entity) {

@@ -4,6 +4,7 @@ import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.Hashes;
+import java.util.function.ObjLongConsumer;
 import coref.inference.schema.MessageChannels;
 import coref.model.mentions.Mention;
 import coref.query.names.TypeBit;
@@ -38,13 +39,14 @@ public final class ValueIndex {
     return (Sharding.key(Hashes.of(term, part)) & ~1L) | TypeBit.of(type);
   }
 
-  static void send(long entity, ProfileDelta delta, Sharding sharding, Exchange exchange) {
+  /** Gives what the delta changes on each list, with the list's key. */
+  static void forEachChange(
+      long entity, ProfileDelta delta, Sharding sharding, ObjLongConsumer<Posting> changes) {
     for (int i = 0; i < delta.terms().length; i++) {
       if (AttributeTerms.isSearchable(delta.terms()[i]) && delta.count(i) != 0) {
         long part = ListPlace.positionOf(entity) % sharding.keyParts();
         long list = keyOf(delta.terms()[i], delta.spelling().type(), part);
-        new Posting(entity, delta.count(i))
-            .writeChange(exchange.send(MessageChannels.VALUE_DELTAS, list));
+        changes.accept(new Posting(entity, delta.count(i)), list);
       }
     }
   }
