@@ -83,6 +83,17 @@ public final class EvaluateCommand implements Runnable {
     return all.toString();
   }
 
+  /** The same as JSON, with the worst false merge among the overall scores. */
+  static String json(Map<EvaluationSlice, QualityScores> slices, FalseMerge worst) {
+    StringJoiner all = new StringJoiner(",", "{", "}");
+    slices.forEach(
+        (slice, scores) -> {
+          String more = slice == EvaluationSlice.OVERALL ? "," + json(worst) : "";
+          all.add('"' + slice.label() + "\":" + json(scores, more));
+        });
+    return all.toString();
+  }
+
   private static String table(QualityScores scores) {
     String row = "%9.4f %9.4f %9.4f";
     return format(

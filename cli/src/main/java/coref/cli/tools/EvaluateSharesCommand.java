@@ -65,7 +65,7 @@ public final class EvaluateSharesCommand {
     }
     DistributedEvaluation evaluation =
         new DistributedEvaluation(new SyntheticCorpus(corpus.recipe()));
-    print(EvaluateCommand.describe(evaluation.add(shares), /* json= */ true));
+    print(EvaluateCommand.json(evaluation.add(shares), DistributedEvaluation.worstMerge(shares)));
   }
 
   private void print(String line) {

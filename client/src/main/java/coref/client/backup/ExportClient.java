@@ -128,7 +128,6 @@ public final class ExportClient {
     String path = "/v1/snapshots/" + snapshot.epoch();
     int pieces = snapshot.streamsPerSlice(parts);
     try (ParallelTasks streams = new ParallelTasks(MAX_CONCURRENT_STREAMS)) {
-      streams.start(() -> client.download(path + "/model", into.resolve("model")));
       streams.start(() -> download(path, ExportFile.DECISIONS, part, parts, into));
       if (part == 0) {
         new RestrictionsClient(client).exportTo(into.resolve(RestrictionsClient.EXPORT_FILE));
@@ -139,6 +138,10 @@ public final class ExportClient {
       }
       for (int piece = part * pieces; piece < (part + 1) * pieces; piece++) {
         int number = piece;
+        // Three disks hold the model, so the slices ask for it at different times.
+        if (piece % pieces == part % pieces) {
+          streams.start(() -> client.download(path + "/model", into.resolve("model")));
+        }
         for (ExportFile kind : EnumSet.complementOf(EnumSet.of(ExportFile.DECISIONS))) {
           streams.start(() -> download(path, kind, number, parts * pieces, into));
         }

@@ -1,5 +1,6 @@
 package coref.query.shard;
 
+import coref.store.compression.WireCompression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -72,7 +73,7 @@ public record ExportLinesQuery(
               }
               return !isFull;
             });
-    out.bytes(lines.toByteArray()).fixed64(covered[0]);
+    WireCompression.write(lines.toByteArray(), out).fixed64(covered[0]);
   }
 
   private boolean isWithheld(ShardLookup shard, byte[] row) {
@@ -124,6 +125,6 @@ public record ExportLinesQuery(
 
   @Override
   public LineChunk readAnswer(ByteReader in) {
-    return LineChunk.of(in.bytes(), slice, in.fixed64());
+    return LineChunk.of(WireCompression.read(in), slice, in.fixed64());
   }
 }

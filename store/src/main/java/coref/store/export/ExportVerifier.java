@@ -115,7 +115,7 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
       Files.deleteIfExists(shares.get(share).resolve(name + ".members"));
     }
     SpillFiles members =
-        new SpillFiles(shares.size(), share -> shares.get(share).resolve(name + ".members"));
+        SpillFiles.forCopying(shares.size(), share -> shares.get(share).resolve(name + ".members"), memoryBytes / 6);
     try (VerifierWorkspace workspace = workspace()) {
       AssignmentCheck assignmentCheck = new AssignmentCheck(export, header, workspace);
       if (!assignmentCheck.run(

@@ -1,5 +1,6 @@
 package coref.store.export;
 
+import coref.store.compression.WireCompression;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
@@ -26,11 +27,22 @@ public final class SpillFiles {
   private final IntFunction<Path> files;
   private final ByteWriter[] buffers;
   private final int bufferBytes;
+  private final boolean compressed;
 
   public SpillFiles(int buckets, IntFunction<Path> files) {
+    this(buckets, files, BUFFERED_BYTES, /* compressed= */ false);
+  }
+
+  /** Compressed files, for other machines. The more it may buffer, the smaller they are. */
+  static SpillFiles forCopying(int buckets, IntFunction<Path> files, long bufferedBytes) {
+    return new SpillFiles(buckets, files, bufferedBytes, /* compressed= */ true);
+  }
+
+  private SpillFiles(int buckets, IntFunction<Path> files, long bufferedBytes, boolean compressed) {
     this.files = files;
+    this.compressed = compressed;
     this.buffers = new ByteWriter[buckets];
-    this.bufferBytes = Math.min(256 << 10, Math.max(4 << 10, BUFFERED_BYTES / buckets));
+    this.bufferBytes = (int) Math.min(256 << 10, Math.max(4 << 10, bufferedBytes / buckets));
     Arrays.setAll(buffers, bucket -> new ByteWriter());
   }
 
@@ -53,8 +65,14 @@ public final class SpillFiles {
   }
 
   private void flush(int bucket) {
-    byte[] records = buffers[bucket].toBytes();
-    buffers[bucket].clear();
+    ByteWriter buffer = buffers[bucket];
+    byte[] plain = buffer.toBytes();
+    byte[] records =
+        (compressed
+                ? WireCompression.write(plain, buffer.clear())
+                : WireCompression.writePlain(plain, buffer.clear()))
+            .toBytes();
+    buffer.clear();
     ByteBuffer chunk =
         ByteBuffer.allocate(8 + records.length)
             .putInt(records.length)
@@ -75,10 +93,11 @@ public final class SpillFiles {
         int length = left < 8 ? -1 : in.readInt();
         int checksum = length < 0 ? 0 : in.readInt();
         byte[] records = in.readNBytes(Math.max(0, length));
-        if (records.length != length || crc(records) != checksum) {
+        if (length == 0 || records.length != length || crc(records) != checksum) {
           throw new InvalidExportException(file + " is damaged; write or copy it again");
         }
-        for (ByteReader record = new ByteReader(records); record.hasMore(); ) {
+        byte[] plain = WireCompression.read(new ByteReader(records));
+        for (ByteReader record = new ByteReader(plain); record.hasMore(); ) {
           reader.accept(record);
         }
         left -= 8L + length;

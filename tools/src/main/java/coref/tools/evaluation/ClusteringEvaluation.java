@@ -58,8 +58,9 @@ public final class ClusteringEvaluation {
         end = endOfRun(truth, 0, overlap, to);
         largest = Math.max(largest, end - overlap);
       }
-      if (to - from - largest > worst.misplaced()) {
-        worst = new FalseMerge(to - from, overlaps, to - from - largest);
+      FalseMerge merge = new FalseMerge(to - from, overlaps, to - from - largest);
+      if (overlaps > 1 && FalseMerge.LEAST_FIRST.compare(merge, worst) > 0) {
+        worst = merge;
       }
     }
     return worst;

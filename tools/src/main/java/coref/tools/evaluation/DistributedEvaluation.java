@@ -35,7 +35,7 @@ public record DistributedEvaluation(SyntheticCorpus corpus) {
   private static final int LINE_BYTES = 3 * Long.BYTES + 1;
 
   /** What one share adds to the scores. */
-  public record PartitionSums(CorpusPart share, SliceSums.PrecisionAndRecallSums sums) {}
+  public record PartitionSums(CorpusPart share, SliceSums.PrecisionAndRecallSums sums, FalseMerge worstMerge) {}
 
   /** Deals the lines of one machine's files into the folders out/share-N. */
   public void split(List<Path> assignments, CorpusPart slice, Path out) throws IOException {
@@ -96,9 +96,16 @@ public record DistributedEvaluation(SyntheticCorpus corpus) {
           }
         };
     List<SliceSums> recall = read(folder, share.count(), BY_TRUTH, onlyOnce).recall();
-    List<SliceSums> precision =
-        read(folder, share.count(), BY_PREDICTION, number -> {}).precision();
-    return new PartitionSums(share, new SliceSums.PrecisionAndRecallSums(precision, recall));
+    ClusteringEvaluation predicted = read(folder, share.count(), BY_PREDICTION, number -> {});
+    return new PartitionSums(
+        share,
+        new SliceSums.PrecisionAndRecallSums(predicted.precision(), recall),
+        predicted.worstMerge());
+  }
+
+  /** The worst false merge in any of the shares. */
+  public static FalseMerge worstMerge(List<PartitionSums> shares) {
+    return shares.stream().map(PartitionSums::worstMerge).max(FalseMerge.LEAST_FIRST).orElseThrow();
   }
 
   private static ClusteringEvaluation read(

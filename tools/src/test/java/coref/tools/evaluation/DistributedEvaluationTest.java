@@ -1,5 +1,6 @@
 package coref.tools.evaluation;
 
+import coref.dataflow.codec.Hashes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +52,19 @@ class DistributedEvaluationTest {
         .usingRecursiveComparison()
         .withEqualsForType((a, b) -> Math.abs(a - b) < 1e-9, Double.class)
         .isEqualTo(expected);
+  }
+
+  @Test
+  void givesTheWorstFalseMergeOfOneMachine() throws IOException {
+    ClusteringEvaluation whole = new ClusteringEvaluation();
+    for (String line : lines) {
+      String[] columns = line.split("\t", 2);
+      whole.add(corpus.truth(columns[0]).entity(), Hashes.of(columns[1]));
+    }
+
+    assertThat(DistributedEvaluation.worstMerge(shares()))
+        .isEqualTo(whole.worstMerge())
+        .isNotEqualTo(FalseMerge.NONE);
   }
 
   @Test

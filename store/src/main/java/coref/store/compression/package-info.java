@@ -1,0 +1,2 @@
+/** Compression of bytes that travel between machines. */
+package coref.store.compression;
