@@ -1,6 +1,5 @@
 package coref.distributor;
 
-import coref.query.SearchRequest;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +25,7 @@ import coref.model.Summary;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import coref.query.ChangeFeed;
+import coref.query.SearchRequest;
 import coref.query.SnapshotReader;
 import coref.query.index.EntityChange;
 import coref.store.log.LogEntry;

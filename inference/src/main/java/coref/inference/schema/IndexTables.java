@@ -44,7 +44,8 @@ public final class IndexTables {
 
   /**
    * Between the passes of an epoch: handle to the entity under which this index still has a mention
-   * that has moved, or to nothing if it does not have the mention yet. It is empty in every snapshot.
+   * that has moved, or to nothing if it does not have the mention yet. It is empty in every
+   * snapshot.
    */
   public static final Table POSTPONED_MENTIONS = new Table(44, "postponed moves", Kind.PACKED);
 

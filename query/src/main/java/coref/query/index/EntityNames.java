@@ -3,13 +3,12 @@ package coref.query.index;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import it.unimi.dsi.fastutil.longs.LongList;
 import coref.inference.schema.MessageChannels;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 
@@ -93,8 +92,7 @@ final class EntityNames {
 
   private static void send(long list, long entity, int[] codes, Exchange exchange) {
     if (codes.length > 0) {
-      new EntityTerms(entity, codes)
-          .writeTo(exchange.send(MessageChannels.SHARED_TERMS, list));
+      new EntityTerms(entity, codes).writeTo(exchange.send(MessageChannels.SHARED_TERMS, list));
     }
   }
 }

@@ -4,8 +4,8 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 
 /**
- * Terms that an entity has gained, for the {@link TermIndex} of one of its names. Only a very common
- * name uses them, but the sender cannot know which names are.
+ * Terms that an entity has gained, for the {@link TermIndex} of one of its names. Only a very
+ * common name uses them, but the sender cannot know which names are.
  *
  * @param codes {@linkplain TermIndex#code of} the terms
  */

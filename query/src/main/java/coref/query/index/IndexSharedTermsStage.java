@@ -7,8 +7,9 @@ import coref.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
 
 /**
- * The query index's third stage: a crowded name's {@link TermIndex} takes the terms of its entities, as {@link EntityNames} sent them. The {@link
- * FuzzyNameIndex} takes the names that came or went. It sends nothing.
+ * The query index's third stage: a crowded name's {@link TermIndex} takes the terms of its
+ * entities, as {@link EntityNames} sent them. The {@link FuzzyNameIndex} takes the names that came
+ * or went. It sends nothing.
  */
 record IndexSharedTermsStage() implements Stage {
   @Override

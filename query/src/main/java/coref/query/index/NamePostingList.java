@@ -161,7 +161,9 @@ public final class NamePostingList {
         .toList();
   }
 
-  /** Applies the deltas, and writes the list. The terms of its new entities follow a stage later. */
+  /**
+   * Applies the deltas, and writes the list. The terms of its new entities follow a stage later.
+   */
   void update(Shard shard, List<NameDelta> deltas, TermIndex.EntryWriter terms, Exchange exchange) {
     countOrders(deltas, shard.sharding(), exchange);
     List<Posting> changes = new ArrayList<>(deltas.size());

@@ -4,7 +4,6 @@ import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.Hashes;
-import java.util.function.ObjLongConsumer;
 import coref.inference.schema.MessageChannels;
 import coref.model.mentions.Mention;
 import coref.query.names.TypeBit;
@@ -15,6 +14,7 @@ import coref.query.postings.PostingTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Leads from an identifier, a phone number, an e-mail address or an address to the entities that

@@ -1,6 +1,5 @@
 package coref.query.shard;
 
-import coref.store.compression.WireCompression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -14,6 +13,7 @@ import coref.inference.schema.ShardLookup;
 import coref.model.mentions.MentionJson;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
+import coref.store.compression.WireCompression;
 import coref.store.export.BindingLine;
 import coref.store.export.ExportFile;
 import java.io.ByteArrayOutputStream;

@@ -17,7 +17,8 @@ class EmitIndexDeltasStageTest {
   void aGiantsHomeHearsOfItsDistinctValuesAndNotOfEachMention() {
     Exchange exchange = new Exchange(0, new Sharding(1), List.of());
     EmitIndexDeltasStage.DeltaCombiner combiner =
-        new EmitIndexDeltasStage.DeltaCombiner(exchange, new Sharding(1), Long.MAX_VALUE, Long.MAX_VALUE);
+        new EmitIndexDeltasStage.DeltaCombiner(
+            exchange, new Sharding(1), Long.MAX_VALUE, Long.MAX_VALUE);
     for (int i = 0; i < 100_000; i++) {
       Map<String, String> attrs = Map.of("city", "City " + i % 50);
       Mention mention = new Mention("m" + i, null, Mention.Type.COMPANY, "Acme", attrs, null);

@@ -115,7 +115,8 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
       Files.deleteIfExists(shares.get(share).resolve(name + ".members"));
     }
     SpillFiles members =
-        SpillFiles.forCopying(shares.size(), share -> shares.get(share).resolve(name + ".members"), memoryBytes / 6);
+        SpillFiles.forCopying(
+            shares.size(), share -> shares.get(share).resolve(name + ".members"), memoryBytes / 6);
     try (VerifierWorkspace workspace = workspace()) {
       AssignmentCheck assignmentCheck = new AssignmentCheck(export, header, workspace);
       if (!assignmentCheck.run(

@@ -1,11 +1,11 @@
 package coref.store.export;
 
-import coref.store.compression.WireCompression;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.store.compression.WireCompression;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -35,7 +35,8 @@ public record DistributedEvaluation(SyntheticCorpus corpus) {
   private static final int LINE_BYTES = 3 * Long.BYTES + 1;
 
   /** What one share adds to the scores. */
-  public record PartitionSums(CorpusPart share, SliceSums.PrecisionAndRecallSums sums, FalseMerge worstMerge) {}
+  public record PartitionSums(
+      CorpusPart share, SliceSums.PrecisionAndRecallSums sums, FalseMerge worstMerge) {}
 
   /** Deals the lines of one machine's files into the folders out/share-N. */
   public void split(List<Path> assignments, CorpusPart slice, Path out) throws IOException {

@@ -1,9 +1,9 @@
 package coref.tools.evaluation;
 
-import coref.dataflow.codec.Hashes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.dataflow.codec.Hashes;
 import coref.tools.corpus.CorpusPart;
 import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.corpus.spec.CorpusProfile;

@@ -18,7 +18,10 @@ import java.util.stream.Stream;
  */
 record Loan(int stage, int shard, byte[] head, List<byte[]> writes, List<byte[]> mail) {
   /** It is one message, which the event loops handle in one piece and pings have to wait behind. */
-  private static final long MAX_BYTES = 16 << 20;
+  private static final long MAX_RESULT_BYTES = 32 << 20;
+
+  /** Enough for the text of a full epoch of a base, on a node of 4 GiB. */
+  private static final long MAX_BYTES = 24 << 20;
 
   /** Each side holds a few copies for a moment, beside a task. */
   private static final int HEAP_DIVISOR = 64;
@@ -32,7 +35,7 @@ record Loan(int stage, int shard, byte[] head, List<byte[]> writes, List<byte[]>
 
   /** A result may be larger than a task, since refusing it wastes the work. */
   static long maxResultBytes(Machine machine) {
-    return 2 * maxBytes(machine);
+    return Math.min(MAX_RESULT_BYTES, 2 * maxBytes(machine));
   }
 
   /** The result that says that the runner has to run the task itself. */

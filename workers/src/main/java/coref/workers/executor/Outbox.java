@@ -91,7 +91,7 @@ final class Outbox {
     int windowBytes = view.settings.windowBytes(batches.length);
     while (!delivered.isDone() && !waiting.isEmpty() && unacknowledgedBytes < windowBytes) {
       if (waiting.element().hasNext()) {
-        Mail.forEach(waiting.element().next(), 0, this::add);
+        Mail.forEach(waiting.element().next(), this::add);
       } else {
         waiting.remove();
       }

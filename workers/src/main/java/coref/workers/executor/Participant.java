@@ -9,6 +9,7 @@ import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
+import coref.store.compression.WireCompression;
 import coref.workers.protocol.Failure;
 import coref.workers.protocol.Heartbeat;
 import coref.workers.protocol.Mail;
@@ -256,13 +257,12 @@ final class Participant {
     if (in.fixed32() != Mail.checksum(payload, in.position())) {
       return CompletableFuture.failedFuture(new IOException("mail has the wrong checksum"));
     }
-    int start = in.position();
     if (method == RpcMethod.RELAY) {
-      return relay.add(stage, payload, start);
+      return relay.add(stage, WireCompression.read(in));
     }
     Supplier<Outcome> deliver =
         () -> {
-          Mail.forEach(payload, start, delivery(stage));
+          Mail.forEach(WireCompression.read(in), delivery(stage));
           return new Outcome();
         };
     return supplyAsync(deliver, machine.mailThread()).exceptionally(this::failed);

@@ -30,12 +30,11 @@ final class Relay {
   }
 
   /** Completes once the batches that it has filled have arrived, which holds the sender back. */
-  CompletableFuture<Outcome> add(int stage, byte[] packets, int start) {
+  CompletableFuture<Outcome> add(int stage, byte[] packets) {
     this.stage = stage;
     OutcomeCollector passedOn = new OutcomeCollector();
     Mail.forEach(
         packets,
-        start,
         (shard, bytes, from, length) -> {
           int node = view.runner(shard);
           if (batches[node] == null) {

@@ -3,6 +3,9 @@ package coref.workers.protocol;
 import coref.dataflow.Packet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.store.compression.WireCompression;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -25,8 +28,8 @@ public final class Mail {
     }
   }
 
-  public static void forEach(byte[] bytes, int from, Visitor visitor) {
-    for (ByteReader in = new ByteReader(bytes).seek(from); in.hasMore(); ) {
+  public static void forEach(byte[] bytes, Visitor visitor) {
+    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
       int start = in.position();
       in.count();
       int to = in.count();
@@ -36,10 +39,22 @@ public final class Mail {
     }
   }
 
-  /** A message with these packets. It has a checksum, since TLS may be off. */
+  /**
+   * A message with these packets. It has a checksum, since TLS may be off. It is compressed only in
+   * a cluster of several rows, where bytes cross more switches and may take two hops.
+   */
   public static byte[] message(View view, int stage, byte[] packets) {
-    ByteWriter out = view.message(packets.length).varint(stage).fixed32(checksum(packets, 0));
-    return out.raw(packets, 0, packets.length).toBytes();
+    ByteWriter out = view.message(packets.length).varint(stage).fixed32(0);
+    int start = out.size();
+    byte[] message =
+        (view.rows() > 1
+                ? WireCompression.write(packets, out)
+                : WireCompression.writePlain(packets, out))
+            .toBytes();
+    ByteBuffer.wrap(message)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(start - Integer.BYTES, checksum(message, start));
+    return message;
   }
 
   public static int checksum(byte[] bytes, int from) {
