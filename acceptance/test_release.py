@@ -121,6 +121,18 @@ def test_nodes_that_run_the_command_of_the_systemd_unit_form_a_cluster(
         run(*ingest, folder=tmp_path, environment=client)
 
         assert "Okafor" in run(home / "coref", "search", "Maria Okafor", folder=tmp_path, environment=client)
+        server = int((tmp_path / hosts[0] / "pids/server.pid").read_text())
+        assert str(home / "lib/classes-") in Path(f"/proc/{server}/maps").read_text()
+
+
+def test_a_node_starts_although_its_class_data_is_cut_short(home: Path, bare: dict[str, str], tmp_path: Path):
+    run(home / "coref", "node", "--help", folder=tmp_path, environment=bare)
+    [archive] = home.glob("lib/classes-*.jsa")
+    archive.chmod(0o644)
+    os.truncate(archive, 1_000_000)
+
+    assert "Usage" in run(home / "coref", "node", "--help", folder=tmp_path, environment=bare)
+    assert archive.stat().st_size > 1_000_000
 
 
 def is_ready(host: str) -> bool:

@@ -12,7 +12,7 @@ RUN groupadd --gid 7700 coref \
 COPY lib /opt/coref/lib
 COPY coref coref-spark.jar LICENSE /opt/coref/
 
-ENV PATH=/opt/coref:$PATH
+ENV PATH=/opt/coref:$PATH XDG_CACHE_HOME=/var/lib/coref/.cache
 USER 7700:7700
 WORKDIR /var/lib/coref
 VOLUME /var/lib/coref

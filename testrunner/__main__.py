@@ -24,7 +24,9 @@ def build() -> None:
     with subprocess.Popen(["testrunner/install"], cwd=ROOT) as install:
         subprocess.run(["./coref", "--version"], cwd=ROOT, check=True)
         class_path = ["dependency:build-classpath", "-Dmdep.outputFile=target/test-classpath"]
-        subprocess.run(["mvn", "-B", "-q", "-T", "4", "-Dquick", "test-compile", *class_path], cwd=ROOT, check=True)
+        # The first `coref node` makes the class-data archive, which no test should have to wait for.
+        with subprocess.Popen(["./coref", "node", "--help"], cwd=ROOT, stdout=subprocess.DEVNULL):
+            subprocess.run(["mvn", "-B", "-q", "-T", "4", "-Dquick", "test-compile", *class_path], cwd=ROOT, check=True)
     if install.returncode != 0:
         sys.exit("What the tests need could not be installed.")
 

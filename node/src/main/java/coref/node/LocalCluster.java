@@ -255,6 +255,7 @@ public final class LocalCluster {
     command.addAll(
         List.of("-Xms8m", "-Xmx64m", "-XX:+UseSerialGC", JvmOptions.QUICK_COMPILER_ONLY));
     command.addAll(List.of("-XX:+ExitOnOutOfMemoryError", "--enable-native-access=ALL-UNNAMED"));
+    command.addAll(JvmOptions.classData());
     command.addAll(List.of("-D" + JvmOptions.ECHO_LEVEL + "=fatal", "-cp", JvmOptions.classPath()));
     command.addAll(main);
     command.add(configFile(node.id()).toString());

@@ -34,6 +34,8 @@ public final class JvmOptions {
   /** The system property that says how much of the log is echoed to standard error. */
   public static final String ECHO_LEVEL = "coref.log.echo";
 
+  private static final String CLASS_DATA = "coref.classData";
+
   private static final List<String> ADD_OPENS =
       List.of(
           "java.io",
@@ -59,18 +61,36 @@ public final class JvmOptions {
     List<String> options = new ArrayList<>();
     options.add("-XX:+IgnoreUnrecognizedVMOptions");
     options.add("-XX:+UseSerialGC");
+    options.addAll(classData());
     options.add("-XX:+ExitOnOutOfMemoryError");
     options.add("-XX:-UsePerfData");
     options.add("-XX:ActiveProcessorCount=" + node.cores());
     options.add("--enable-native-access=ALL-UNNAMED");
     ADD_OPENS.forEach(opened -> options.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
     options.add("-Dio.netty.bootstrap.extensions=serviceload"); // For LoginGuards.
+    options.add("-Dio.netty.jfr.enabled=false"); // It would load the flight recorder's classes.
     options.add("-Dio.netty.tryReflectionSetAccessible=true");
     options.add("-D" + NodeTls.HOST_NAME_CHECK_PROPERTY + "=NONE");
     options.add("-Djava.net.preferIPv4Stack=true");
     options.add("-Djava.io.tmpdir=" + scratch(node, name));
     logging(node, name).forEach((key, value) -> options.add("-D" + key + "=" + value));
     return options;
+  }
+
+  /**
+   * Passes on the class-data archive that the launcher has made, if it is still there. A JVM starts
+   * without one that is damaged or was made for other jars.
+   */
+  public static List<String> classData() {
+    String archive = System.getProperty(CLASS_DATA);
+    if (archive == null || !Files.isReadable(Path.of(archive))) {
+      return List.of();
+    }
+    return List.of(
+        "-XX:SharedArchiveFile=" + archive,
+        "-XX:+VerifySharedSpaces",
+        "-Xlog:cds*=off",
+        "-D" + CLASS_DATA + "=" + archive);
   }
 
   /** Asks for huge pages for the heap, where Linux gives them only on request. */

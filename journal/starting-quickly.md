@@ -1,0 +1,31 @@
+# Starting quickly
+
+**The problem.** A node is six JVMs, which took 26 to 36 s of CPU to start. `cold-start-under-overload` gives three nodes 120 s of one core, and failed at times.
+[A class-data archive](merges-between-days.md) had made it hold, but one is valid only for one JVM and one set of jars, so a release cannot bring it.
+
+## Who makes the archive
+
+| option | why not |
+| --- | --- |
+| A dynamic archive, written when a JVM exits | Our processes are killed, and each of the six would need its own. JDK 17 does not renew one by itself |
+| Each node records its classes, and makes the archive at its next start | The first start of every version would be slow, and the second too. A node that is stopped early records too little |
+| In the background, during the first start | On one core it takes its time from that start, and gives it nothing. It could also outlive `cluster down` |
+| **The launcher, before the first start, from a recorded list** | Chosen. The list can go out of date, which costs only speed: classes that are gone are skipped |
+
+Only the last was built. Making the archive takes 15 to 21 s of one core on a busy machine. Leaving out the 3,700 lambdas saved a quarter of that, but each process would then make its own again.
+A list from JDK 17 also works on JDK 25.
+
+The archive lies beside the jars, so it is trusted as they are, and goes when they go. A read-only installation uses the account's cache folder.
+**An archive that is cut short crashes the JVM,** even with `-XX:+VerifySharedSpaces`, which does catch overwritten bytes. So the launcher tries it in a JVM of its own first, and makes it anew if that fails.
+
+## What it gains
+
+Three nodes on four cores of a 32-core AMD EPYC VM, at a load of 80 to 170. CPU times there differ by a quarter from run to run.
+
+| | without | with |
+| --- | --- | --- |
+| CPU seconds of all processes until the cluster serves | 97, 77 | 58 |
+| of those, in the main threads | 41, 34 | 22 |
+| `cold-start-under-overload`, s | 120, and failed | 76 |
+
+`coref --version` went from 0.54 to 0.45 s, and back to 0.52 with the archive's checksum. So the other commands and the Python package, which start no node, do without it.
