@@ -11,6 +11,6 @@
 | constants and special cases that no user can act on | only in the code, and in the entry of their design |
 | sixteen small pages | merged by reader: analysts, those who load data, operators, and those who want to know how the cluster works |
 
-That left about 200 KB in 24 pages.
+That left about 200 KB in 25 pages.
 
 **How it was checked.** Each row of [the promises](../checker/PROMISES.md) was looked up in the new pages. The first draft had dropped about a dozen of them, or a part of one, such as that erased bytes are gone by the deadline without any request. They seemed too obvious to state. The commands that need no other system were run. A test now follows every link, in the checkout and in the archive, and checks that each page which a message names exists.
