@@ -3,6 +3,7 @@ package coref.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.model.mentions.BadInputException;
+import coref.store.ExponentialBackoff;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -35,7 +36,10 @@ final class RetryingSender {
    */
   private static final int LARGE_BODY_BYTES = 16 << 10;
 
-  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+  private static final ExponentialBackoff SLOW_READ_TIMEOUT =
+      new ExponentialBackoff(READ_TIMEOUT, 4);
+  private static final ExponentialBackoff BACKOFF =
+      new ExponentialBackoff(Duration.ofMillis(50), 4);
 
   /** A feed that is ahead of the epochs sends its bodies again and again, so it slows down. */
   private static final int REFUSALS_PER_BACKOFF_STEP = 3;
@@ -121,9 +125,9 @@ final class RetryingSender {
         }
         gateways.failed(gateway);
         if (isTimeout(e) && bodyBytes(request.uri(gateway)) >= LARGE_BODY_BYTES) {
-          slowTries = Math.min(slowTries + 1, MAX_TIMEOUT_DOUBLINGS);
+          slowTries++;
         }
-        pause = 25L << Math.min(failures, 5);
+        pause = BACKOFF.after(failures - 1).toMillis();
       } finally {
         gateways.done(gateway);
       }
@@ -152,7 +156,7 @@ final class RetryingSender {
       throws IOException, InterruptedException {
     slowUploads.acquire();
     try {
-      return attempt(gateway, path, request, receiver, READ_TIMEOUT.multipliedBy(1L << slowTries));
+      return attempt(gateway, path, request, receiver, SLOW_READ_TIMEOUT.after(slowTries));
     } finally {
       slowUploads.release();
     }

@@ -1,6 +1,7 @@
 package coref.distributor;
 
 import coref.inference.schema.ResolutionState.QuarantineCounts;
+import coref.store.ExponentialBackoff;
 import coref.store.snapshot.EpochPointer;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,7 +13,7 @@ import java.util.function.LongSupplier;
  */
 final class QuarantineRetrySchedule {
   static final Duration FIRST_DELAY = Duration.ofMinutes(15);
-  private static final int MAX_DOUBLINGS = 7;
+  private static final ExponentialBackoff BACKOFF = new ExponentialBackoff(FIRST_DELAY, 7);
 
   private final EpochPointer pointer;
   private final LongSupplier clock;
@@ -36,7 +37,7 @@ final class QuarantineRetrySchedule {
     }
     if (quarantine.pending() > 0) {
       waitingSince = now;
-    } else if (now - waitingSince >= FIRST_DELAY.toNanos() << Math.min(retries, MAX_DOUBLINGS)) {
+    } else if (now - waitingSince >= BACKOFF.after(retries).toNanos()) {
       pointer.requests().requestRetry();
       retries++;
       waitingSince = now;

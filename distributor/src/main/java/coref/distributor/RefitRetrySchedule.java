@@ -1,6 +1,7 @@
 package coref.distributor;
 
 import coref.inference.schema.ResolutionState.ModelRef;
+import coref.store.ExponentialBackoff;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
@@ -14,7 +15,9 @@ import java.util.function.LongSupplier;
  */
 final class RefitRetrySchedule {
   static final Duration FIRST_DELAY = Duration.ofMinutes(1);
-  private static final int MAX_QUADRUPLINGS = 5;
+
+  /** It doubles twice for each time. */
+  private static final ExponentialBackoff BACKOFF = new ExponentialBackoff(FIRST_DELAY, 10);
 
   private final EpochPointer pointer;
   private final LongSupplier clock;
@@ -37,16 +40,11 @@ final class RefitRetrySchedule {
       waitingSince = null;
     } else if (waitingSince == null) {
       waitingSince = clock.getAsLong();
-    } else if (clock.getAsLong() - waitingSince >= delayNanos(model.timesGivenUp())) {
+    } else if (clock.getAsLong() - waitingSince
+        >= BACKOFF.after(2 * (model.timesGivenUp() - 1)).toNanos()) {
       pointer.requests().requestRefit();
       waitingSince = null;
     }
     return requests;
-  }
-
-  /** An older version did not count. */
-  private static long delayNanos(int timesGivenUp) {
-    int repeats = Math.max(0, timesGivenUp - 1);
-    return FIRST_DELAY.toNanos() << (2 * Math.min(repeats, MAX_QUADRUPLINGS));
   }
 }

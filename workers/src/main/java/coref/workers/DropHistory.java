@@ -2,6 +2,7 @@ package coref.workers;
 
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.Scheduler;
+import coref.store.ExponentialBackoff;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,9 +15,9 @@ import java.util.Set;
  */
 final class DropHistory {
   /** A node's first drop costs it nothing, its second this, and each further one twice as much. */
-  private static final Duration FIRST_BACKOFF = Duration.ofSeconds(10);
+  private static final ExponentialBackoff BACKOFF =
+      new ExponentialBackoff(Duration.ofSeconds(10), 4);
 
-  private static final int MAX_DOUBLINGS = 4;
   private static final Duration SLOW_BACKOFF = Duration.ofSeconds(60);
 
   /** A node that has been neither dropped nor wrong for so long starts afresh. */
@@ -104,7 +105,7 @@ final class DropHistory {
     if (entry.drops < 2) {
       return false;
     }
-    Duration backoff = FIRST_BACKOFF.multipliedBy(1L << Math.min(entry.drops - 2, MAX_DOUBLINGS));
+    Duration backoff = BACKOFF.after(entry.drops - 2);
     return clock.since(entry.droppedAt).compareTo(backoff) < 0;
   }
 

@@ -1,11 +1,12 @@
 package coref.workers;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.rpc.RpcClient.PeerAddress;
+import coref.store.ExponentialBackoff;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.View;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -18,8 +19,8 @@ final class StragglerPolicy {
   private static final int SLOW_FACTOR = 3;
   private static final int MAX_MOVES = 3;
   private static final int NODES_PER_FURTHER_MOVE = 200;
-  private static final int MAX_DOUBLINGS = 3;
-  private static final long MIN_DELAY_NANOS = SECONDS.toNanos(1);
+  private static final ExponentialBackoff BACKOFF =
+      new ExponentialBackoff(Duration.ofSeconds(1), 3);
 
   private final DropHistory drops;
   private final Map<PeerAddress, Long> delays = new HashMap<>();
@@ -38,7 +39,7 @@ final class StragglerPolicy {
    * So the delay that is tolerated doubles with each node that is already left out as slow.
    */
   private long moveNanos() {
-    return replayNanos + (MIN_DELAY_NANOS << Math.min(drops.slowCount(), MAX_DOUBLINGS));
+    return replayNanos + BACKOFF.after(drops.slowCount()).toNanos();
   }
 
   /** How long a row's leader waits for a starved node during a stage; 0 for any time. */

@@ -1,5 +1,6 @@
 package coref.distributor.maintenance;
 
+import coref.store.ExponentialBackoff;
 import coref.store.snapshot.ErasureState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,9 +23,8 @@ import java.util.function.LongSupplier;
  */
 final class PurgeSchedule {
   /** A step that fails, or kills its distributor, is repeated ever more seldom. */
-  private static final Duration FIRST_BACKOFF = Duration.ofSeconds(5);
-
-  private static final int MAX_DOUBLINGS = 10;
+  private static final ExponentialBackoff BACKOFF =
+      new ExponentialBackoff(Duration.ofSeconds(5), 10);
 
   /** An hour in 30 days: time for the cluster to recover, and for the other nodes' restarts. */
   private static final int GRACES_IN_DEADLINE = 720;
@@ -83,8 +83,7 @@ final class PurgeSchedule {
             || now - waitingSince >= deadline.toNanos() / 2
             || (dueByWallClockSince != null
                 && now - dueByWallClockSince >= deadline.toNanos() / GRACES_IN_DEADLINE))
-        && (failures == 0
-            || now - failedAt >= FIRST_BACKOFF.toNanos() << Math.min(failures - 1, MAX_DOUBLINGS));
+        && (failures == 0 || now - failedAt >= BACKOFF.after(failures - 1).toNanos());
   }
 
   /** None if it is due or the clock is plainly wrong, or frequent restarts could put it off. */
