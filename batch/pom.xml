@@ -87,6 +87,12 @@
       <version>1.4.1</version>
       <scope>test</scope>
     </dependency>
+    <!-- Parquet files have their time zones only in Arrow's schema. -->
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>18.3.0</version>
+    </dependency>
     <!-- For its zones, which have each city's own clocks before 1970. -->
     <dependency>
       <groupId>joda-time</groupId>
@@ -123,6 +129,8 @@
                   <include>org.apache.parquet:*</include>
                   <include>io.airlift:aircompressor</include>
                   <include>org.brotli:dec</include>
+                  <include>org.apache.arrow:arrow-format</include>
+                  <include>com.google.flatbuffers:flatbuffers-java</include>
                   <include>joda-time:joda-time</include>
                   <include>org.dhatim:fastexcel-reader</include>
                   <include>com.fasterxml:aalto-xml</include>
@@ -171,6 +179,14 @@
                 <relocation>
                   <pattern>org.brotli</pattern>
                   <shadedPattern>coref.shaded.org.brotli</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.apache.arrow</pattern>
+                  <shadedPattern>coref.shaded.org.apache.arrow</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.google.flatbuffers</pattern>
+                  <shadedPattern>coref.shaded.com.google.flatbuffers</shadedPattern>
                 </relocation>
                 <relocation>
                   <pattern>org.joda.time</pattern>
