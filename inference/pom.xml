@@ -15,5 +15,11 @@
       <artifactId>coref-model</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.soabase.record-builder</groupId>
+      <artifactId>record-builder-core</artifactId>
+      <version>${recordBuilder.version}</version>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -33,6 +33,12 @@
       <artifactId>zstd-jni</artifactId>
       <version>1.5.7-6</version>
     </dependency>
+    <dependency>
+      <groupId>io.soabase.record-builder</groupId>
+      <artifactId>record-builder-core</artifactId>
+      <version>${recordBuilder.version}</version>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 
   <build>

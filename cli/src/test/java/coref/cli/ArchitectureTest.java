@@ -168,11 +168,17 @@ final class ArchitectureTest {
         .doesNotHaveDuplicates();
   }
 
+  /** The build generates those. */
+  private static boolean isRecordBuilder(JavaClass type) {
+    return CLASSES.contain(type.getName() + "$With");
+  }
+
   @Test
   void everyPackageIsSmallAndSaysWhatItIsFor() {
     assertThat(
             CLASSES.stream()
                 .filter(type -> type.isTopLevelClass() && !type.getName().endsWith("package-info"))
+                .filter(type -> !isRecordBuilder(type))
                 .collect(groupingBy(JavaClass::getPackageName, counting())))
         .containsKey("coref.model.factors")
         .allSatisfy(

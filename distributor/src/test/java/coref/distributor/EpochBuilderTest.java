@@ -516,7 +516,7 @@ final class EpochBuilderTest {
     ResolutionState before = snapshot.resolution();
     ResolutionState purging =
         before.with(
-            before.model().withRefitGivenUp("killed"), ResolutionState.RefitProgress.FOR_PURGE);
+            before.model().afterGivingUp("killed"), ResolutionState.RefitProgress.FOR_PURGE);
     snapshot =
         new Manifest(
             snapshot.epoch(), 0, snapshot.cut(), purging, snapshot.segments(), snapshot.report());

@@ -367,7 +367,7 @@ final class EpochLoopTest {
   void aRefitThatWasGivenUpIsRequestedAgainUnattended() throws Exception {
     Manifest empty = pointer().latest();
     long blob = local.storage.blobs().write(new byte[1], 1);
-    ModelRef model = new ModelRef("v", blob + ":v", 1, 0, 1).withRefitGivenUp("killed");
+    ModelRef model = new ModelRef("v", blob + ":v", 1, 0, 1).afterGivingUp("killed");
     ResolutionState givenUp = empty.resolution().with(model, null);
     pointer().publish(new Manifest(1, 0, empty.cut(), givenUp, empty.segments(), empty.report()));
     start(candidate -> {});

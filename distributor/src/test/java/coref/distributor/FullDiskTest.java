@@ -148,7 +148,8 @@ final class FullDiskTest {
     assertThat(builder.hasBackgroundWork(snapshot)).isTrue();
     publish();
     assertThat(resolution().settled()).isTrue();
-    assertThat(resolution().model().withRefitGivenUp(null)).isEqualTo(before.model());
+    assertThat(resolution().model().withRefitGivenUp(null).withTimesGivenUp(0))
+        .isEqualTo(before.model());
     assertThat(resolution().model().refitGivenUp()).contains("no room");
     assertThat(disk.free()).isGreaterThan(2 * LITTLE);
     requireWholeAndExact();

@@ -376,7 +376,7 @@ final class SnapshotRebuilderTest {
   @Test
   void soDoesOneThatWasGivenUp() throws IOException {
     ResolutionState was = original.resolution();
-    ResolutionState givenUp = was.with(was.model().withRefitGivenUp("killed"), null);
+    ResolutionState givenUp = was.with(was.model().afterGivingUp("killed"), null);
     Manifest base =
         new Manifest(
             original.epoch(), 0, original.cut(), givenUp, original.segments(), original.report());

@@ -127,7 +127,7 @@ final class PassState {
             previous.entities() + totals.get(CounterNames.ENTITIES),
             model.score(),
             previous.conflicts() + totals.get(CounterNames.CONFLICTS),
-            settled && inUse.refitGivenUp() == null ? inUse.withRefitGivenUp(null) : inUse,
+            settled && inUse.refitGivenUp() == null ? inUse.withTimesGivenUp(0) : inUse,
             model.generation(),
             unsettled,
             model.refit(),

@@ -102,7 +102,7 @@ final class EpochResolverTest {
       List<Mention> base = people.mentions("base", 11_000, 2500);
       ResolutionState first = advance(resolver, workers, ResolutionState.EMPTY, base, false);
       ResolutionState next = advance(resolver, workers, first, List.of(), true);
-      assertThat(next.model().withRefitGivenUp(null)).isEqualTo(first.model());
+      assertThat(next.model().withRefitGivenUp(null).withTimesGivenUp(0)).isEqualTo(first.model());
       assertThat(next.model().refitGivenUp()).contains("no room");
       assertThat(next.settled()).isTrue();
 

@@ -115,7 +115,7 @@ public record BackupRestorer(
       addresses.put(address, blob + address.substring(address.indexOf(':')));
     }
     UnaryOperator<ModelRef> moved =
-        model -> model == null ? null : model.storedAt(addresses.get(model.address()));
+        model -> model == null ? null : model.withAddress(addresses.get(model.address()));
     RefitProgress refit = saved.refit();
     return saved.with(
         moved.apply(saved.model()), refit == null ? null : refit.with(moved.apply(refit.model())));

@@ -237,15 +237,7 @@ public final class Purger {
       return null;
     }
     long blob = blobs().write(BlobModelStore.bytesOf(blobs(), model.address()), epoch);
-    return new ModelRef(
-        model.version(),
-        blob + ":" + model.version(),
-        model.corpusSize(),
-        model.companies(),
-        model.madeFor(),
-        model.arrived(),
-        model.refitGivenUp(),
-        model.timesGivenUp());
+    return model.withAddress(blob + ":" + model.version());
   }
 
   /**

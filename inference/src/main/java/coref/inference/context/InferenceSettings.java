@@ -1,6 +1,7 @@
 package coref.inference.context;
 
 import coref.inference.sampler.SamplerSettings;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.io.Serializable;
 
 /**
@@ -15,6 +16,7 @@ import java.io.Serializable;
  * @param idSalt zero if the tables know every entity id that was ever served. Otherwise a number
  *     that sets the ids of this history apart from those of the one that was lost
  */
+@RecordBuilder
 public record InferenceSettings(
     long seed,
     SamplerSettings samplerSettings,
@@ -26,7 +28,7 @@ public record InferenceSettings(
     long fitBytes,
     long workerHeapBytes,
     long idSalt)
-    implements Serializable {
+    implements Serializable, InferenceSettingsBuilder.With {
 
   /** Sampling an entity takes about this many times the bytes of its row. */
   private static final int ENTITY_EXPANSION = 8;
@@ -127,117 +129,5 @@ public record InferenceSettings(
   /** How much stored text one task may summarize, in a slice of a refit or of a rebuild. */
   public long textBytes() {
     return taskBytes / TEXT_EXPANSION;
-  }
-
-  public InferenceSettings withFullMentions(long fullMentions) {
-    return new InferenceSettings(
-        seed,
-        samplerSettings,
-        placement,
-        rounds,
-        sliceMentions,
-        fullMentions,
-        taskBytes,
-        fitBytes,
-        workerHeapBytes,
-        idSalt);
-  }
-
-  public InferenceSettings withSliceMentions(long sliceMentions) {
-    return new InferenceSettings(
-        seed,
-        samplerSettings,
-        placement,
-        rounds,
-        sliceMentions,
-        fullMentions,
-        taskBytes,
-        fitBytes,
-        workerHeapBytes,
-        idSalt);
-  }
-
-  public InferenceSettings withTaskBytes(long taskBytes) {
-    return new InferenceSettings(
-        seed,
-        samplerSettings,
-        placement,
-        rounds,
-        sliceMentions,
-        fullMentions,
-        taskBytes,
-        fitBytes,
-        workerHeapBytes,
-        idSalt);
-  }
-
-  public InferenceSettings withFitBytes(long fitBytes) {
-    return new InferenceSettings(
-        seed,
-        samplerSettings,
-        placement,
-        rounds,
-        sliceMentions,
-        fullMentions,
-        taskBytes,
-        fitBytes,
-        workerHeapBytes,
-        idSalt);
-  }
-
-  public InferenceSettings withWorkerHeapBytes(long workerHeapBytes) {
-    return new InferenceSettings(
-        seed,
-        samplerSettings,
-        placement,
-        rounds,
-        sliceMentions,
-        fullMentions,
-        taskBytes,
-        fitBytes,
-        workerHeapBytes,
-        idSalt);
-  }
-
-  public InferenceSettings withSamplerSettings(SamplerSettings samplerSettings) {
-    return new InferenceSettings(
-        seed,
-        samplerSettings,
-        placement,
-        rounds,
-        sliceMentions,
-        fullMentions,
-        taskBytes,
-        fitBytes,
-        workerHeapBytes,
-        idSalt);
-  }
-
-  public InferenceSettings withIdSalt(long idSalt) {
-    return new InferenceSettings(
-        seed,
-        samplerSettings,
-        placement,
-        rounds,
-        sliceMentions,
-        fullMentions,
-        taskBytes,
-        fitBytes,
-        workerHeapBytes,
-        idSalt);
-  }
-
-  public InferenceSettings withSeed(long seed) {
-    return new InferenceSettings(
-        seed,
-        samplerSettings,
-        placement,
-        rounds,
-        sliceMentions,
-        fullMentions,
-        taskBytes,
-        fitBytes,
-        workerHeapBytes,
-        idSalt);
   }
 }

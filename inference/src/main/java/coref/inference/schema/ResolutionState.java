@@ -1,5 +1,6 @@
 package coref.inference.schema;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  * @param quarantine the mentions that made epochs fail
  * @param expansions how often mentions were marked for expansion since the last new evidence
  */
+@RecordBuilder
 public record ResolutionState(
     long epoch,
     long mentions,
@@ -39,7 +41,7 @@ public record ResolutionState(
     QuarantineCounts quarantine,
     int expansions,
     LongMentions longMentions)
-    implements Serializable {
+    implements Serializable, ResolutionStateBuilder.With {
 
   public static final ResolutionState EMPTY =
       new ResolutionState(
@@ -67,36 +69,16 @@ public record ResolutionState(
     if (requests <= quarantine.retryRequests) {
       return this;
     }
-    return with(new QuarantineCounts(quarantine.mentions, quarantine.mentions, requests));
+    return withQuarantine(new QuarantineCounts(quarantine.mentions, quarantine.mentions, requests));
   }
 
   /** After an epoch that did nothing but move mentions between entities. */
   public ResolutionState afterMoves(long gain, long entitiesMade) {
-    return with(epoch + 1, entities + entitiesMade, score + gain, quarantine);
+    return withEpoch(epoch + 1).withEntities(entities + entitiesMade).withScore(score + gain);
   }
 
   public ResolutionState with(ModelRef model, RefitProgress refit) {
-    return new ResolutionState(
-        epoch,
-        mentions,
-        entities,
-        score,
-        conflicts,
-        model,
-        generation,
-        restless,
-        refit,
-        mentionsWhenSettled,
-        companies,
-        decisions,
-        contradicted,
-        quarantine,
-        expansions,
-        longMentions);
-  }
-
-  public ResolutionState with(QuarantineCounts quarantine) {
-    return with(epoch, entities, score, quarantine);
+    return withModel(model).withRefit(refit);
   }
 
   /** How many more mentions the model was fitted to than are stored, as in the load of a base. */
@@ -110,27 +92,7 @@ public record ResolutionState(
    * mention had in the last snapshot.
    */
   public ResolutionState atSameEpoch(ResolutionState base) {
-    return with(base.epoch, entities, score, quarantine);
-  }
-
-  private ResolutionState with(long epoch, long entities, long score, QuarantineCounts quarantine) {
-    return new ResolutionState(
-        epoch,
-        mentions,
-        entities,
-        score,
-        conflicts,
-        model,
-        generation,
-        restless,
-        refit,
-        mentionsWhenSettled,
-        companies,
-        decisions,
-        contradicted,
-        quarantine,
-        expansions,
-        longMentions);
+    return withEpoch(base.epoch);
   }
 
   /**
@@ -144,6 +106,7 @@ public record ResolutionState(
    * @param timesGivenUp how often that has happened since the corpus last settled with nothing to
    *     make up for
    */
+  @RecordBuilder
   public record ModelRef(
       String version,
       String address,
@@ -153,7 +116,7 @@ public record ResolutionState(
       Map<Integer, Long> arrived,
       String refitGivenUp,
       int timesGivenUp)
-      implements Serializable {
+      implements Serializable, ResolutionStateModelRefBuilder.With {
     /** The counts are null in a snapshot of an older version. */
     public ModelRef {
       arrived = arrived == null ? new TreeMap<>() : new TreeMap<>(arrived);
@@ -163,24 +126,13 @@ public record ResolutionState(
       this(version, address, corpusSize, companies, madeFor, Map.of(), null, 0);
     }
 
-    public ModelRef storedAt(String other) {
-      return new ModelRef(
-          version, other, corpusSize, companies, madeFor, arrived, refitGivenUp, timesGivenUp);
-    }
-
-    public ModelRef withArrived(Map<Integer, Long> arrived) {
-      return new ModelRef(
-          version, address, corpusSize, companies, madeFor, arrived, refitGivenUp, timesGivenUp);
-    }
-
-    /** Counts one more time, or with null forgets them all. */
-    public ModelRef withRefitGivenUp(String reason) {
-      return withRefitGivenUp(reason, reason == null ? 0 : timesGivenUp + 1);
+    public ModelRef afterGivingUp(String reason) {
+      return withRefitGivenUp(reason).withTimesGivenUp(timesGivenUp + 1);
     }
 
     /** In place of another, whose work that was given up is still to be done. */
     public ModelRef replacing(ModelRef old) {
-      return withRefitGivenUp(old.refitGivenUp, old.timesGivenUp);
+      return withRefitGivenUp(old.refitGivenUp).withTimesGivenUp(old.timesGivenUp);
     }
 
     /** In place of another, with no review, so that growth since the last still calls for one. */
@@ -196,11 +148,7 @@ public record ResolutionState(
 
     /** In place of another, after a refit whose review does what was given up. */
     public ModelRef makingUpFor(ModelRef old) {
-      return withRefitGivenUp(null, old.timesGivenUp);
-    }
-
-    private ModelRef withRefitGivenUp(String reason, int times) {
-      return new ModelRef(version, address, corpusSize, companies, madeFor, arrived, reason, times);
+      return withRefitGivenUp(null).withTimesGivenUp(old.timesGivenUp);
     }
   }
 

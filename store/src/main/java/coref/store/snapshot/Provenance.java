@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import coref.dataflow.codec.Hashes;
 import coref.store.changelog.ChangeLogState;
 import coref.store.log.Cut;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
  * @param changeLog null until an epoch sets it: see {@link Manifest#changeLog}
  * @param splits the epochs at whose end the shards were doubled, in order
  */
+@RecordBuilder
 public record Provenance(
     FormatVersions format,
     long founded,
@@ -30,7 +32,8 @@ public record Provenance(
     int keyParts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EpochPin> pins,
     @JsonInclude(JsonInclude.Include.NON_NULL) ChangeLogState changeLog,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> splits) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> splits)
+    implements ProvenanceBuilder.With {
   /** Of a service that this build has founded. */
   public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
 
@@ -140,39 +143,24 @@ public record Provenance(
   }
 
   public Provenance after(SalvageInfo last) {
-    return new Provenance(
-        format, founded, restore, last, erasures, orders, keyParts, pins, changeLog, splits);
+    return withSalvage(last);
   }
 
   public Provenance with(ErasureState state) {
-    return new Provenance(
-        format, founded, restore, salvage, state, orders, keyParts, pins, changeLog, splits);
+    return withErasures(state);
   }
 
   public Provenance with(RecentOrders newest) {
-    return new Provenance(
-        format, founded, restore, salvage, erasures, newest, keyParts, pins, changeLog, splits);
+    return withOrders(newest);
   }
 
   public Provenance with(ChangeLogState state) {
-    return new Provenance(
-        format, founded, restore, salvage, erasures, orders, keyParts, pins, state, splits);
-  }
-
-  Provenance withKeyParts(int parts) {
-    return new Provenance(
-        format, founded, restore, salvage, erasures, orders, parts, pins, changeLog, splits);
+    return withChangeLog(state);
   }
 
   Provenance withSplitAfter(long epoch) {
     List<Long> all = Stream.concat(splits.stream(), Stream.of(epoch)).toList();
-    return new Provenance(
-        format, founded, restore, salvage, erasures, orders, keyParts, pins, changeLog, all);
-  }
-
-  public Provenance withPins(List<EpochPin> others) {
-    return new Provenance(
-        format, founded, restore, salvage, erasures, orders, keyParts, others, changeLog, splits);
+    return withSplits(all);
   }
 
   public static Provenance foundedAt(long now) {
@@ -255,8 +243,7 @@ public record Provenance(
   }
 
   public Provenance restoredAs(RestoreInfo other) {
-    return new Provenance(
-        format, founded, other, salvage, erasures, orders, keyParts, pins, changeLog, splits);
+    return withRestore(other);
   }
 
   /** The epoch that this one replaces as the newest. */
@@ -299,16 +286,6 @@ public record Provenance(
 
   /** The same, once this build has written the derived tables. */
   public Provenance upgraded() {
-    return new Provenance(
-        FormatVersions.CURRENT,
-        founded,
-        restore,
-        salvage,
-        erasures,
-        orders,
-        keyParts,
-        pins,
-        changeLog,
-        splits);
+    return withFormat(FormatVersions.CURRENT);
   }
 }

@@ -79,15 +79,6 @@ public record ModelAmender(
     ModelRef old = state.model();
     return model.version().equals(old.version())
         ? state
-        : state.with(
-            new ModelRef(
-                model.version(),
-                models.save(model),
-                old.corpusSize(),
-                old.companies(),
-                old.madeFor(),
-                old.arrived(),
-                old.refitGivenUp(),
-                old.timesGivenUp()));
+        : state.with(old.withVersion(model.version()).withAddress(models.save(model)));
   }
 }

@@ -359,7 +359,7 @@ public final class RefitRunner {
 
   /** The snapshots say so until a refit has made up for it, which the distributor requests. */
   private ModelState giveUp(ModelState state, String reason) {
-    return abandon(state.with(state.model().withRefitGivenUp(reason)));
+    return abandon(state.with(state.model().afterGivingUp(reason)));
   }
 
   private ModelState abandon(ModelState state) {
