@@ -37,17 +37,4 @@ public final class DiskProbe {
   public static boolean isFull(Path folder) {
     return folder.toFile().getUsableSpace() < MIN_FREE_BYTES;
   }
-
-  /** For a process that has no supervisor to do that for it. */
-  public static void haltIfDiskHangs(Path folder) {
-    Watchdog watchdog =
-        Watchdog.start("disk-watchdog", () -> Watchdog.halt("The disk does not answer; exiting"));
-    Watchdog.repeat(
-        "disk-probe",
-        INTERVAL,
-        () -> {
-          write(folder);
-          watchdog.reset();
-        });
-  }
 }

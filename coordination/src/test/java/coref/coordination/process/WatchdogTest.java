@@ -2,23 +2,17 @@ package coref.coordination.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.io.TempDir;
 
 class WatchdogTest {
-  @TempDir Path dir;
 
-  /** A child that does nothing but, if it is given a folder, watch that folder's disk. */
+  /** A child that does nothing. */
   public static void main(String[] args) throws InterruptedException {
-    if (!args[0].isEmpty()) {
-      DiskProbe.haltIfDiskHangs(Path.of(args[0]));
-    }
     Thread.currentThread().join();
   }
 
@@ -39,26 +33,24 @@ class WatchdogTest {
     assertThat(timeouts).hasValue(1);
   }
 
-  /** To open a named pipe that nobody reads hangs, as a write to a frozen disk does. */
   @Test
   @Tag("slow")
   @Timeout(180)
   @EnabledOnOs(OS.LINUX)
-  void aChildEndsWhenItsSupervisorOrItsDiskHangsAndNotOtherwise() throws Exception {
-    new ProcessBuilder("mkfifo", dir.resolve("probe").toString()).start().waitFor();
-    Process healthy = start("");
-    Process onHungDisk = start(dir.toString());
-    Process underHungSupervisor = start("");
+  void aChildEndsWhenItsSupervisorHangsAndNotOtherwise() throws Exception {
+    Process healthy = start();
+    Process underHungSupervisor = start();
     try {
       beat(underHungSupervisor);
-      while (onHungDisk.isAlive() || underHungSupervisor.isAlive()) {
+      while (underHungSupervisor.isAlive()) {
         beat(healthy);
         Thread.sleep(200);
       }
       assertThat(healthy.isAlive()).isTrue();
-      assertThat(onHungDisk.errorReader().lines()).noneMatch(line -> line.contains("Exception"));
+      assertThat(underHungSupervisor.errorReader().lines())
+          .noneMatch(line -> line.contains("Exception"));
     } finally {
-      for (Process child : new Process[] {healthy, onHungDisk, underHungSupervisor}) {
+      for (Process child : new Process[] {healthy, underHungSupervisor}) {
         child.destroyForcibly().waitFor();
       }
     }
@@ -69,7 +61,7 @@ class WatchdogTest {
     child.getOutputStream().flush();
   }
 
-  private static Process start(String folder) throws Exception {
+  private static Process start() throws Exception {
     return new ProcessBuilder(
             JvmOptions.java(),
             "-Xmx32m",
@@ -78,7 +70,7 @@ class WatchdogTest {
             JvmOptions.classPath(),
             ChildMain.class.getName(),
             WatchdogTest.class.getName(),
-            folder)
+            "unused-folder")
         .start();
   }
 }

@@ -234,15 +234,11 @@ public final class ChangeLogQueries {
    * The entities that a mention has been in, from the span's first epoch on, oldest first. It is
    * empty for an unknown id.
    */
-  public record Stays(String id, NetChanges.Span span) implements ShardQuery<List<Stay>> {
+  public record Stays(String id, NetChanges.Span span)
+      implements ShardQuery.ByMentionId<List<Stay>> {
     @Override
     public Kind kind() {
       return Kind.MENTION_STAYS;
-    }
-
-    @Override
-    public long key() {
-      return ShardLookup.keyOf(id);
     }
 
     @Override

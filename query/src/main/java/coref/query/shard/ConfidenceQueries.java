@@ -103,23 +103,14 @@ public final class ConfidenceQueries {
   }
 
   /** Where a stored mention is listed within its entity. */
-  public record MemberPlaceQuery(String id) implements ShardQuery<MemberPlaceQuery.Answer> {
+  public record MemberPlaceQuery(String id)
+      implements ShardQuery.ByMentionId<MemberPlaceQuery.Answer> {
     /** The page is that of its {@link Assignment}. */
     public record Answer(long handle, long page) {}
 
     @Override
     public Kind kind() {
       return Kind.MEMBER_PLACE;
-    }
-
-    @Override
-    public long key() {
-      return ShardLookup.keyOf(id);
-    }
-
-    @Override
-    public void writeTo(ByteWriter out) {
-      out.string(id);
     }
 
     static MemberPlaceQuery readFrom(ByteReader in) {

@@ -14,20 +14,11 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 
 /** A mention and its entity. */
-public record MentionByIdQuery(String id) implements ShardQuery<Optional<ResolvedMention>> {
+public record MentionByIdQuery(String id)
+    implements ShardQuery.ByMentionId<Optional<ResolvedMention>> {
   @Override
   public Kind kind() {
     return Kind.MENTION_BY_ID;
-  }
-
-  @Override
-  public long key() {
-    return ShardLookup.keyOf(id);
-  }
-
-  @Override
-  public void writeTo(ByteWriter out) {
-    out.string(id);
   }
 
   static MentionByIdQuery readFrom(ByteReader in) {

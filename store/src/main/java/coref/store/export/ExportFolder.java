@@ -25,7 +25,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -151,18 +150,6 @@ public record ExportFolder(Path folder) {
         && !json.path("header_digest").asText().equals(headerDigest(json))) {
       throw new InvalidExportException(
           folder.resolve(SNAPSHOT) + " was changed after the export: its own digest differs");
-    }
-  }
-
-  /** Gives each mention with its entity. The exporter's files pair up, and each pair is small. */
-  public void forEachResolved(BiConsumer<Mention, String> consumer) throws IOException {
-    List<Path> mentions = mentionFiles();
-    List<Path> assignments = assignmentFiles();
-    for (int i = 0; i < mentions.size(); i++) {
-      Map<String, String> entities = new HashMap<>();
-      readAssignments(assignments.get(i), entities::put);
-      readMentions(
-          mentions.get(i), mention -> consumer.accept(mention, entities.get(mention.id())));
     }
   }
 

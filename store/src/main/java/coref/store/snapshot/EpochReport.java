@@ -81,12 +81,5 @@ public record EpochReport(
           null,
           bytesSent);
     }
-
-    /** The same, with what only a cluster has. */
-    public StageReport onCluster(long exchangeNanos, String node) {
-      long exchange = NANOSECONDS.toMillis(exchangeNanos);
-      return new StageReport(
-          name, millis, cores, taskMillis, exchange, slowestMillis, slowestShard, node, bytesSent);
-    }
   }
 }
