@@ -188,6 +188,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 **Testing and measuring**
 
 - [Names and layout; libraries in place of our own parser and caches](names-and-layout.md)
+- [The order of the modules; four libraries weighed; large classes split](the-order-of-the-modules.md)
 - [Tests side by side](tests-side-by-side.md)
 - [What the fixes before 0.2.0 cost](what-the-fixes-cost.md)
 - [An epoch that one can read: maintenance tasks, passes, and the refit as a table](readable-epoch.md)
