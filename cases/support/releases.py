@@ -97,7 +97,7 @@ def make_history(old: str, commit: str, service: Service, folder: Path) -> Histo
     base = read_mentions(folder / "corpus" / "base.ndjson")
     service.ingest([*base, person("twice", "Alpha Quarry"), person("twice", "Beta Quarry")])
     first = service.assignment()
-    chosen = chance.sample(base, 80)
+    chosen = chance.sample([mention for mention in base if mention["type"] == "person"], 80)
     ids = [mention["id"] for mention in chosen]
     made = [decide(service, "same" if n < 20 else "different", ids[n], ids[n + 1], author="Ana", note="Ω") for n in range(0, 30, 2)]
     require(all(it.status == 200 for it in made), "the old version refused a decision")

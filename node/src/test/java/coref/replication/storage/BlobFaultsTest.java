@@ -117,8 +117,7 @@ class BlobFaultsTest {
 
     assertThatThrownBy(() -> storage.blobs().fetch(read, dir.resolve("fetched")))
         .isInstanceOf(IOException.class);
-    StorageTestCluster.await(
-        "both reports", () -> storage.suspectsDamage() && find.call().size() >= 2);
+    StorageTestCluster.await("the report", storage::suspectsDamage);
     assertThat(StorageTestCluster.retry(find))
         .containsExactlyInAnyOrder(
             new UnreadableData(read, false, List.of()),

@@ -30,7 +30,7 @@ import org.apache.curator.framework.recipes.leader.LeaderLatch;
  */
 final class ReplicaLeaderMain {
   /** Said to be published, and later than that of any test's blob. */
-  private static final long EPOCH = 1_000_000;
+  static final long EPOCH = 1_000_000;
 
   private ReplicaLeaderMain() {}
 

@@ -2,6 +2,7 @@ package coref.replication.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.replication.replicas.store.ReplicaLeader;
 import coref.config.NodeConfig;
 import coref.coordination.zookeeper.MembershipCache;
 import coref.coordination.zookeeper.NodeStatus;
@@ -35,6 +36,9 @@ public final class StorageTestCluster implements AutoCloseable {
   private static final String LEADER = "/test/leader";
 
   final LocalCluster cluster;
+
+  /** Set by {@link #leadingReplicas}. */
+  ReplicaLeader replicaLeader;
 
   private final List<String> main;
   private final int lostAfterSeconds;
@@ -168,7 +172,7 @@ public final class StorageTestCluster implements AutoCloseable {
     ClusterStorage storage = storage(0);
     var unused = leading(storage);
     MembershipCache members = new MembershipCache(curator(0));
-    retry(() -> storage.leadReplicas(LEADER, () -> ReplicaLeaderMain.servingPlan(members.get())));
+    replicaLeader = retry(() -> storage.leadReplicas(LEADER, () -> ReplicaLeaderMain.servingPlan(members.get())));
     ReplicaLeaderMain.nameNoSegments(storage.blobs());
     await("the first orders", () -> storage.health().fullyReplicated());
     return storage;

@@ -92,6 +92,12 @@ public final class RemoteReplica implements ReplicaPeer {
   }
 
   @Override
+  public List<Long> verified(List<BlobFile> files) throws IOException {
+    return WireLists.readIds(
+        call(ReplicaCall.VERIFIED, out -> WireLists.write(out, files, file -> file.writeTo(out))));
+  }
+
+  @Override
   public List<CopyState> inspect(List<BlobFile> files) throws IOException {
     ByteReader in =
         call(ReplicaCall.INSPECT, out -> WireLists.write(out, files, file -> file.writeTo(out)));

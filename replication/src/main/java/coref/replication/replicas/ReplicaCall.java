@@ -15,5 +15,6 @@ enum ReplicaCall {
   FOLLOW,
   LIST_AFTER,
   DISCARD,
-  SUMMARY
+  SUMMARY,
+  VERIFIED
 }

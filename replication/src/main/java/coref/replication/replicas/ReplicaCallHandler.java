@@ -70,7 +70,7 @@ public final class ReplicaCallHandler implements RpcServer.RpcHandler {
   private Executor threadsFor(ReplicaCall call) {
     return switch (call) {
       case WRITE, LINK -> writes;
-      case READ, HOLDING -> reads;
+      case READ, HOLDING, VERIFIED -> reads;
       case RELAY -> relays;
       case INSPECT, VOUCH -> checks;
       case FOLLOW, LIST_AFTER, DISCARD, SUMMARY -> orders;
@@ -85,6 +85,8 @@ public final class ReplicaCallHandler implements RpcServer.RpcHandler {
       case READ -> own.read(in.fixed64(), in.varint(), in.count()).ifPresent(out::bytes);
       case RELAY -> out.bytes(own.relay(BlobFile.read(in), WireLists.readNodes(in), in.varint()));
       case HOLDING -> WireLists.writeIds(out, own.holding(WireLists.readIds(in)));
+      case VERIFIED ->
+          WireLists.writeIds(out, own.verified(WireLists.read(in, () -> BlobFile.read(in))));
       case INSPECT ->
           WireLists.write(
               out,

@@ -33,6 +33,9 @@ public interface ReplicaPeer {
   /** Those of the files of which it has a copy, in whatever state. */
   List<Long> holding(List<Long> ids) throws IOException;
 
+  /** Those of the files that it has found intact, and that look unchanged. It reads none. */
+  List<Long> verified(List<BlobFile> files) throws IOException;
+
   /** Reads each of its copies of these files now. One that is found damaged gets repaired. */
   List<CopyState> inspect(List<BlobFile> files) throws IOException;
 

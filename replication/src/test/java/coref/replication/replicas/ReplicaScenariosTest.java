@@ -169,6 +169,31 @@ final class ReplicaScenariosTest {
   }
 
   @Test
+  void theFirstListHasEveryLostFileThoughOnlyOneWasReported() throws IOException {
+    Segment unreported = cluster.writeSegment(cluster.leader, 2, 0, 9);
+    Segment surviving = cluster.writeSegment(cluster.leader, 2, 0, 9);
+    cluster.publish(cluster.leader, List.of(segment, unreported, surviving));
+    cluster.settle();
+    cluster.allowLosses();
+    for (SimulatedNode owner : owners) {
+      Files.delete(owner.pathOf(file.id()));
+    }
+    cluster.passes(cluster.leader, 2);
+    for (SimulatedNode owner : owners) {
+      Files.writeString(owner.pathOf(unreported.blob()), "cut");
+    }
+    for (SimulatedNode owner : owners.subList(0, 2)) {
+      Files.delete(owner.pathOf(surviving.blob()));
+    }
+    owners.get(2).restart();
+
+    Set<Long> needed = Set.of(file.id(), unreported.blob(), surviving.blob());
+    assertThat(finder.find(needed, cluster.tree.plan, Set.copyOf(addresses(cluster.nodes))))
+        .extracting(Storage.UnreadableData::id)
+        .containsExactlyInAnyOrder(file.id(), unreported.blob());
+  }
+
+  @Test
   void aLostFileStaysListedWhileItsOwnersRestartAndAnotherDistributorTakesOver()
       throws IOException {
     for (SimulatedNode owner : owners) {

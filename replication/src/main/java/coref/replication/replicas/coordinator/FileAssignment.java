@@ -125,6 +125,13 @@ final class FileAssignment {
         concat(Lists.transform(segments.of(shard).older, BlobFile::of), blobsOf(shard).older));
   }
 
+  /** The files of the newest snapshot that the node owns. */
+  List<BlobFile> currentOn(NodeAddress node) {
+    return shardsByOwner.getOrDefault(node, List.of()).stream()
+        .flatMap(shard -> filesOf(shard).current().stream())
+        .toList();
+  }
+
   private OfShard<BlobFile> blobsOf(int shard) {
     return blobsByHome.getOrDefault(shard, NO_FILES);
   }

@@ -28,6 +28,9 @@ import java.util.stream.Stream;
  *
  * <p>A file stays listed until some node has it intact, or it is no longer needed. The reports say
  * nothing of that: they are empty after every takeover, restart and move.
+ *
+ * <p>What has destroyed one file has often destroyed others, and the operator decides on a salvage
+ * by the list. So before a new loss is listed, each file that no owner has verified is a suspect.
  */
 public final class LostFileFinder {
   /** A live member that has been silent for less may only be restarting its bookie. */
@@ -60,12 +63,37 @@ public final class LostFileFinder {
    */
   public List<Storage.UnreadableData> find(
       Set<Long> needed, ReplicaPlan plan, Set<NodeAddress> disks) throws IOException {
+    List<Storage.UnreadableData> lost = check(listed, needed, plan, disks);
+    if (!listed.containsAll(idsOf(lost))) {
+      lost = check(Sets.union(idsOf(lost), unverified(needed)), needed, plan, disks);
+    }
+    listed = idsOf(lost);
+    return lost;
+  }
+
+  private static Set<Long> idsOf(List<Storage.UnreadableData> lost) {
+    return lost.stream().map(Storage.UnreadableData::id).collect(toSet());
+  }
+
+  private Set<Long> unverified(Set<Long> needed) throws IOException {
+    Map<NodeAddress, List<Long>> verified =
+        network.askAll(
+            coordinator.following(),
+            TIMEOUT,
+            node -> network.at(node).verified(coordinator.currentFilesOn(node)));
+    return Sets.difference(
+        needed, verified.values().stream().flatMap(List::stream).collect(toSet()));
+  }
+
+  /** Asks every node about these files, and about those that the owners have reported. */
+  private List<Storage.UnreadableData> check(
+      Set<Long> doubtful, Set<Long> needed, ReplicaPlan plan, Set<NodeAddress> disks)
+      throws IOException {
     Map<Long, BlobFile> suspects = new TreeMap<>();
-    coordinator.suspects(Sets.intersection(listed, needed)).stream()
+    coordinator.suspects(Sets.intersection(doubtful, needed)).stream()
         .filter(file -> needed.contains(file.id()))
         .forEach(file -> suspects.put(file.id(), file));
     if (suspects.isEmpty()) {
-      listed = Set.of();
       return List.of();
     }
     Map<NodeAddress, Map<Long, CopyState>> answers =
@@ -90,7 +118,6 @@ public final class LostFileFinder {
         throw new IOException("The node %s does not answer".formatted(node.address()));
       }
     }
-    listed = lost.stream().map(Storage.UnreadableData::id).collect(toSet());
     return lost;
   }
 

@@ -302,6 +302,10 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
         && contact.silentSince.stream().anyMatch(it -> network.hasPassed(time, it));
   }
 
+  List<BlobFile> currentFilesOn(NodeAddress owner) {
+    return assignment.map(files -> files.currentOn(owner)).orElse(List.of());
+  }
+
   /**
    * The needed files that may be lost: they are listed as lost, an owner could not get them, or no
    * owner of their shard answers.

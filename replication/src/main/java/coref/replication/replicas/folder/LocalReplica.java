@@ -162,6 +162,12 @@ public final class LocalReplica implements ReplicaPeer {
   }
 
   @Override
+  public List<Long> verified(List<BlobFile> files) {
+    files.forEach(folder::forgetIfChanged);
+    return files.stream().map(BlobFile::id).filter(folder::isVerified).toList();
+  }
+
+  @Override
   public List<CopyState> inspect(List<BlobFile> files) {
     return files.stream().map(folder::verify).toList();
   }

@@ -41,7 +41,7 @@ public final class ReplicaLeader {
   private static final long MILLIS_PER_NODE = 4;
 
   /** No disk is replaced, and called whole again, in less time. */
-  private static final Duration SHORT_EPOCH = Duration.ofSeconds(5);
+  public static final Duration SHORT_EPOCH = Duration.ofSeconds(5);
 
   private final ReplicaStore store;
   private final BlobRegistry registry;
