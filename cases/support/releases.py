@@ -67,6 +67,13 @@ def has_fields(now: object, old: object) -> bool:
     return now == old
 
 
+def has_lines(kind: str, now: set[bytes], old: set[bytes]) -> bool:
+    """Only decisions and audit entries may have gained fields."""
+    if kind not in ("decisions", "audit"):
+        return old <= now
+    return all(any(has_fields(json.loads(it), json.loads(line)) for it in now) for line in old)
+
+
 def answer(service: Service, path: str) -> Any:
     return require(wait_for(lambda: service.get(path), 120), f"{path} got no 200")
 
@@ -133,7 +140,7 @@ def check_export(service: Service, history: History, out: Path) -> Checks:
     require(catch_up(service), "the service did not settle")
     now = lines_of(export(service, out))
     for kind, lines in lines_of(history.export).items():
-        yield f"{out.name}: {len(lines):,} lines of {kind}", lines <= now.get(kind, set())
+        yield f"{out.name}: {len(lines):,} lines of {kind}", has_lines(kind, now.get(kind, set()), lines)
     yield f"{out.name}: verify", coref("verify", out, check=False).returncode == 0
     live = set(history.assignment.values())
     yield f"{out.name}: {len(live):,} live entity ids", successors(service, live) == {it: it for it in live}

@@ -482,12 +482,19 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     int shards = base.sharding().shards();
     if (CutDebouncer.isDay(mentions, base.resolution().mentions(), shards)
         && !search.isFull(mentions, shards)
+        && diskBudget.mayDeferMerges(base.resolution().mentions())
         && allowance().freeRatio() > 0) {
       return MergeTiming.DEFERRED;
     }
     return mentions > 0 && allowance().freeRatio() >= DiskBudget.CRITICAL_SPACE_RATIO
         ? MergeTiming.HURRIED
         : MergeTiming.ORDINARY;
+  }
+
+  /** Repeats and erasures count too. */
+  long unmergedRevisions(Manifest next) {
+    long added = next.resolution().mentions() - base.resolution().mentions();
+    return merging() == MergeTiming.DEFERRED ? mentions - added : 0;
   }
 
   private Compactor.CompactionLimits limits(long mergedBytes) {

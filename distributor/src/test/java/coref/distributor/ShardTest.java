@@ -51,6 +51,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One shard of three through stages, epochs and compaction, with tiny files. */
 @Tag("slow")
@@ -265,9 +267,13 @@ final class ShardTest {
     assertThat(compactedBytes).isPositive();
   }
 
-  @Test
-  void churnLeavesTheStackShallowAndTheGarbageBounded() throws IOException {
-    // The policy draws lots by the family's tables. Some exceed the bound on bytes by 1 or 2%.
+  /** The policy draws lots by the epoch, so each first epoch gives other ones. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000, 2_000, 3_000})
+  void churnLeavesTheStackShallowAndTheGarbageBounded(long firstEpoch) throws IOException {
+    manifest =
+        new Manifest(
+            firstEpoch, 0, Cut.EMPTY, ResolutionState.EMPTY, manifest.segments(), EpochReport.NONE);
     random.setSeed(1);
     Compactor.CompactionLimits limits = limits(16_000, 200_000).withUnknownFreeSpace();
     long[] keys = new long[10_000];
@@ -281,6 +287,8 @@ final class ShardTest {
           }
         });
     long live = storedBytes();
+    // The bottom layer, the deepest tier that may wait for its budget, and a tier of young ones.
+    int maxDepth = (int) (1 + Compactor.deepestTier(limits.ratio()) + Math.ceil(Compactor.YOUNG_RATIO));
     for (int i = 0; i < 200; i++) {
       epoch(
           1,
@@ -289,9 +297,9 @@ final class ShardTest {
               random.ints(150, 0, keys.length).forEach(k -> shard.put(PACKED, keys[k], row(100))));
       assertThat(storedBytes()).isLessThan(2 * live);
       try (ShardView view = local.environment.segments().open(manifest, SHARD)) {
-        // A small epoch exceeds its budget only in a tier a few layers deeper than days leave it.
-        assertThat(new LayerStack(view.layers()).column(PACKED, freshKey()))
-            .hasSizeLessThan(3 * (int) limits.ratio());
+        LayerStack stack = new LayerStack(view.layers());
+        LongStream.concat(LongStream.of(freshKey()), LongStream.of(keys).limit(200))
+            .forEach(key -> assertThat(stack.column(PACKED, key)).hasSizeLessThanOrEqualTo(maxDepth));
       }
     }
     long written = 3 * live;

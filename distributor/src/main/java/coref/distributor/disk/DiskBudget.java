@@ -83,6 +83,7 @@ public final class DiskBudget {
   private boolean refitFits = true;
   private boolean needsCompaction;
   private boolean owesMerges;
+  private long unmergedRevisions;
 
   /**
    * @param ownRoom that of this node. A cluster that is full sends its new distributor no mentions
@@ -202,6 +203,7 @@ public final class DiskBudget {
     needsCompaction =
         allowance.freeRatio < Compactor.LOW_SPACE_RATIO && merging.mayLeaveGarbage(next);
     owesMerges = merging.leavesMerges(owesMerges, next);
+    unmergedRevisions = owesMerges ? unmergedRevisions : 0;
     builtAt = clock.getAsLong();
   }
 
@@ -221,6 +223,19 @@ public final class DiskBudget {
    */
   public boolean isCompactionDue() {
     return (needsCompaction || owesMerges) && hasPassed(GC_DELAY, builtAt);
+  }
+
+  /** A day that put its merges off has taken so many mentions that did not add to the corpus. */
+  public void addUnmergedRevisions(long count) {
+    unmergedRevisions += count;
+  }
+
+  /**
+   * Whether another day may put its merges off. A service that is never idle does not catch up, so
+   * its days merge again once they have replaced as many mentions as it holds.
+   */
+  public boolean mayDeferMerges(long heldMentions) {
+    return unmergedRevisions < heldMentions;
   }
 
   /** An epoch that only merges has failed. The next one waits, and gets half of the room. */

@@ -30,12 +30,12 @@ public enum MergeTiming {
     };
   }
 
-  /** Whether merges may be owed after such an epoch. One that adds no old segment owes none. */
+  /** Whether merges may be owed after such an epoch: it is a day, or has added an old segment. */
   boolean leavesMerges(boolean owedBefore, Manifest built) {
     long bytesPerShard = built.report().bytesWritten() / built.sharding().shards();
     return this == CATCHING_UP
         ? hasMerged(built)
-        : owedBefore || bytesPerShard >= CompactionLimits.DEFAULT.youngBytes();
+        : owedBefore || this == DEFERRED || bytesPerShard >= CompactionLimits.DEFAULT.youngBytes();
   }
 
   /** An epoch that only merges writes a few rows too, which are no reason for another. */

@@ -59,6 +59,25 @@ class DiskBudgetTest {
     assertThat(budget.isCompactionDue()).isFalse();
   }
 
+  @Test
+  void daysWithoutAPauseMergeAgainOnceTheyHaveReplacedTheWholeCorpus() {
+    DiskBudget budget = new DiskBudget(1, ROOM, () -> 0);
+    Manifest smallDay = written(1000, 0);
+    DiskBudget.Allowance ample = budget.allocate(ROOM, smallDay, 0);
+    for (int days = 0; days < 3; days++) {
+      assertThat(budget.mayDeferMerges(100)).isTrue();
+      budget.built(ample, MergeTiming.DEFERRED, smallDay);
+      budget.addUnmergedRevisions(40);
+      budget.built(ample, MergeTiming.HURRIED, written(10, 0));
+    }
+    assertThat(budget.mayDeferMerges(100)).isFalse();
+
+    budget.built(ample, MergeTiming.CATCHING_UP, written(8 << 20, 8 << 20));
+    assertThat(budget.mayDeferMerges(100)).as("half-way").isFalse();
+    budget.built(ample, MergeTiming.CATCHING_UP, written(0, 0));
+    assertThat(budget.mayDeferMerges(100)).isTrue();
+  }
+
   private static Manifest written(long bytes, long merged) {
     Manifest empty = Manifest.empty(1, 0);
     Map<String, Long> totals = Map.of(WriteSegmentsStage.COMPACTED_BYTES, merged);

@@ -118,7 +118,10 @@ class BlobFaultsTest {
     assertThatThrownBy(() -> storage.blobs().fetch(read, dir.resolve("fetched")))
         .isInstanceOf(IOException.class);
     StorageTestCluster.await("the report", storage::suspectsDamage);
-    assertThat(StorageTestCluster.retry(find))
+    // That may be about another test's blob, which this list leaves out.
+    List<UnreadableData> firstList = new ArrayList<>();
+    StorageTestCluster.await("the first list", () -> firstList.addAll(find.call()));
+    assertThat(firstList)
         .containsExactlyInAnyOrder(
             new UnreadableData(read, false, List.of()),
             new UnreadableData(unread, false, List.of()));

@@ -62,7 +62,7 @@ public final class Compactor {
   private static final double DELTA_FILE_SHARE = 1.0 / 3;
 
   /** Young segments are merged more eagerly than old ones, since that costs little. */
-  private static final double YOUNG_RATIO = 2.5;
+  public static final double YOUNG_RATIO = 2.5;
 
   /** With this many layers more than a tier has, its merges get the whole budget. */
   private static final int OVERDUE = 5;
@@ -81,6 +81,9 @@ public final class Compactor {
 
   /** The share of epochs that train a new dictionary for their text, to follow its changes. */
   private static final double NEW_DICTIONARY = 1.0 / 16;
+
+  /** Its fraction, in 64 bits. */
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   /**
    * @param youngBytes the size from which a segment is old
@@ -173,7 +176,10 @@ public final class Compactor {
   private final int shard;
   private final KeySlice whole;
 
-  /** From 0 to 1: as good as random, and the same when a task is run again. */
+  /**
+   * From 0 to 1, and the same when a task is run again. It is random from shard to shard, and a
+   * low-discrepancy sequence from epoch to epoch, so no shard loses many draws in a row.
+   */
   private final double seededRandom;
 
   public Compactor(
@@ -198,7 +204,7 @@ public final class Compactor {
     this.sharding = sharding;
     this.shard = shard;
     this.whole = KeySlice.of(sharding, shard);
-    this.seededRandom = (Hashes.of(Hashes.of(epoch, shard), family.tables()) >>> 11) * 0x1p-53;
+    this.seededRandom = ((Hashes.of(shard, family.tables()) + epoch * GOLDEN_RATIO) >>> 11) * 0x1p-53;
   }
 
   /**
@@ -402,9 +408,14 @@ public final class Compactor {
    */
   private long stagger(MergePlan deepest, long budget) {
     double lateness = Math.max(1, deepest.inputs().size() - ratio + 1) / OVERDUE;
-    return deepest.inputs().size() >= DAY_RATIO_FACTOR * ratio + OVERDUE
+    return deepest.inputs().size() >= deepestTier(ratio)
         ? Math.max(budget, deepest.bytes())
         : Math.max(limits.minBudget, (long) (Math.min(1, lateness) * budget));
+  }
+
+  /** The number of layers at which a tier is merged whatever the budget. */
+  public static double deepestTier(double ratio) {
+    return DAY_RATIO_FACTOR * ratio + OVERDUE;
   }
 
   private static List<KeySlice> without(List<KeySlice> slices, List<MergePlan> merges) {
