@@ -85,3 +85,29 @@ But a day touches most pages of nearly every table. It read 2% less for 7% more 
 
 A small epoch now exceeds its budget only at 29 layers, so stacks under churn grow deeper. With eight other sequences of lots, `ShardTest`'s churn passed its bound of 24 layers in three, and at `17fa6628` in none. We raised that bound to 36.
 Three more of the eight ended early on both versions, since they passed its bound on bytes by up to 1.5%. So that test depends on its lots, which change with every new table.
+
+**The lots are now drawn evenly.** A merge that fits the budget only in part is made with that chance. Independent draws let a shard lose twenty in a row, so its garbage had no firm bound.
+Each shard now begins at a random point and adds the golden ratio in each epoch. We ran that churn with 24 sequences of each kind, and looked at all slices in every epoch.
+
+| | independent draws | even draws |
+| --- | --- | --- |
+| the most bytes, over the live ones | 1.78 to 2.18; ten runs reach 2.00 | 1.72 to 1.97 |
+| the deepest slice: median, and worst | 24, 32 | 23, 31 |
+| bytes merged, over the live ones | 4.3 to 5.4 | 4.6 to 4.9 |
+
+We had hoped to get the bound of 24 layers back, and did not. The test now takes its bound from the rule: the bottom layer, the 29 at which a tier is merged whatever the budget, and three young ones.
+That is 33, on four sequences and all slices. It is no proof, since only one merge an epoch is forced, and several slices could come due together.
+
+## Days without a pause
+
+`rotten-large-row` sends 10,000 revisions at a time to a corpus of 49,000, until a damaged file is merged. That took 37 parts at `17fa6628`, and then did not happen in 80.
+Each part counted as a day and put its merges off, and the service was never idle for 50 s. So on ample disks nothing bounded the garbage but the depth of a tier. A day that wrote under 2 MiB a shard did not even owe its merges.
+
+| option | |
+| --- | --- |
+| A day merges whenever the last one's merges are still owed | It would slow the days that follow a load or an outage, which are those in a hurry |
+| It merges once days have written half of the snapshot | A load in several epochs passes that without leaving garbage |
+| **It merges once days have replaced as many mentions as the corpus has** | Chosen. It needs no estimate from the files, and days of new mentions are as before |
+
+Every day now owes its merges. The case is unchanged, and reaches its merge after 34 parts. The disk gained little there, 109 MiB against 115 after 33 parts, since most of its growth is the replaced revisions, which are kept.
+The count is in the distributor's memory, so a new one begins again at 0.

@@ -227,6 +227,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 
 ## Salvage
 
+- [The first list of lost files could lack some](salvage/first-list-lacks-a-lost-file.md)
 - [A salvage dropped mentions of which a copy had returned, and said that it gave up nothing](salvage/copy-returns-during-salvage.md)
 - [`serve` forgot a damaged segment within ten seconds](salvage/damage-leaves-the-list.md)
 - [`serve` ignored a missing file that was put back while it ran](salvage/file-put-back-is-ignored.md)
