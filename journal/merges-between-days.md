@@ -109,5 +109,5 @@ Each part counted as a day and put its merges off, and the service was never idl
 | It merges once days have written half of the snapshot | A load in several epochs passes that without leaving garbage |
 | **It merges once days have replaced as many mentions as the corpus has** | Chosen. It needs no estimate from the files, and days of new mentions are as before |
 
-Every day now owes its merges. The case is unchanged, and reaches its merge after 34 parts. The disk gained little there, 109 MiB against 115 after 33 parts, since most of its growth is the replaced revisions, which are kept.
+Every day now owes its merges. The case is unchanged, and holds after 35 parts. The disk gained little there, 109 MiB against 115 after 33 parts, since most of its growth is the replaced revisions, which are kept.
 The count is in the distributor's memory, so a new one begins again at 0.

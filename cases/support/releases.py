@@ -106,7 +106,10 @@ def make_history(old: str, commit: str, service: Service, folder: Path) -> Histo
     first = service.assignment()
     chosen = chance.sample([mention for mention in base if mention["type"] == "person"], 80)
     ids = [mention["id"] for mention in chosen]
-    made = [decide(service, "same" if n < 20 else "different", ids[n], ids[n + 1], author="Ana", note="Ω") for n in range(0, 30, 2)]
+    made = [
+        decide(service, "same" if n < 20 else "different", ids[n], ids[n + 1], author="Ana", note="Ω")
+        for n in range(0, 30, 2)
+    ]
     require(all(it.status == 200 for it in made), "the old version refused a decision")
     revoked = call(service, "DELETE", f"/v1/decisions/{json.loads(made[-1].body)['id']}")
     require(revoked.status == 200, "the old version refused a revocation")

@@ -288,7 +288,8 @@ final class ShardTest {
         });
     long live = storedBytes();
     // The bottom layer, the deepest tier that may wait for its budget, and a tier of young ones.
-    int maxDepth = (int) (1 + Compactor.deepestTier(limits.ratio()) + Math.ceil(Compactor.YOUNG_RATIO));
+    int maxDepth =
+        (int) (1 + Compactor.deepestTier(limits.ratio()) + Math.ceil(Compactor.YOUNG_RATIO));
     for (int i = 0; i < 200; i++) {
       epoch(
           1,
@@ -299,7 +300,8 @@ final class ShardTest {
       try (ShardView view = local.environment.segments().open(manifest, SHARD)) {
         LayerStack stack = new LayerStack(view.layers());
         LongStream.concat(LongStream.of(freshKey()), LongStream.of(keys).limit(200))
-            .forEach(key -> assertThat(stack.column(PACKED, key)).hasSizeLessThanOrEqualTo(maxDepth));
+            .forEach(
+                key -> assertThat(stack.column(PACKED, key)).hasSizeLessThanOrEqualTo(maxDepth));
       }
     }
     long written = 3 * live;

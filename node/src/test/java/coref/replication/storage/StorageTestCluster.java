@@ -2,7 +2,6 @@ package coref.replication.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.replication.replicas.store.ReplicaLeader;
 import coref.config.NodeConfig;
 import coref.coordination.zookeeper.MembershipCache;
 import coref.coordination.zookeeper.NodeStatus;
@@ -14,6 +13,7 @@ import coref.node.NodeSupervisor;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.LedgerInventory;
 import coref.replication.bookkeeper.naming.LedgerIds;
+import coref.replication.replicas.store.ReplicaLeader;
 import coref.rpc.StatusClient;
 import coref.store.Storage;
 import coref.store.log.Cut.StreamPosition;
@@ -172,7 +172,9 @@ public final class StorageTestCluster implements AutoCloseable {
     ClusterStorage storage = storage(0);
     var unused = leading(storage);
     MembershipCache members = new MembershipCache(curator(0));
-    replicaLeader = retry(() -> storage.leadReplicas(LEADER, () -> ReplicaLeaderMain.servingPlan(members.get())));
+    replicaLeader =
+        retry(
+            () -> storage.leadReplicas(LEADER, () -> ReplicaLeaderMain.servingPlan(members.get())));
     ReplicaLeaderMain.nameNoSegments(storage.blobs());
     await("the first orders", () -> storage.health().fullyReplicated());
     return storage;

@@ -204,7 +204,8 @@ public final class Compactor {
     this.sharding = sharding;
     this.shard = shard;
     this.whole = KeySlice.of(sharding, shard);
-    this.seededRandom = ((Hashes.of(shard, family.tables()) + epoch * GOLDEN_RATIO) >>> 11) * 0x1p-53;
+    this.seededRandom =
+        ((Hashes.of(shard, family.tables()) + epoch * GOLDEN_RATIO) >>> 11) * 0x1p-53;
   }
 
   /**
