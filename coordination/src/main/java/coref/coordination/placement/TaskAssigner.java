@@ -49,9 +49,10 @@ public final class TaskAssigner {
 
   private boolean offloadEach() {
     double least = runs.keySet().stream().mapToDouble(node -> time(node, 1)).min().orElse(0);
+    Map<String, Double> bounds = new HashMap<>();
     boolean improved = false;
     for (String node : runs.keySet()) {
-      improved |= time(node, 0) > least && offload(node);
+      improved |= time(node, 0) > least && offload(node, bounds);
     }
     return improved;
   }
@@ -61,11 +62,22 @@ public final class TaskAssigner {
     return (runs.get(node).size() + more) * cost.applyAsDouble(node);
   }
 
-  private boolean offload(String busy) {
+  /**
+   * @param bounds by node, a time below which an earlier search found no chain from it. Without
+   *     them each node would search the whole cluster. They are exact in the last round, which
+   *     changes nothing
+   */
+  private boolean offload(String busy, Map<String, Double> bounds) {
+    double busyTime = time(busy, 0);
+    List<String> searched = new ArrayList<>();
     Map<String, Integer> reachedThrough = new HashMap<>();
     for (Queue<String> queue = new ArrayDeque<>(List.of(busy)); !queue.isEmpty(); ) {
       String node = queue.remove();
-      if (time(node, 1) < time(busy, 0)) {
+      if (bounds.getOrDefault(node, 0.0) >= busyTime) {
+        continue;
+      }
+      searched.add(node);
+      if (time(node, 1) < busyTime) {
         while (!node.equals(busy)) {
           node = reassign(reachedThrough.get(node));
         }
@@ -78,6 +90,7 @@ public final class TaskAssigner {
         }
       }
     }
+    searched.forEach(node -> bounds.put(node, busyTime));
     return false;
   }
 
