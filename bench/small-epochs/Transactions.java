@@ -21,9 +21,11 @@ public final class Transactions {
     long from = Long.parseLong(args[1]);
     long to = Long.parseLong(args[2]);
     Map<String, LongSummaryStatistics> bytes = new TreeMap<>();
+    Map<Long, Integer> byTenSeconds = new TreeMap<>();
     try (TxnLog.TxnIterator log = new FileTxnLog(new File(args[0])).read(0)) {
       for (boolean more = log.getHeader() != null; more; more = log.next()) {
         if (from <= log.getHeader().getTime() && log.getHeader().getTime() < to) {
+          byTenSeconds.merge((log.getHeader().getTime() - from) / 10_000, 1, Integer::sum);
           Record txn = log.getTxn();
           byte[] body = txn == null ? new byte[0] : RequestRecord.fromRecord(txn).readBytes();
           Txn first =
@@ -42,6 +44,7 @@ public final class Transactions {
         (source, of) ->
             System.out.printf(
                 "%9d %9.1f %12d  %s%n", of.getCount(), of.getCount() / seconds, of.getSum(), source));
+    System.out.println("transactions in each ten seconds: " + byTenSeconds.values());
   }
 
   private static Txn firstChange(MultiTxn multi) {

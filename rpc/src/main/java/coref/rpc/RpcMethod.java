@@ -9,6 +9,8 @@ public enum RpcMethod {
   BACKLOG(3),
   /** To a log writer, with the mentions of a small request. */
   APPEND(12),
+  /** To the writer of positions, with how far a stream of the log reaches. */
+  RECORD_POSITION(13),
   /** To a supervisor or a voter: see {@link StatusServer}. */
   STATUS(4),
   /** To a voter, for how far its disk has come. */

@@ -21,7 +21,11 @@ import coref.node.restart.ClusterState;
 import coref.query.transport.ShardTransport;
 import coref.replication.log.LogForwarder;
 import coref.replication.log.LogWriter;
+import coref.replication.log.PositionForwarder;
+import coref.replication.log.PositionUpdate;
+import coref.replication.log.PositionWriter;
 import coref.replication.log.StreamAppender;
+import coref.replication.log.Writers;
 import coref.replication.storage.ClusterStorage;
 import coref.rpc.EventLoop;
 import coref.rpc.RpcMethod;
@@ -93,6 +97,8 @@ public final class NodeServer implements Deployment {
   private final HedgedReads reads;
   private final StreamAppender ownStream;
   private final LogWriter logWriter;
+  private final BoundedThreadPool positionThread = new BoundedThreadPool("positions", 1);
+  private final PositionWriter positionWriter;
   private final NodeClients nodeClients;
   private final BacklogQuota backlog;
   private Gateway gateway;
@@ -108,7 +114,13 @@ public final class NodeServer implements Deployment {
     uploader = new BackupUploader(segments, storage.log());
     reads = new HedgedReads(loop, node.id(), SLOW_NODE_BACKOFF, System::nanoTime);
     nodeClients = new NodeClients(loop, node, cluster::members);
-    ownStream = storage.streamAppender();
+    ownStream =
+        storage.streamAppender(
+            new PositionForwarder(
+                () -> writers().ofPositions(),
+                (writer, request) -> nodeClients.call(writer, RpcMethod.RECORD_POSITION, request),
+                Scheduler.of(loop)));
+    positionWriter = new PositionWriter(this::recordPositions, Scheduler.of(peerLoop));
     logWriter = new LogWriter(ownStream, Scheduler.of(peerLoop));
     backlog = new BacklogQuota(node.id(), this::backlogOf);
   }
@@ -201,12 +213,25 @@ public final class NodeServer implements Deployment {
               .upload(node.id(), UploadTask.fromBytes(payload))
               .thenApply(bytes -> new ByteWriter().varint(bytes).toBytes());
       case APPEND -> logWriter.answer(payload);
+      case RECORD_POSITION -> positionWriter.answer(payload);
       case LOG_READ -> gateway.storeLoggedRead(payload).thenApply(stored -> NOTHING);
       case BACKLOG -> completedFuture(new ByteWriter().varint(gateway.backlog()).toBytes());
       case IS_READY -> completedFuture(new byte[] {(byte) (notReadyReason().isEmpty() ? 1 : 0)});
       case CLUSTER_STATE -> surveys.call(this::clusterState).thenCompose(StatusServer::toJson);
       default -> failedFuture(new IOException(call + " is not for a shard server"));
     };
+  }
+
+  private Writers writers() {
+    return Writers.among(cluster.members());
+  }
+
+  private CompletableFuture<Void> recordPositions(List<PositionUpdate> updates) {
+    return positionThread.call(
+        () -> {
+          storage.recordPositions(updates);
+          return null;
+        });
   }
 
   private ClusterState clusterState() throws IOException {
@@ -233,7 +258,7 @@ public final class NodeServer implements Deployment {
   public IngestLog.Appender appender() {
     return new LogForwarder(
         ownStream,
-        () -> LogForwarder.writerOf(node.id(), cluster.members()),
+        () -> writers().ofMentions(node.id()),
         (writer, request) -> nodeClients.call(writer, RpcMethod.APPEND, request),
         Scheduler.of(loop),
         LOG_WRITER_TIMEOUT.multipliedBy(node.timeoutFactor()));
@@ -242,7 +267,9 @@ public final class NodeServer implements Deployment {
   @Override
   public Optional<CompletableFuture<Void>> forwardLoggedRead(byte[] entry) {
     long millis = LOG_WRITER_TIMEOUT.toMillis() * node.timeoutFactor();
-    return LogForwarder.writerOf(node.id(), cluster.members())
+    return writers()
+        .ofLoggedReads()
+        .filter(writer -> !writer.equals(node.id()))
         .map(writer -> nodeClients.call(writer, RpcMethod.LOG_READ, entry))
         .map(call -> call.thenRun(() -> {}).orTimeout(millis, MILLISECONDS));
   }

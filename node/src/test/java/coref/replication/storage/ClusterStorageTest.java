@@ -1,10 +1,14 @@
 package coref.replication.storage;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
@@ -18,10 +22,15 @@ import coref.replication.audit.RecentAuditRecords;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.bookkeeper.naming.LedgerZnodes;
+import coref.replication.log.PositionForwarder;
+import coref.replication.log.PositionUpdate;
+import coref.replication.log.PositionWriter;
 import coref.replication.manifests.PageIndex;
 import coref.replication.patches.BlobFiles;
 import coref.replication.patches.RenewingZooKeeper;
 import coref.replication.patches.TakeoverRegistrationManager;
+import coref.rpc.EventLoop;
+import coref.rpc.Scheduler;
 import coref.rpc.tls.NodeTls;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
@@ -53,6 +62,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
@@ -110,6 +121,48 @@ class ClusterStorageTest extends StorageContract {
             appender.append(batch).get();
             return appender.backlog(log.cut(Cut.EMPTY)) == 0;
           });
+    }
+  }
+
+  @Test
+  void aPositionCountsOnceWhetherItsWriterAnswersOrFailsOrComesLate() throws Exception {
+    LogEntry batch = LogEntry.of(List.of(Mention.tombstone("any"))).get(0);
+    List<PositionUpdate> offered = new CopyOnWriteArrayList<>();
+    try (EventLoop loop = new EventLoop();
+        ClusterStorage gateway = ClusterStorage.open(fixture.node(0), curator);
+        ClusterStorage other = ClusterStorage.open(fixture.node(1), curator)) {
+      IngestLog log = gateway.log();
+      for (String fate : List.of("answered", "unanswered", "late")) {
+        PositionWriter writer =
+            new PositionWriter(
+                updates ->
+                    CompletableFuture.runAsync(
+                        () -> {
+                          offered.addAll(updates);
+                          checkState(!fate.equals("late"));
+                          assertDoesNotThrow(() -> other.recordPositions(updates));
+                          checkState(fate.equals("answered"));
+                        }),
+                Scheduler.of(loop));
+        PositionForwarder forwarder =
+            new PositionForwarder(
+                () -> Optional.of("other"),
+                (to, request) -> completedFuture(request).thenComposeAsync(writer::answer, loop),
+                Scheduler.of(loop));
+        Cut before = log.cut(Cut.EMPTY);
+        try (IngestLog.Appender appender = gateway.streamAppender(forwarder)) {
+          appender.append(batch).get();
+          assertThat(log.cut(before).mentionsSince(before)).as(fate).isEqualTo(1);
+          appender.append(batch).get();
+          log.seal(log.streams());
+          assertThatThrownBy(() -> other.recordPositions(List.of(Iterables.getLast(offered))))
+              .isInstanceOf(IOException.class);
+          appender.append(batch).get();
+          assertThat(log.cut(before).mentionsSince(before)).as(fate).isEqualTo(3);
+        }
+        log.seal(log.streams());
+        log.trim(log.cut(before));
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import coref.node.LocalCluster;
 import coref.node.NodeSupervisor;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.LedgerInventory;
+import coref.replication.bookkeeper.StreamPositions.StreamState;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.replicas.store.ReplicaLeader;
 import coref.rpc.StatusClient;
@@ -67,7 +68,10 @@ public final class StorageTestCluster implements AutoCloseable {
           var stream = ledgers.streams().create(LedgerIds.newStream()).get();
           WriteAdvHandle ledger = ledgers.create(stream.id()).get();
           ledger.writeAsync(0, entry).get();
-          ledgers.streams().advance(stream, new StreamPosition(1, 1)).get();
+          ledgers
+              .streams()
+              .advanceTo(List.of(new StreamState(stream.id(), new StreamPosition(1, 1), false, 1)))
+              .get();
           return ledger;
         });
   }

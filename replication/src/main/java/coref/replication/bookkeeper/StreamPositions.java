@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
@@ -65,40 +66,51 @@ public final class StreamPositions {
 
   public CompletableFuture<StreamState> create(long id) {
     StreamState stream = new StreamState(id, StreamPosition.START, false, 0);
-    return compareAndSet(stream, Op.create(path(id), stream.toBytes(), OPEN_ACL_UNSAFE, PERSISTENT))
+    return compareAndSet(
+            List.of(stream), Op.create(path(id), stream.toBytes(), OPEN_ACL_UNSAFE, PERSISTENT))
         .thenApply(results -> stream);
   }
 
   /**
-   * A stream that has advanced, and the {@linkplain ThreeDisks#barrierIn barrier} that went along.
+   * Takes streams to their next versions, all or none. Fails if any has changed, as by being
+   * sealed. Completes with the {@linkplain ThreeDisks#barrierIn barrier} that went along.
    */
-  public record Advance(StreamState stream, OptionalLong barrier) {}
-
-  /** Records entries that are durable. Fails if the stream has changed, as by being sealed. */
-  public CompletableFuture<Advance> advance(StreamState stream, StreamPosition to) {
-    StreamState next = new StreamState(stream.id(), to, false, stream.version() + 1);
-    return compareAndSet(
-            next,
-            Op.setData(path(stream.id()), next.toBytes(), stream.version()),
-            Op.setData(ROOT, EMPTY, -1),
-            ThreeDisks.barrier())
-        .thenApply(results -> new Advance(next, ThreeDisks.barrierIn(results)));
+  public CompletableFuture<OptionalLong> advanceTo(List<StreamState> next) {
+    List<Op> ops = new ArrayList<>();
+    next.forEach(it -> ops.add(Op.setData(path(it.id()), it.toBytes(), it.version() - 1)));
+    ops.add(Op.setData(ROOT, EMPTY, -1));
+    ops.add(ThreeDisks.barrier());
+    return compareAndSet(next, ops.toArray(Op[]::new)).thenApply(ThreeDisks::barrierIn);
   }
 
   /**
-   * A request that is retried after a lost connection may be refused because its first attempt
-   * succeeded. It has no results then.
+   * A request may be refused because an earlier attempt at it has succeeded, before a lost
+   * connection or in another session. It has no results then.
    */
-  private CompletableFuture<List<OpResult>> compareAndSet(StreamState next, Op... ops) {
+  private CompletableFuture<List<OpResult>> compareAndSet(List<StreamState> next, Op... ops) {
     return commit(ops)
         .exceptionallyCompose(
             refusal ->
-                read(next.id())
+                allMatch(next, StreamState::equals)
                     .thenCompose(
-                        found ->
-                            found.equals(Optional.of(next))
-                                ? completedFuture(List.of())
-                                : failedFuture(refusal)));
+                        done -> done ? completedFuture(List.of()) : failedFuture(refusal)));
+  }
+
+  /** Whether each of these streams is at that position, sealed or not. */
+  public CompletableFuture<Boolean> areAt(List<StreamState> expected) {
+    return allMatch(expected, (one, other) -> one.position().equals(other.position()));
+  }
+
+  private CompletableFuture<Boolean> allMatch(
+      List<StreamState> expected, BiPredicate<StreamState, StreamState> matches) {
+    CompletableFuture<Boolean> all = completedFuture(true);
+    for (StreamState stream : expected) {
+      all =
+          all.thenCombine(
+              read(stream.id()),
+              (others, found) -> others && found.isPresent() && matches.test(found.get(), stream));
+    }
+    return all;
   }
 
   /**

@@ -1,15 +1,10 @@
 package coref.replication.log;
 
-import coref.coordination.zookeeper.ClusterMember;
-import coref.coordination.zookeeper.ClusterMembers;
-import coref.dataflow.codec.Hashes;
 import coref.rpc.Scheduler;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -25,7 +20,6 @@ import java.util.function.Supplier;
  * journal/log-writers.md.
  */
 public final class LogForwarder implements IngestLog.Appender {
-  static final int WRITERS = 3;
   private static final int MAX_FORWARDED_BYTES = 16 << 10;
 
   /** A client that sends each request after the last must not wait for a writer's interval. */
@@ -66,22 +60,6 @@ public final class LogForwarder implements IngestLog.Appender {
     this.timeout = timeout;
     secondBegan = scheduler.nanoTime();
     ownStreamUntil = secondBegan;
-  }
-
-  /**
-   * Empty for a writer itself. Gateways need not agree on the writers. Voters are chosen last,
-   * since one of them is the distributor.
-   */
-  public static Optional<String> writerOf(String gateway, ClusterMembers members) {
-    List<String> writers =
-        members.available().stream()
-            .sorted(Comparator.comparing(member -> members.voters().contains(member.address())))
-            .limit(WRITERS)
-            .map(ClusterMember::id)
-            .toList();
-    return writers.isEmpty() || writers.contains(gateway)
-        ? Optional.empty()
-        : Optional.of(writers.get(Math.floorMod(Hashes.of(gateway), writers.size())));
   }
 
   @Override

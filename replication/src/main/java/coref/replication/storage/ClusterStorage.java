@@ -20,6 +20,8 @@ import coref.replication.bookkeeper.UnreadableLedgerDetector;
 import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
 import coref.replication.bookkeeper.naming.BookieZones;
 import coref.replication.bookkeeper.naming.Bookies;
+import coref.replication.log.PositionForwarder;
+import coref.replication.log.PositionUpdate;
 import coref.replication.log.StreamAppender;
 import coref.replication.replicas.store.ReplicaCensus;
 import coref.replication.replicas.store.ReplicaLeader;
@@ -121,8 +123,13 @@ public final class ClusterStorage implements Storage {
   }
 
   /** An appender of the log that can also store for other gateways. */
-  public StreamAppender streamAppender() {
-    return log.appender();
+  public StreamAppender streamAppender(PositionForwarder positions) {
+    return log.appender(positions);
+  }
+
+  /** Applies all of the updates or none, and returns once they are on three disks. */
+  public void recordPositions(List<PositionUpdate> updates) throws IOException {
+    log.record(updates);
   }
 
   @Override

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import coref.config.NodeConfig;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.LedgerInventory;
-import coref.replication.bookkeeper.StreamPositions;
 import coref.replication.bookkeeper.StreamPositions.StreamState;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.bookkeeper.naming.LedgerZnodes;
 import coref.replication.log.EntryAddress;
+import coref.replication.log.PositionUpdate;
 import coref.replication.log.StreamAppender;
 import coref.replication.log.UnpublishedAppends;
 import coref.store.log.Cut;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ final class LedgerAppender implements StreamAppender {
   }
 
   private final LazyLedgerClient ledgers;
+  private final Function<PositionUpdate, CompletableFuture<Boolean>> positionWriter;
   private final BlockingQueue<PendingAppend> waiting = new LinkedBlockingQueue<>();
 
   private final UnpublishedAppends acknowledged = new UnpublishedAppends();
@@ -65,7 +67,13 @@ final class LedgerAppender implements StreamAppender {
   private WriteAdvHandle ledger;
   private StreamState stream;
 
-  LedgerAppender(LazyLedgerClient ledgers) {
+  /**
+   * @param positionWriter is offered each position first, and says whether it has made it durable
+   */
+  LedgerAppender(
+      LazyLedgerClient ledgers,
+      Function<PositionUpdate, CompletableFuture<Boolean>> positionWriter) {
+    this.positionWriter = positionWriter;
     this.ledgers = ledgers;
     thread.setDaemon(true);
     thread.start();
@@ -170,17 +178,40 @@ final class LedgerAppender implements StreamAppender {
     for (CompletableFuture<Long> write : writes) {
       await(write, deadline);
     }
-    LedgerClient client = ledgers.get();
-    StreamPositions.Advance advance =
-        await(client.streams().advance(stream, new StreamPosition(entries, mentions)), deadline);
-    stream = advance.stream();
+    PositionUpdate update =
+        new PositionUpdate(stream.id(), stream.version(), new StreamPosition(entries, mentions));
+    boolean onlyMentions = group.stream().allMatch(append -> append.batch().hasMentions());
+    if (!onlyMentions || !await(positionWriter.apply(update), deadline)) {
+      record(ledgers.get(), List.of(update), deadline);
+    }
+    stream = after(update);
+  }
+
+  /** Records the positions of any gateways' streams, and returns once they are on three disks. */
+  static void record(LedgerClient client, List<PositionUpdate> updates) throws IOException {
+    record(client, updates, System.nanoTime() + GROUP_DEADLINE.toNanos());
+  }
+
+  private static void record(LedgerClient client, List<PositionUpdate> updates, long deadline)
+      throws IOException {
+    List<StreamState> next = updates.stream().map(LedgerAppender::after).toList();
     client.confirmDurable(
-        advance.barrier(),
-        () ->
-            await(client.streams().read(stream.id()), deadline)
-                    .filter(found -> found.position().equals(stream.position()))
-                    .isPresent()
-                && (!isFirst || LedgerZnodes.exists(client.zooKeeper(), stream.id())));
+        await(client.streams().advanceTo(next), deadline),
+        () -> await(client.streams().areAt(next), deadline) && newLedgersExist(client, updates));
+  }
+
+  private static boolean newLedgersExist(LedgerClient client, List<PositionUpdate> updates)
+      throws IOException {
+    for (PositionUpdate update : updates) {
+      if (update.version() == 0 && !LedgerZnodes.exists(client.zooKeeper(), update.stream())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static StreamState after(PositionUpdate update) {
+    return new StreamState(update.stream(), update.position(), false, update.version() + 1);
   }
 
   private void beginStream(long deadline) throws IOException {

@@ -7,6 +7,8 @@ import coref.dataflow.codec.ByteWriter;
 import coref.replication.bookkeeper.StreamPositions;
 import coref.replication.bookkeeper.StreamPositions.StreamState;
 import coref.replication.bookkeeper.UnreadableLedgerDetector;
+import coref.replication.log.PositionForwarder;
+import coref.replication.log.PositionUpdate;
 import coref.replication.log.StreamAppender;
 import coref.store.log.Cut;
 import coref.store.log.Cut.StreamPosition;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.bookkeeper.client.api.ReadHandle;
 
@@ -45,7 +48,15 @@ final class LedgerIngestLog implements IngestLog {
 
   @Override
   public StreamAppender appender() {
-    return new LedgerAppender(ledgers);
+    return new LedgerAppender(ledgers, update -> CompletableFuture.completedFuture(false));
+  }
+
+  StreamAppender appender(PositionForwarder positions) {
+    return new LedgerAppender(ledgers, positions::offer);
+  }
+
+  void record(List<PositionUpdate> updates) throws IOException {
+    LedgerAppender.record(ledgers.get(), updates);
   }
 
   /** With nothing new, it is the previous cut itself, for the price of one round. */

@@ -11,13 +11,11 @@ import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
@@ -32,46 +30,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogForwarderTest {
   private static final Duration TIMEOUT = Duration.ofMillis(500);
 
-  private record Event(long nanos, long order, Runnable task) {}
-
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
   private final Map<Long, List<LogEntry>> streams = new HashMap<>();
   private final Set<String> durable = new HashSet<>();
   private final List<LogForwarder> gateways = new ArrayList<>();
   private final Random random = new Random(1);
-  private long now;
-  private long order;
   private double faults;
   private int acknowledged;
   private int refused;
 
-  private final Scheduler scheduler =
-      new Scheduler() {
-        @Override
-        public long nanoTime() {
-          return now;
-        }
-
-        @Override
-        public void execute(Runnable task) {
-          schedule(Duration.ZERO, task);
-        }
-
-        @Override
-        public void schedule(Duration delay, Runnable task) {
-          events.add(new Event(now + delay.toNanos(), order++, task));
-        }
-
-        @Override
-        public <T> T await(CompletableFuture<T> result) {
-          while (!result.isDone()) {
-            now = events.element().nanos;
-            events.remove().task.run();
-          }
-          return result.join();
-        }
-      };
+  private final Scheduler scheduler = new SimulatedScheduler();
 
   private final class SimulatedStream implements StreamAppender {
     private final long id = gateways.size();
@@ -110,7 +77,7 @@ class LogForwarderTest {
     feed(460, 10);
 
     assertThat(acknowledged).isEqualTo(4_600);
-    assertThat(streams).hasSize(LogForwarder.WRITERS);
+    assertThat(streams).hasSize(Writers.COUNT);
     assertThat(streams.values().stream().mapToInt(List::size).sum()).isLessThan(550);
   }
 
@@ -135,7 +102,7 @@ class LogForwarderTest {
     for (int i = 0; i < 1_000; i++) {
       scheduler.await(gateways.get(9).append(mentions(i, 1)));
     }
-    assertThat(Duration.ofNanos(now)).isLessThan(Duration.ofSeconds(6));
+    assertThat(Duration.ofNanos(scheduler.nanoTime())).isLessThan(Duration.ofSeconds(6));
   }
 
   @Test
@@ -162,7 +129,7 @@ class LogForwarderTest {
     for (ClusterMember member : all) {
       StreamAppender own = new SimulatedStream();
       writers.put(member.id(), new LogWriter(own, scheduler));
-      Optional<String> writer = LogForwarder.writerOf(member.id(), members);
+      Optional<String> writer = Writers.among(members).ofMentions(member.id());
       gateways.add(new LogForwarder(own, () -> writer, network, scheduler, TIMEOUT));
     }
   }

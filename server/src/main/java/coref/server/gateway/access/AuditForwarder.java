@@ -7,8 +7,8 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
- * Hands the entries of logged reads to one of a few gateways, each of which makes one write at a
- * time. So the reads of all nodes share writes, however many nodes there are.
+ * Hands the entries of logged reads to one gateway, which makes one write at a time. So the reads
+ * of all nodes share writes, however many nodes there are.
  *
  * <p>If that gateway fails or is late, this one stores the entry itself. The trail may then have it
  * twice, with one id.

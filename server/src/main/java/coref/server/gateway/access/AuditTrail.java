@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.MentionJson;
 import coref.server.BoundedThreadPool;
@@ -20,6 +21,7 @@ import coref.server.gateway.http.ProblemException;
 import coref.store.AccessStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -56,6 +58,12 @@ public final class AuditTrail implements AutoCloseable {
   private static final int RECORDS_PER_WRITE = 16;
   private static final int TIMEOUT_SECONDS = 8;
   private static final int MAX_WAITING_READS = 10_000;
+
+  /**
+   * Between two writes in a cluster while reads compete, since each costs ZooKeeper two
+   * transactions. A lone client never waits. See journal/one-commit-for-all-streams.md.
+   */
+  private static final Duration READS_INTERVAL = Duration.ofMillis(50);
 
   /**
    * A filing's id is erased with its mentions, and the trail is kept, so it has only the entities.
@@ -186,13 +194,18 @@ public final class AuditTrail implements AutoCloseable {
   }
 
   private void flush() {
+    long began = System.nanoTime();
     flushDue.set(false);
     List<WaitingRead> reads = new ArrayList<>();
     waitingReads.drainTo(reads);
     reads.removeIf(timedOut -> timedOut.stored.isDone());
     try {
       store(reads.stream().map(WaitingRead::entry).toList());
+      boolean competing = reads.size() + waitingReads.size() > 1;
       reads.forEach(read -> read.stored.complete(null));
+      if (competing && store.isShared()) {
+        Uninterruptibles.sleepUninterruptibly(READS_INTERVAL.minusNanos(System.nanoTime() - began));
+      }
     } catch (IOException | RuntimeException e) {
       LOG.warn("{} reads are refused for want of the audit trail: {}", reads.size(), e.toString());
       reads.forEach(read -> read.stored.completeExceptionally(e));
