@@ -17,6 +17,15 @@ import java.util.stream.Stream;
 
 /** The mentions between two cuts of the ingest log, divided by entries. */
 record LogMentionInput(List<StreamRange> ranges) implements MentionInput.WithDecisions {
+  /**
+   * Opening a stream costs more than reading a few entries, above all on a node that has yet to
+   * connect to its bookies. So a small input has few readers, and always the same ones.
+   */
+  private static final int MIN_READERS = 8;
+
+  private static final int MENTIONS_PER_READER = 500;
+  private static final int ENTRIES_PER_READER = 8;
+
   /** A stream's entries from first up to end, and how many mentions they hold. */
   record StreamRange(long stream, long first, long end, long mentions) implements Serializable {
     /** The entry at which to divide it, so that about this many of its mentions come before. */
@@ -92,8 +101,13 @@ record LogMentionInput(List<StreamRange> ranges) implements MentionInput.WithDec
   public void read(
       int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
 
+    long wanted = Math.max(mentions() / MENTIONS_PER_READER, entries() / ENTRIES_PER_READER);
+    int readers = (int) Math.min(parts, Math.max(MIN_READERS, wanted));
+    if (part >= readers) {
+      return;
+    }
     try {
-      for (StreamRange range : rangesOf(part, parts)) {
+      for (StreamRange range : rangesOf(part, readers)) {
         ReplayedLog.read(
             range.stream, range.first, range.end, batch -> batch.forEach(mentions, decisions));
       }

@@ -70,6 +70,18 @@ public final class ThreadPools {
     }
   }
 
+  /** Runs a task on this thread. It fails as it would in {@link #runAll}. */
+  public static <T> T runHere(Callable<T> task) {
+    try {
+      return task.call();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted");
+    } catch (Exception e) {
+      throw failureOf(new ExecutionException(e));
+    }
+  }
+
   /** Takes permits for a task, which an interrupt cancels. */
   public static void acquire(Semaphore semaphore, int permits) {
     try {

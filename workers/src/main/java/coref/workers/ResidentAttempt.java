@@ -102,10 +102,11 @@ final class ResidentAttempt implements EpochWorkers {
     }
   }
 
-  /** A worker has to know whether a stage waits before it has deserialized it. */
+  /** A worker has to know how to schedule a stage before it has deserialized it. */
   private static byte[] encode(Stage stage) {
     return new ByteWriter()
         .varint(stage.waitsForStorage() ? 1 : 0)
+        .varint(stage.needsMail() ? 1 : 0)
         .bytes(ObjectCodec.write(stage))
         .toBytes();
   }

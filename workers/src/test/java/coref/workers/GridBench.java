@@ -16,6 +16,8 @@ import coref.rpc.RpcServer;
 import coref.rpc.Scheduler;
 import coref.store.ThreadPools;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
 import coref.workers.executor.Machine;
@@ -30,11 +32,14 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Times the coordination alone: many workers in each JVM, over TLS on loopback. See bench/grid. */
 final class GridBench {
@@ -83,17 +88,38 @@ final class GridBench {
 
   /** Each of a node's shards has another second holder. */
   private static ResidentAttempt attempt(
-      WorkerRegistry registry, List<PeerAddress> nodes, int shards) {
+      WorkerRegistry registry, List<PeerAddress> nodes, Manifest base) {
+    int shards = base.sharding().shards();
     int count = nodes.size();
     List<List<PeerAddress>> holders =
         IntStream.range(0, shards)
             .mapToObj(i -> List.of(nodes.get(i % count), nodes.get((i + 1 + i / count) % count)))
             .toList();
     return new ResidentAttempt(
-        registry,
-        new ShardRunners(nodes, holders),
-        Manifest.empty(shards, 0),
-        ExchangeSettings.STANDARD);
+        registry, new ShardRunners(nodes, holders), base, ExchangeSettings.STANDARD);
+  }
+
+  /** Its stacks are as deep as those of a large corpus, since each view brings them. */
+  private static Manifest madeUpSnapshot(int shards) {
+    Random random = new Random(1);
+    Supplier<Segment> segment =
+        () ->
+            new Segment(
+                TableFamily.RECORD,
+                random.nextLong(1L << 40),
+                1 << 20,
+                random.nextInt(),
+                random.nextInt(),
+                0,
+                1 << 20,
+                List.of());
+    return Manifest.empty(shards, 0)
+        .withSegments(
+            Stream.generate(
+                    () ->
+                        Stream.generate(segment).limit(Integer.getInteger("entries", 120)).toList())
+                .limit(shards)
+                .toList());
   }
 
   private static long cpuNanos() {
@@ -172,6 +198,7 @@ final class GridBench {
     List<PeerAddress> nodes =
         IntStream.range(0, count).mapToObj(i -> new PeerAddress(HOST, port + i)).toList();
     int shards = 4 * count;
+    Manifest base = madeUpSnapshot(shards);
     List<Case> heavy =
         List.of(
             new Case("(warming)", 100, 0, false),
@@ -190,6 +217,8 @@ final class GridBench {
                 new Case("(warming)", 20, 100, false),
                 new Case("(warming)", 200, 0, false),
                 new Case("only the view", 0, 0, false),
+                new Case("only the view", 0, 0, false),
+                new Case("only the view", 0, 0, false),
                 new Case("no mail", 50, 0, false),
                 new Case("16 messages in all", 200, -shards / 16, true),
                 new Case("1 message a shard", 30, 1, true),
@@ -200,7 +229,7 @@ final class GridBench {
     System.out.println(" calls of a worker, CPU ms of the distributor, nodes left");
     for (Case one : cases) {
       long[] before = totals(registry, port, jvms);
-      try (ResidentAttempt attempt = attempt(registry, nodes, shards)) {
+      try (ResidentAttempt attempt = attempt(registry, nodes, base)) {
         long sent = attempt.run(new Scatter(0, one.messages, one.bytes, false, false)).get("sent");
         before = one.stages == 0 ? before : totals(registry, port, jvms);
         for (int stage = 1; stage <= one.stages; stage++) {
@@ -223,7 +252,7 @@ final class GridBench {
             attempt.reports().get(one.stages).cores());
       }
     }
-    try (ResidentAttempt attempt = attempt(registry, nodes, shards)) {
+    try (ResidentAttempt attempt = attempt(registry, nodes, base)) {
       IntStream.range(0, 10)
           .forEach(stage -> attempt.run(new Scatter(stage, 100, 32, true, false)));
       PeerAddress victim = nodes.get(count / 3);

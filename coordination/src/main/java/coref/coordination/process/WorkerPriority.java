@@ -6,6 +6,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /**
  * How a resident worker shares its core with queries. Its tasks and its optimizing compiler give
@@ -37,8 +38,10 @@ public final class WorkerPriority {
   }
 
   /** Call it when a pass has reached its last stage. Until then more hot code is still to come. */
-  public static void applyAtEndOfPass(long cpuNanosOfAllTasks) {
-    if (cpuNanosOfAllTasks > LARGE_PASS_CPU_NANOS && !HAS_RUN_A_PASS.getAndSet(true)) {
+  public static void applyAtEndOfPass(LongSupplier cpuNanosOfAllTasks) {
+    if (!HAS_RUN_A_PASS.get()
+        && cpuNanosOfAllTasks.getAsLong() > LARGE_PASS_CPU_NANOS
+        && !HAS_RUN_A_PASS.getAndSet(true)) {
       WARM.set(true);
       ThreadPriority.BACKGROUND_COMPILER.applyToCompiler();
     }

@@ -113,8 +113,14 @@ public record InferenceTables(
   /** They belong to the record, though their ids lie among those of the query index. */
   public static final List<Table> OF_BINDINGS = List.of(BINDINGS, BINDINGS_TO_CHECK, OBSTRUCTED);
 
+  private static final List<InferenceTables> GENERATIONS = List.of(declare(0), declare(1));
+
   /** The two generations have the ids 16 to 23, 29 and 30. */
   public static InferenceTables of(int generation) {
+    return GENERATIONS.get(generation);
+  }
+
+  private static InferenceTables declare(int generation) {
     int first = 16 + 4 * generation;
     return new InferenceTables(
         new Table(first, "assignments", Kind.PACKED),

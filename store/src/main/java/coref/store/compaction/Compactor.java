@@ -267,7 +267,11 @@ public final class Compactor {
       List<Layer> lenders = trains ? List.of() : layers;
       files.add(() -> write(slice, contentsOf(stored, slice, beneath, lenders, !large)));
     }
-    List<Optional<Segment>> written = ThreadPools.runAll(writers, files);
+    // Starting a thread costs as much as writing the one file of a small epoch.
+    List<Optional<Segment>> written =
+        files.size() == 1
+            ? List.of(ThreadPools.runHere(files.get(0)))
+            : ThreadPools.runAll(writers, files);
     List<Segment> merged = written.stream().limit(merges.size()).flatMap(Optional::stream).toList();
     List<Segment> added = written.stream().skip(merges.size()).flatMap(Optional::stream).toList();
 

@@ -2,10 +2,11 @@ package coref.store.snapshot;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /**
  * A shard's stack, written as the changes to the stack of the snapshot before.
@@ -19,26 +20,36 @@ public record StackDelta(List<Step> steps) {
   private record Step(List<Segment> added, int firstCopied, int copied) {}
 
   public static StackDelta between(List<Segment> before, List<Segment> after) {
-    Map<Segment, Integer> places = new HashMap<>();
+    Long2IntOpenHashMap places = new Long2IntOpenHashMap(before.size());
     for (int place = 0; place < before.size(); place++) {
-      places.put(before.get(place), place);
+      places.put(keyOf(before.get(place)), place);
     }
+    ToIntFunction<Segment> placeOf =
+        entry -> {
+          int place = places.getOrDefault(keyOf(entry), -1);
+          return place >= 0 && before.get(place).equals(entry) ? place : -1;
+        };
     List<Step> steps = new ArrayList<>();
     for (int at = 0; at < after.size(); ) {
       int firstAdded = at;
-      while (at < after.size() && !places.containsKey(after.get(at))) {
+      while (at < after.size() && placeOf.applyAsInt(after.get(at)) < 0) {
         at++;
       }
-      int first = at < after.size() ? places.get(after.get(at)) : 0;
+      int first = at < after.size() ? placeOf.applyAsInt(after.get(at)) : 0;
+      int most = Math.min(after.size() - at, before.size() - first);
       int copied = 0;
-      while (at + copied < after.size()
-          && places.getOrDefault(after.get(at + copied), -1) == first + copied) {
+      while (copied < most && after.get(at + copied).equals(before.get(first + copied))) {
         copied++;
       }
       steps.add(new Step(after.subList(firstAdded, at), first, copied));
       at += copied;
     }
     return new StackDelta(steps);
+  }
+
+  /** It tells the entries of a stack apart, and is far cheaper than hashing all their fields. */
+  private static long keyOf(Segment entry) {
+    return Hashes.of(entry.blob(), entry.firstKey());
   }
 
   public List<Segment> applyTo(List<Segment> before) {

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -47,11 +46,13 @@ final class Lender {
   /** A shard with so many times the mean of mail is heavy. */
   private static final double HEAVY_RATIO = 1.25;
 
+  /** The next task is chosen among so many. Sorting hundreds would take longer than running it. */
+  private static final int CHOICES_PER_CORE = 8;
+
   private record Task(ResidentShard shard, CompletableFuture<Outcome> outcome) {}
 
   private final View view;
   private final int stage;
-  private final BooleanSupplier needsMail;
   private final Scheduler loop;
   private final Machine machine;
   private final Function<ResidentShard, Outcome> runner;
@@ -66,19 +67,16 @@ final class Lender {
   private final Map<Integer, Long> forecasts = new ConcurrentHashMap<>();
 
   /**
-   * @param needsMail whether a shard without mail has nothing to do
    * @param runner runs a shard's task unless it has a result, and sends its mail. It never throws
    */
   Lender(
       View view,
       int stage,
-      BooleanSupplier needsMail,
       Scheduler loop,
       Machine machine,
       Function<ResidentShard, Outcome> runner) {
     this.view = view;
     this.stage = stage;
-    this.needsMail = needsMail;
     this.loop = loop;
     this.machine = machine;
     this.runner = runner;
@@ -117,13 +115,13 @@ final class Lender {
   }
 
   private void runNext(Executor threads) {
-    for (Task task : leastWorthLendingFirst(waiting())) {
+    for (Task task : leastWorthLendingFirst(nextFew())) {
       if (begin(task)) {
         task.outcome.complete(runner.apply(task.shard));
         break;
       }
     }
-    if (!waiting().isEmpty()) {
+    if (!nextFew().isEmpty()) {
       threads.execute(() -> runNext(threads));
     }
   }
@@ -154,6 +152,11 @@ final class Lender {
     }
   }
 
+  private synchronized List<Task> nextFew() {
+    return new ArrayList<>(
+        waiting.subList(0, Math.min(waiting.size(), CHOICES_PER_CORE * machine.coreCount())));
+  }
+
   private synchronized List<Task> waiting() {
     return new ArrayList<>(waiting);
   }
@@ -175,9 +178,7 @@ final class Lender {
     long affordableBytes = (long) (nanosLeft / MIN_SPEEDUP - borrowerNanos) / NANOS_PER_BYTE;
     long maxBytes = Math.min(affordableBytes, Loan.maxBytes(machine));
     for (Task task : waiting()) {
-      if (borrowerStage == stage
-          && view.secondHolder(task.shard.index) == borrower
-          && (task.shard.mailBytes(stage) > 0 || !needsMail.getAsBoolean())) {
+      if (borrowerStage == stage && view.secondHolder(task.shard.index) == borrower) {
         Optional<Loan> loan = task.shard.copyTask(stage, tables, maxBytes);
         if (loan.isPresent() && markLent(task)) {
           loop.schedule(

@@ -73,7 +73,7 @@ final class NodeMachine implements Machine {
     warmup.stop();
     WorkerPriority.applyToTaskThread();
     if (task.stage().waitsForStorage()) {
-      WorkerPriority.applyAtEndOfPass(ThreadPools.cpuNanosWith(mailThread));
+      WorkerPriority.applyAtEndOfPass(() -> ThreadPools.cpuNanosWith(mailThread));
     }
     Future<?> guard = TaskWatchdog.watchThisThread(timer);
     try {

@@ -19,6 +19,7 @@ import coref.workers.protocol.OutcomeCollector;
 import coref.workers.protocol.View;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -133,6 +134,9 @@ final class Participant {
     int number = in.count();
     BitSet recipients = BitSet.valueOf(in.bytes());
     boolean waitsForStorage = in.count() == 1;
+    boolean needsMail = in.count() == 1;
+    List<ResidentShard> busy =
+        shards.values().stream().filter(shard -> !needsMail || shard.mayHaveMail(number)).toList();
     byte[] code = in.bytes();
     long began = loop.nanoTime();
     Supplier<Stage> stage = Suppliers.memoize(() -> ObjectCodec.read(code, Stage.class));
@@ -147,18 +151,17 @@ final class Participant {
         new Lender(
             peers.view(),
             number,
-            () -> stage.get().needsMail(),
             loop,
             machine,
             shard -> {
               Outcome task = run(shard, number, stage, out, cpu);
-              next.forecast(task.taskNanos, shards.size());
+              next.forecast(task.taskNanos, busy.size());
               return task;
             });
-    CompletableFuture<Outcome> ran = lender.run(shards.values());
+    CompletableFuture<Outcome> ran = lender.run(busy);
     if (waitsForStorage) {
       Lender current = lender;
-      machine.mailThread().execute(() -> current.overlap(shards.values()));
+      machine.mailThread().execute(() -> current.overlap(busy));
       ran = ran.thenApply(own -> countingOverlapsOnce(own, began));
     }
     if (recipients.isEmpty()) {

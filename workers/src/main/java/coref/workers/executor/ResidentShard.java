@@ -47,6 +47,7 @@ final class ResidentShard {
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
   private final LongList tablesOfWrites = new LongArrayList();
   private int nextStage;
+  private volatile int lastMailedStage = -1;
   private boolean closed;
   private Thread running;
 
@@ -74,6 +75,7 @@ final class ResidentShard {
   /** Takes one packet for a stage. Mail for a stage that has begun is a repeat. */
   synchronized void receive(int stage, byte[] bytes, int from, int length) {
     if (stage >= nextStage && !closed) {
+      lastMailedStage = Math.max(lastMailedStage, stage);
       Inbox inbox =
           inboxes.computeIfAbsent(
               stage, any -> new Inbox(new SpillBuffer(liveBudget), new ByteWriter()));
@@ -203,6 +205,13 @@ final class ResidentShard {
         sent.add(bytes);
       }
     }
+  }
+
+  /**
+   * False if the stage was sent nothing. It takes no lock, since a spill may hold that for long.
+   */
+  boolean mayHaveMail(int stage) {
+    return stage <= lastMailedStage;
   }
 
   /** What waits for a stage that has not begun. */
