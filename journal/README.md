@@ -62,6 +62,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 - [Attach first](attach-first.md)
 - [One epoch settles a day](one-epoch-a-day.md)
+- [What a small epoch costs](small-epochs.md)
 - [Why a day's mentions joined a giant's smaller piece](pieces-of-a-giant.md)
 - [Rejecting candidates without reading them](fewer-offers.md)
 - [Searching while nothing arrives, and where Metropolis-Hastings beats greedy search](idle-search.md)
@@ -132,6 +133,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 - [Where the end of the log is kept](cutting-the-log.md)
 - [Three log writers, and one transaction for a mark](log-writers.md)
+- [One commit for all streams, and paced logged reads](one-commit-for-all-streams.md)
 - [Watching the members of a large cluster](watching-the-members.md)
 - [Reading the newest epoch](reading-the-newest-epoch.md)
 - [A voter that may have an old disk](voters-with-old-disks.md), and a model that broke five of our rules

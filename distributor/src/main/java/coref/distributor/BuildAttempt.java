@@ -320,7 +320,10 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     if (baseLoad.isPresent()) {
       return baseLoad.get().kindAfter(built.resolution());
     }
-    return expectedCorpus > 0 && first ? new PassKind.LoadStart(expectedCorpus) : PassKind.ORDINARY;
+    return expectedCorpus > 0 && first
+        ? new PassKind.LoadStart(expectedCorpus)
+        : FeedWatch.kindOfPass(
+            environment.storage().log(), cut, mentions, base.sharding().shards());
   }
 
   private void runWithSteps(PassSpec spec, boolean limited) throws IOException {

@@ -4,7 +4,10 @@ import static coref.inference.TestPopulation.MODEL;
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Sharding;
+import coref.dataflow.Table;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.InvariantChecker;
 import coref.inference.TestPopulation;
 import coref.inference.batch.InMemoryResolver;
@@ -13,9 +16,11 @@ import coref.inference.blocking.BlockingKeyUpdates;
 import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
 import coref.inference.blocking.BlockingKeyUpdates.Operation;
 import coref.inference.context.CounterNames;
+import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
 import coref.inference.pass.PassKind;
 import coref.inference.pass.PassSpec;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
@@ -35,8 +40,9 @@ final class MentionAttacherTest {
 
   private final TestPopulation people = new TestPopulation(15);
   private final Map<String, Mention> corpus = new HashMap<>();
+  private final InMemoryWorkers workers = new InMemoryWorkers(8, 2);
   private final InMemoryResolver resolver =
-      new InMemoryResolver(8, 2, InferenceSettings.STANDARD, MODEL);
+      new InMemoryResolver(workers, new InMemoryModelStore(), InferenceSettings.STANDARD, MODEL);
   private final List<String> stages = new ArrayList<>();
 
   @AfterEach
@@ -151,6 +157,56 @@ final class MentionAttacherTest {
     resolver.advance();
     assertThat(resolver.totals().get(CounterNames.SCORED_PAIRS)).isGreaterThan(offers);
     InvariantChecker.of(resolver, corpus);
+  }
+
+  @Test
+  void anEpochThatKeepsAFeedWaitingLeavesItsSecondRoundToTheNext() {
+    resolver.resolve(send(people.mentions("m", 12_000, 12_000)));
+    MentionInput first = send(people.mentions("first", 4900, 12_000));
+
+    assertThat(resolver.advance(PassSpec.of(first, new PassKind.Small(() -> true))).settled())
+        .isTrue();
+    assertThat(resolver.totals().get(CounterNames.POSTPONED)).isPositive();
+    assertThat(carriedProbes()).isPositive();
+    InvariantChecker.of(resolver, corpus);
+
+    MentionInput last = send(people.mentions("last", 10, 12_000));
+    resolver.advance(PassSpec.of(last, new PassKind.Small(() -> false)));
+    assertThat(carriedProbes()).isZero();
+    InvariantChecker.of(resolver, corpus);
+  }
+
+  @Test
+  void smallEpochsShareTheProbesThatADayHasLeft() {
+    resolver.resolve(send(people.mentions("m", 12_000, 12_000)));
+    byte[] probe = new ByteWriter().longs(new long[] {1}).toBytes();
+    Table entities = InferenceTables.of(resolver.resolution().generation()).entities();
+    workers.run(
+        (shard, exchange, counters) ->
+            shard.scan(
+                entities,
+                (entity, row) -> {
+                  shard.put(InferenceTables.UNSETTLED, entity, probe);
+                  return true;
+                }));
+    long left = carriedProbes();
+
+    assertThat(resolver.advance(send(people.mentions("few", 10, 12_000)), false).settled())
+        .isTrue();
+    assertThat(carriedProbes()).isBetween(left / 2, left - 1000);
+    InvariantChecker.of(resolver, corpus);
+
+    resolver.advance(send(people.mentions("many", 4900, 12_000)), false);
+    assertThat(carriedProbes()).isZero();
+    InvariantChecker.of(resolver, corpus);
+  }
+
+  private long carriedProbes() {
+    AtomicInteger rows = new AtomicInteger();
+    workers.run(
+        (shard, exchange, counters) ->
+            shard.scan(InferenceTables.UNSETTLED, (entity, row) -> rows.incrementAndGet() > 0));
+    return rows.get();
   }
 
   @Test

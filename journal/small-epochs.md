@@ -1,0 +1,37 @@
+# What a small epoch costs
+
+## The problem
+
+On [500 nodes](the-full-size.md) a feed's mentions were found after 36 s. A mention waits for the epoch under way and then for its own, and those took 23 and 12 s.
+We had guessed that 66 barriers were the cost. The epochs' reports say otherwise: a stage with nothing to do took 8 to 40 ms, and nodes without mail already got no order.
+
+| the epoch of 840 mentions | stages | seconds |
+| --- | --- | --- |
+| the view, and reading the log | 1 | 1.3 |
+| storing and attaching its own mentions | 5 | 1.8 |
+| **the 252,719 probes that the last day had put off:** 43 million pairs, 4 GB of mail | 7 | 9.8 |
+| five more rounds, since a small epoch searched to the end | 22 | 2.0 |
+| two expansions of 65,518 mentions, which those merges had marked, and their four rounds | 24 | 4.1 |
+| ids, the query index, writing | 7 | 3.0 |
+
+`verify` shared the nodes then. The best guide to a quiet cluster is the load's last epoch: 7,288 new mentions, 25 stages and 5.2 s from cut to publish.
+Of that, 0.6 s were the first stage, 0.6 the last, and 0.7 lay outside any stage. Its slowest tasks mostly had a tenth of their time on the CPU, or less.
+
+## What changed
+
+- **Old probes are taken up in proportion.** Beside a settled snapshot, a shard takes 8, and one more for each of its new mentions. All shards together take at least 2,048. So a day still takes all, and a feed spreads that day's over about a dozen epochs.
+- **A small epoch yields to its feed.** After one round it looks at the log. If 50 mentions wait, its probes go to the next epoch, whose first round runs anyway. A feed's last epoch searches to the end, and so does a lone request's.
+  Like a day's, such a snapshot counts as settled. Otherwise nobody who waits for one would get it beside a feed.
+- **Few tasks read the log.** Each entry had gone to another task, which asked ZooKeeper twice and connected to a bookie. Now a task takes eight entries or 500 mentions, and the readers are always the first shards.
+- **Tasks are assigned in about linear time.** `TaskAssigner` searched the whole cluster from every node that could not hand a shard on. No test had shown that, since it needs many nodes of uneven speed.
+- **Less for each task.** A shard without mail gets none. A node no longer sorts all its tasks before each. A lone file is written without a new thread, and a stack's changes are found without hashing its entries.
+
+## Not built
+
+| | why not |
+| --- | --- |
+| Leave expansions to the next epoch too | New mentions reset their count, so an entity that comes together again would be expanded in every epoch of a feed |
+| Run a day's probes once the service is idle | Entities would change after a settled snapshot, with no new evidence and the idle search off |
+| Send workers only the changes of their stacks | With `bench/grid 500 4` and 120 entries a shard, a whole view takes 20 to 30 ms of the distributor's CPU, and 0.6 ms of a worker's |
+| Begin the next epoch while this one is written | Promise 5 needs the cut to follow the publish |
+| One file for a shard's three families | Old snapshots keep only the record's, so it is a change of the format |
