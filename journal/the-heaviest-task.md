@@ -2,7 +2,7 @@
 
 **The problem.** [At 1.5 billion mentions](the-full-size.md), two tasks of `InitialClusteringStage` took 23 and 35 s of a day's 146 s, while 499 nodes waited. A mean task took under 2 s.
 
-**Our guesses were wrong.** We suspected the name that is on 5 million mentions, and planned to divide tasks among nodes. But that name's mentions are already [dealt out in groups](skew.md), and in a cut of 1.5 million of them no group took a second.
+**Our guesses were wrong.** We suspected the name that is on 5 million mentions, and planned to divide tasks among nodes. But that name's mentions are already [dealt out in groups](skew.md), and in a cut of all 5 million no group took a second.
 The cause was the ordinary corpus's largest entities, which grow with it, and two costs that were quadratic in their size. Dividing a task would not have helped, since each time it was one entity.
 
 ## Finding it on one machine
