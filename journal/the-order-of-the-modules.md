@@ -46,9 +46,9 @@ the moves changed no other library of the release.
 
 | our code | library | outcome |
 | --- | --- | --- |
-| copies of records that list up to 16 components by position | RecordBuilder | taken for `InferenceSettings`, `ResolutionState`, `ModelRef` and `Provenance`. It runs only in the build. Where a record is made from nothing, the constructor stays, since the compiler then notices a missing component |
-| a FlatBuffer parser in `ArrowZones` | `arrow-format` | taken. The limits on depth and on the number of fields stay, since the library does not verify a buffer |
-| the formula of a backoff, in seven classes | Failsafe | not tried: five of the seven do not retry a call, but ask an injected clock whether a delay is over. `ExponentialBackoff` has the formula once |
+| copies of records that list up to 16 components by position | RecordBuilder | taken for `InferenceSettings`, `ResolutionState`, `ModelRef` and `Provenance`, which saves 195 lines. It runs only in the build. Where a record is made from nothing, the constructor stays, since the compiler then notices a missing component |
+| a FlatBuffer parser in `ArrowZones` | `arrow-format` | taken, which saves 38 lines. The limits on depth and on the number of fields stay, since the library does not verify a buffer |
+| the formula of a backoff, in seven classes | Failsafe | not tried: five of the seven do not retry a call, but ask an injected clock whether a delay is over. `ExponentialBackoff` has the formula once, though the code is 16 lines longer for it |
 | `StrictGzipInputStream` | Commons Compress 1.28 | not taken. It refuses a file that is padded with zeros, which the test requires to be read. It also reports a cut header as a plain `IOException`, so a bad file could not be told from a bad disk |
 
 ## Large classes
@@ -56,6 +56,7 @@ the moves changed no other library of the release.
 | class | lines before | what left it |
 | --- | --- | --- |
 | `Summary` | 805 | `SummaryScore`, `SummaryCodec`, `MentionSummarizer` |
+| `BuildAttempt` | 535 | `AttemptInput`, `AttemptDiskSpace`, `DraftSnapshot` |
 | `CorefClient` | 521 | `RetryingSender`, `ResponseReceiver`, `ClientJson` |
 | `RestoreClient` | 475 | `SliceUploader`, `RestoreOutcome` |
 | `ClusterAccessStore` | 459 | `RecentAuditRecords`, `AuditArchives` |

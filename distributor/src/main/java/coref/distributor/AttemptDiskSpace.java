@@ -1,0 +1,100 @@
+package coref.distributor;
+
+import coref.dataflow.FusingWorkers;
+import coref.dataflow.Workers;
+import coref.distributor.disk.DiskBudget;
+import coref.distributor.disk.FreeSpaceMeasuringWorkers;
+import coref.distributor.disk.MergeTiming;
+import coref.inference.context.InferenceSettings;
+import coref.inference.context.RefitDiskSpace;
+import coref.query.index.PassPosition;
+import coref.store.DiskReserve;
+import coref.store.compaction.Compactor;
+import coref.store.snapshot.Manifest;
+import java.util.function.LongSupplier;
+
+/** How much disk the passes of a {@link BuildAttempt} may use, and so when they merge segments. */
+final class AttemptDiskSpace {
+  /** The record, the directory, and one generation. */
+  private static final int MAX_CONCURRENT_FAMILIES = 3;
+
+  private final DiskBudget diskBudget;
+  private final InferenceSettings search;
+  private final Manifest base;
+  private final DraftSnapshot draft;
+  private final long mentions;
+  private LongSupplier freeBytes;
+  private DiskBudget.Allowance allowance;
+
+  AttemptDiskSpace(BuildAttempt.Shared shared, Manifest base, DraftSnapshot draft, long mentions) {
+    this.diskBudget = shared.diskBudget();
+    this.search = shared.search();
+    this.base = base;
+    this.draft = draft;
+    this.mentions = mentions;
+  }
+
+  /** The workers of a new pass, which measure the free space along with their stages. */
+  FusingWorkers beginPass(Workers workers) {
+    FreeSpaceMeasuringWorkers measuring = new FreeSpaceMeasuringWorkers(workers);
+    FusingWorkers pipeline = new FusingWorkers(measuring);
+    freeBytes = () -> measuring.forEachShard(pipeline);
+    allowance = null;
+    return pipeline;
+  }
+
+  /**
+   * The pass's disk allowance. It is computed when first needed, so that measuring takes no stage
+   * of its own.
+   */
+  DiskBudget.Allowance allowance() {
+    if (allowance == null) {
+      allowance = diskBudget.allocate(freeBytes.getAsLong(), draft.manifest(), mentions);
+    }
+    return allowance;
+  }
+
+  /** A refit that switched tables between two passes would forget where mentions came from. */
+  RefitDiskSpace refitDiskSpace(PassPosition pass) {
+    RefitDiskSpace diskSpace = allowance().refit();
+    return pass == PassPosition.EARLIER && diskSpace == RefitDiskSpace.ENOUGH
+        ? RefitDiskSpace.NOT_YET
+        : diskSpace;
+  }
+
+  /**
+   * A full cut is followed by another at once, so it has no later time for its merges. Nor has a
+   * day while a refit waits for room.
+   */
+  MergeTiming merging() {
+    int shards = base.sharding().shards();
+    if (CutDebouncer.isDay(mentions, base.resolution().mentions(), shards)
+        && !search.isFull(mentions, shards)
+        && diskBudget.mayDeferMerges(base.resolution().mentions())
+        && allowance().freeRatio() > 0) {
+      return MergeTiming.DEFERRED;
+    }
+    return mentions > 0 && allowance().freeRatio() >= DiskBudget.CRITICAL_SPACE_RATIO
+        ? MergeTiming.HURRIED
+        : MergeTiming.ORDINARY;
+  }
+
+  /** Repeats and erasures count too. */
+  long unmergedRevisions(Manifest next) {
+    long added = next.resolution().mentions() - base.resolution().mentions();
+    return merging() == MergeTiming.DEFERRED ? mentions - added : 0;
+  }
+
+  Compactor.CompactionLimits limits(long mergedBytes) {
+    return Compactor.CompactionLimits.DEFAULT.within(
+        mergedBytes / MAX_CONCURRENT_FAMILIES, allowance().freeRatio());
+  }
+
+  Compactor.CompactionLimits limits() {
+    return limits(allowance().mergedBytes());
+  }
+
+  void failed(Throwable failure) {
+    diskBudget.failed(base, AttemptLog.isOfCode(failure), DiskReserve.isLackOfSpace(failure));
+  }
+}

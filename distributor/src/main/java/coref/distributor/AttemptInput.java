@@ -1,0 +1,108 @@
+package coref.distributor;
+
+import coref.dataflow.KeyRange;
+import coref.inference.context.RecoveryPass;
+import coref.inference.context.RecoveryPass.RecoveryAction;
+import coref.inference.pass.PassKind;
+import coref.inference.pass.PassSpec;
+import coref.inference.stages.admission.MentionInput;
+import coref.store.log.Cut;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PassScope;
+import coref.store.worker.TaskEnvironment;
+import java.io.IOException;
+import java.util.Optional;
+
+/** The mentions of a {@link BuildAttempt}, and what each of its passes is asked to do with them. */
+final class AttemptInput {
+  private final TaskEnvironment environment;
+  private final Manifest base;
+  private final Cut cut;
+  private final DraftSnapshot draft;
+  private final long expectedCorpus;
+  private final long mentions;
+  private final Optional<BaseLoad> baseLoad;
+  private final PassPlan plan;
+  private boolean isolated;
+  private boolean closing;
+
+  AttemptInput(
+      BuildAttempt.Shared shared, Manifest base, Cut cut, DraftSnapshot draft, long expectedCorpus)
+      throws IOException {
+    this.environment = shared.environment();
+    this.base = base;
+    this.cut = cut;
+    this.draft = draft;
+    this.expectedCorpus = expectedCorpus;
+    Cut replay = base.provenance().replay();
+    this.mentions = cut.mentionsSince(base.cut()) + replay.mentionsSince(Cut.EMPTY);
+    LogMentionInput log = LogMentionInput.between(base.cut(), cut);
+    this.baseLoad =
+        BaseLoad.of(base, log, environment.storage(), shared.attempts().current().failures());
+    this.plan =
+        PassPlan.of(
+            log.withReplay(replay),
+            baseLoad.isPresent(),
+            shared.search(),
+            base.sharding().shards());
+  }
+
+  /** How many there are, with those that are read from the log again. */
+  long mentions() {
+    return mentions;
+  }
+
+  PassPlan plan() {
+    return plan;
+  }
+
+  /** Whether the pass that was last specified closes a recovery. */
+  boolean isClosing() {
+    return closing;
+  }
+
+  PassSpec specOf(PassScope scope, String error, boolean last) {
+    RecoveryAction action = actionFor(scope.kind());
+    isolated |= action == RecoveryAction.RESOLVE;
+    closing = scope.kind() == PassScope.Kind.CLOSING;
+    if (action != null) {
+      return PassSpec.of(mentionsOf(scope), new RecoveryPass(action, scope.keys(), error));
+    }
+    PassSpec spec = PassSpec.of(mentionsOf(scope), kindOfNextPass());
+    return isolated && last ? spec.endingRecovery() : spec;
+  }
+
+  private PassKind kindOfNextPass() {
+    if (base.provenance().restoresBackupAs(base.epoch() + 1)) {
+      return PassKind.RESTORED;
+    }
+    if (baseLoad.isPresent()) {
+      return baseLoad.get().kindAfter(draft.resolution());
+    }
+    return expectedCorpus > 0 && draft.isAtFirstPass()
+        ? new PassKind.LoadStart(expectedCorpus)
+        : FeedWatch.kindOfPass(
+            environment.storage().log(), cut, mentions, base.sharding().shards());
+  }
+
+  MentionInput mentionsOf(PassScope scope) {
+    if (scope.kind() == PassScope.Kind.RETRIED || scope.kind() == PassScope.Kind.CONFIRMED) {
+      return MentionInput.NOTHING;
+    }
+    MentionInput byPlace = plan.mentionsOf(scope);
+    return scope.keys().equals(KeyRange.ALL) ? byPlace : byPlace.within(scope.keys());
+  }
+
+  /** Null for an ordinary pass. */
+  private static RecoveryAction actionFor(PassScope.Kind kind) {
+    return switch (kind) {
+      case ORDINARY, CLOSING -> null;
+      case ISOLATED -> RecoveryAction.RESOLVE;
+      case SUSPECTED -> RecoveryAction.SUSPECT;
+      case QUARANTINED -> RecoveryAction.QUARANTINE;
+      case RETRIED -> RecoveryAction.RETRY;
+      case CONFIRMED -> RecoveryAction.CONFIRM;
+      case ABANDONING -> RecoveryAction.ABANDON_REFIT;
+    };
+  }
+}
