@@ -48,6 +48,14 @@ class EntitySignatureTest {
         .isEqualTo(expected);
   }
 
+  @Test
+  void aStrictCountIsHighestForRelatives() {
+    Mention brother = person("Lucas Okafor", "birth_date", "1967-08-02");
+
+    assertThat(EntitySignature.strictMismatches(signature(born("1961-03-14")), signature(brother)))
+        .isEqualTo(5);
+  }
+
   private static int signature(Mention mention) {
     return MODEL.summarize(mention).signature();
   }

@@ -30,6 +30,7 @@ public final class EntitySignature {
   private static final int IDENTIFIER = 20;
   private static final int FIELD = 0xF;
   private static final int LAST_DIGITS = 4;
+  private static final int MISMATCHES_OF_RELATIVES = 5;
 
   /** The initials of each bit. Letters that transliterations exchange share one. */
   private static final String[] CLASSES = {
@@ -82,17 +83,23 @@ public final class EntitySignature {
   /**
    * The same, but it also counts differences that a typo may have caused, unless the identifiers
    * agree: two for any in the birth date or the identifier, and one if each has an initial that the
-   * other lacks and no birth date joins them.
+   * other lacks and no birth date joins them. Relatives and colleagues share many keys, and differ
+   * in both ways or in all three fields. That counts more.
    */
   public static int strictMismatches(int one, int other) {
     int sure = mismatches(one, other);
     if (agree(one, other, IDENTIFIER)) {
       return sure;
     }
-    if (differ(one, other, YEAR) || differ(one, other, MONTH) || differ(one, other, IDENTIFIER)) {
-      return Math.max(sure, 2);
-    }
     boolean ownInitials = (one & ~other & INITIALS) != 0 && (other & ~one & INITIALS) != 0;
+    boolean year = differ(one, other, YEAR);
+    boolean month = differ(one, other, MONTH);
+    boolean identifier = differ(one, other, IDENTIFIER);
+    if (year || month || identifier) {
+      return ownInitials || (year && month && identifier)
+          ? MISMATCHES_OF_RELATIVES
+          : Math.max(sure, 2);
+    }
     boolean bornAlike = agree(one, other, YEAR) && agree(one, other, MONTH);
     return ownInitials && !bornAlike ? Math.max(sure, 1) : sure;
   }
