@@ -27,6 +27,9 @@ public final class IngestClient {
   /** How long a settled system may stand still before it is asked for another epoch. */
   private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
+  /** So few lines are checked at a time that their mentions seldom outlive a collection. */
+  private static final int CHECKED_BYTES = 128 << 10;
+
   /** Reads a file as lines of NDJSON. */
   public interface LineFormat {
     LineFormat NDJSON = IngestClient::readLines;
@@ -114,7 +117,7 @@ public final class IngestClient {
       throws IOException, InterruptedException {
     int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
     forEachBatch(
-        batchesOf(files, format), threads, batch -> consumer.accept(batch, batch.check(client)));
+        batchesOf(files, format, CHECKED_BYTES), threads, batch -> consumer.accept(batch, batch.check(client)));
   }
 
   /** Returns once every mention of these files of NDJSON is acknowledged. */
@@ -124,12 +127,12 @@ public final class IngestClient {
 
   public void send(List<InputFile> files, LineFormat format)
       throws IOException, InterruptedException {
-    send(batchesOf(files, format));
+    send(batchesOf(files, format, requestBytes));
   }
 
   /** Returns once all of these lines are acknowledged. Messages call them by the name. */
   public void send(String name, LineSource lines) throws IOException, InterruptedException {
-    send(batchesOf(name, lines, () -> false));
+    send(batchesOf(name, lines, () -> false, requestBytes));
   }
 
   void send(BatchSource batches) throws IOException, InterruptedException {
@@ -171,16 +174,16 @@ public final class IngestClient {
   }
 
   /** Each batch has lines of one file. */
-  private BatchSource batchesOf(List<InputFile> files, LineFormat format) {
+  private static BatchSource batchesOf(List<InputFile> files, LineFormat format, int bytes) {
     return batches -> {
       for (InputFile file : files) {
-        batchesOf(file, lines -> format.read(file, lines), () -> format.isReplacing(file))
+        batchesOf(file, lines -> format.read(file, lines), () -> format.isReplacing(file), bytes)
             .forEach(batches);
       }
     };
   }
 
-  private BatchSource batchesOf(Object origin, LineSource lines, BooleanSupplier replacing) {
+  private static BatchSource batchesOf(Object origin, LineSource lines, BooleanSupplier replacing, int bytes) {
     return batches -> {
       IngestBatch[] filling = {null};
       lines.read(
@@ -189,7 +192,7 @@ public final class IngestClient {
               filling[0] = new IngestBatch(replacing.getAsBoolean());
             }
             filling[0].add(origin, number, line);
-            if (filling[0].holds(requestBytes)) {
+            if (filling[0].holds(bytes)) {
               batches.accept(filling[0]);
               filling[0] = null;
             }

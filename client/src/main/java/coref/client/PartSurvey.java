@@ -43,7 +43,7 @@ final class PartSurvey {
 
   private final int part;
   private final int parts;
-  private final TrainingSample sample = new TrainingSample(1);
+  private final TrainingSample sample;
   private final WordCounter words = new WordCounter();
   private final int[] names = new int[NAME_COUNTERS];
   private TrainingSampleBySource bySource;
@@ -52,6 +52,7 @@ final class PartSurvey {
   PartSurvey(int part, int parts) {
     this.part = part;
     this.parts = parts;
+    this.sample = TrainingSample.ofOnePartAmong(parts);
   }
 
   /**

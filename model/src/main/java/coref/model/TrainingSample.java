@@ -85,6 +85,30 @@ public final class TrainingSample {
     this(parts, share(PER_SURNAME_BLOCK, parts), 0);
   }
 
+  /**
+   * An empty sample of a part, for {@link #toBytesAsPart} and {@link #sources}. It draws only those
+   * variants of names that the former keeps.
+   */
+  public static TrainingSample ofOnePartAmong(int parts) {
+    TrainingSample whole = new TrainingSample(1);
+    return new TrainingSample(
+        whole.uniform,
+        whole.surnameBlocks,
+        parts < 2 * UNEVEN_PARTS ? whole.variants : keptOfOnePartAmong(parts).variants);
+  }
+
+  private static TrainingSample keptOfOnePartAmong(int parts) {
+    return new TrainingSample(
+        Math.max(1, parts / UNEVEN_PARTS), PER_SURNAME_BLOCK, 2 * PER_SURNAME_BLOCK);
+  }
+
+  private TrainingSample(
+      GroupReservoir uniform, GroupReservoir surnameBlocks, NameVariantSample variants) {
+    this.uniform = uniform;
+    this.surnameBlocks = surnameBlocks;
+    this.variants = variants;
+  }
+
   private TrainingSample(int parts, int perGroup, int spareRoom) {
     uniform = new GroupReservoir(share(UNIFORM, parts), 1);
     surnameBlocks = new GroupReservoir(share(BY_SURNAME_BLOCK, parts) + spareRoom, perGroup);
@@ -187,9 +211,7 @@ public final class TrainingSample {
    * random shares: one may be {@value #UNEVEN_PARTS} times the mean, and hold whole surname blocks.
    */
   public byte[] toBytesAsPart(int parts) {
-    TrainingSample part =
-        new TrainingSample(
-            Math.max(1, parts / UNEVEN_PARTS), PER_SURNAME_BLOCK, 2 * PER_SURNAME_BLOCK);
+    TrainingSample part = keptOfOnePartAmong(parts);
     part.merge(toBytes());
     return part.toBytes();
   }
