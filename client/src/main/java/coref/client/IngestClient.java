@@ -117,7 +117,9 @@ public final class IngestClient {
       throws IOException, InterruptedException {
     int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
     forEachBatch(
-        batchesOf(files, format, CHECKED_BYTES), threads, batch -> consumer.accept(batch, batch.check(client)));
+        batchesOf(files, format, CHECKED_BYTES),
+        threads,
+        batch -> consumer.accept(batch, batch.check(client)));
   }
 
   /** Returns once every mention of these files of NDJSON is acknowledged. */
@@ -183,7 +185,8 @@ public final class IngestClient {
     };
   }
 
-  private static BatchSource batchesOf(Object origin, LineSource lines, BooleanSupplier replacing, int bytes) {
+  private static BatchSource batchesOf(
+      Object origin, LineSource lines, BooleanSupplier replacing, int bytes) {
     return batches -> {
       IngestBatch[] filling = {null};
       lines.read(

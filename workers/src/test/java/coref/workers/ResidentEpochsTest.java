@@ -26,6 +26,7 @@ import coref.store.snapshot.Segment;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.ThreadPoolWorkers;
+import coref.workers.protocol.ExchangeSettings;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
@@ -42,6 +43,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The service's real stages, on workers that keep failing. This also shows that the stages pass the
@@ -56,14 +59,18 @@ class ResidentEpochsTest {
 
   @TempDir Path folder;
 
-  @Test
-  void everySnapshotHasTheRowsOfOneProcess() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everySnapshotHasTheRowsOfOneProcess(boolean relayedAndCompressed) throws Exception {
     long seed = Long.getLong("seed", 1);
     List<List<LogEntry>> cuts = cuts(new Random(seed));
     List<Map<String, Long>> expected =
         publish("alone", cuts, environment -> new ThreadPoolWorkers(environment, 1));
 
     SimulatedCluster cluster = new SimulatedCluster(seed, 6, SHARDS, folder);
+    if (relayedAndCompressed) {
+      cluster.settings = new ExchangeSettings(2, 2, 16 << 10, 128 << 10, 64 << 20);
+    }
     Random random = new Random(seed);
     ResidentEngine engine = cluster.elect();
     EpochWorkers.Factory losingOne =

@@ -47,7 +47,7 @@ record EmitIndexDeltasStage(
   private static final int MAX_RESUMED = 1 << 17;
 
   /**
-   * A list may be sent one posting for so many of the movable bytes. Its task then needs at most a
+   * A list may be sent one posting for so many of the movable bytes. Its task then needs about a
    * third of its budget for that list.
    */
   private static final int MOVABLE_BYTES_PER_POSTING = 8;
