@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -54,11 +55,12 @@ public enum ThreadPriority {
   /** A twelfth of the core beside a task. */
   BACKGROUND_COMPILER(16),
 
-  /** Not the quick compiler, which would starve behind the very code that it has yet to compile. */
-  SERVER_COMPILER(6);
+  /** A quarter of the core beside a task. Not the quick compiler, which would starve behind the very code that it has yet to compile. */
+  SERVER_COMPILER(10);
 
   private static final int PRIO_PROCESS = 0;
   private static final Duration LONG_SLICE = Duration.ofMillis(10);
+  private static final Duration SHORT_SLICE = Duration.ofNanos(100_000);
 
   /** The number of {@code sched_setattr}, which few C libraries offer by name. */
   private static final Map<String, Long> SCHED_SETATTR = Map.of("x86-64", 314L, "aarch64", 274L);
@@ -90,9 +92,13 @@ public enum ThreadPriority {
     }
   }
 
-  /** Applies to the JVM's optimizing compiler alone, which nothing waits for. */
+  /**
+   * Applies to the JVM's optimizing compiler alone. It gets a short slice, since an idle compiler is
+   * woken whenever any method is queued for either compiler. The thread that queues the next one waits
+   * until it has run. See journal/what-a-query-waits-for.md.
+   */
   public void applyToCompiler() {
-    applyToThreads(COMPILER, /* computes= */ true);
+    threads(COMPILER).forEach(thread -> applyTo(thread, SHORT_SLICE));
   }
 
   /** Applies to the threads of the JVM that all others wait for. */
@@ -100,8 +106,8 @@ public enum ThreadPriority {
     applyToThreads("C1 Compiler.*|" + COLLECTOR, /* computes= */ false);
   }
 
-  public void applyToThisThread() {
-    applyTo(THIS_THREAD, /* computes= */ false);
+  public void applyToThreads(Pattern names) {
+    applyToThreads(names.pattern(), /* computes= */ false);
   }
 
   /** Applies to this thread and those that it starts, with the slice of one that computes. */

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Sends some queries to a new server while nobody else does. Until the JVM has compiled it, a query
  * costs ten times as much, and a full load would keep the first analysts waiting for seconds.
  *
- * <p>It pauses during a large epoch, whose stages all wait for the busiest node. See
+ * <p>It pauses from the arrival of many mentions to the end of their epoch, whose stages all wait for the busiest node. See
  * journal/warm-workers.md.
  */
 final class JitWarmup implements Runnable {
@@ -41,7 +41,7 @@ final class JitWarmup implements Runnable {
   private static final long BUSY_PAUSE_MILLIS = 3_000;
   private static final int TIMEOUT_MILLIS = 30_000;
 
-  /** How many mentions the epoch under way has taken up. */
+  /** About how many mentions are being resolved, or wait for that. */
   interface Backlog {
     long mentions() throws IOException;
   }

@@ -171,7 +171,7 @@ public final class NodeServer implements Deployment {
   }
 
   private void serve() throws IOException {
-    EventLoopPriority.start(loop);
+    QueryPriority.start(loop);
     gateway = new Gateway(this, limits(node));
     preloader = new ShardPreloader(server, gateway::lastSeen, cluster::storedShards);
     new RpcServer(peerLoop, node, this::answer)
@@ -187,7 +187,7 @@ public final class NodeServer implements Deployment {
                 tokens.of(TokenRole.ADMIN),
                 this::mentionsToWarmUpOn,
                 gateway::queries,
-                cluster::recentBacklog),
+                () -> Math.max(cluster.recentBacklog(), gateway.backlog() * cluster.gateways().size())),
             "warm-up")
         .start();
   }

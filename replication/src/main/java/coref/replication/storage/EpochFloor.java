@@ -70,6 +70,11 @@ final class EpochFloor {
     }
   }
 
+  /** Whether admitting this epoch again would change nothing. Any thread may ask. */
+  boolean isSavedAt(long epoch) {
+    return floor == epoch && saved == epoch && refusal.isEmpty();
+  }
+
   /** Why the last epoch was refused, if it was. */
   Optional<String> refusal() {
     return refusal;

@@ -62,8 +62,14 @@ final class EpochPointerReader implements AutoCloseable {
     this.floor = new EpochFloor(node);
   }
 
-  /** Concurrent calls share a round. */
+  /** Concurrent calls share a round. Only a changed value has to pass the floor, on its thread. */
   PointerRead read() throws IOException {
+    PointerRead known = lastAdmitted;
+    if (known != null
+        && readRegisters().equals(known.from())
+        && floor.isSavedAt(known.pointer().epoch())) {
+      return known;
+    }
     return LedgerClient.await(nextRound());
   }
 
