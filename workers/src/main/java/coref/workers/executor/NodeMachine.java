@@ -110,7 +110,7 @@ final class NodeMachine implements Machine {
 
   @Override
   public boolean isCold() {
-    return !warmup.isOver();
+    return warmup.isCold();
   }
 
   @Override

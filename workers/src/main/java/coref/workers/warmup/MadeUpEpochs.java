@@ -39,7 +39,6 @@ final class MadeUpEpochs {
       try (ThreadPoolWorkers workers = new ThreadPoolWorkers(environment, 1);
           EpochLoop epochs =
               new EpochLoop(environment, workers, next -> {}, EpochLoop.Settings.DEFAULT)) {
-        new Thread(() -> run(epochs), "made-up epochs").start();
         MadeUpMentions mentions = new MadeUpMentions();
         for (int next = 0; next < batches.size() && !stop.getAsBoolean(); next++) {
           List<LogEntry> entries = LogEntry.of(mentions.next(batches.get(next)));
@@ -47,6 +46,10 @@ final class MadeUpEpochs {
               storage.newest().resolution().mentions()
                   + entries.stream().mapToLong(LogEntry::mentions).sum();
           entries.forEach(entry -> log.append(entry).join());
+          if (next == 0) {
+            // Any sooner, it would fit one model to a part of the base, and a second to all of it.
+            new Thread(() -> run(epochs), "made-up epochs").start();
+          }
           epochs.wake();
           while (storage.newest().resolution().mentions() < total && !stop.getAsBoolean()) {
             if (epochs.status().failuresInARow() > 0) {

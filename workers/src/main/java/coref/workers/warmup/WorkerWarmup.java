@@ -32,9 +32,9 @@ public final class WorkerWarmup {
 
   /**
    * A cluster of so many shards is no trial, and its nodes idle while the others start. See
-   * journal/a-base-of-1000-parts.md.
+   * journal/warm-workers.md.
    */
-  private static final int LARGE_CLUSTER_SHARDS = 256;
+  private static final int LARGE_CLUSTER_SHARDS = 32;
 
   private static final List<Integer> BATCHES = List.of(20_000, 6_000, 6_000, 6_000, 6_000, 6_000);
 
@@ -48,6 +48,7 @@ public final class WorkerWarmup {
 
   private final long began = System.nanoTime();
   private volatile boolean ended;
+  private volatile boolean precedesLoad;
 
   /**
    * Runs in the background.
@@ -64,14 +65,21 @@ public final class WorkerWarmup {
     ended = true;
   }
 
-  public boolean isOver() {
+  /** Whether others should run its shards. Before a first load, no worker is much warmer. */
+  public boolean isCold() {
+    return !precedesLoad && !isOver();
+  }
+
+  private boolean isOver() {
     return ended || System.nanoTime() - began > TIMEOUT_NANOS;
   }
 
   private void run(
       EpochPointer pointer, Path folder, Transport transport, Supplier<List<PeerAddress>> peers) {
     try {
-      if (isWorthwhile(pointer.latest()) && !isOver()) {
+      Manifest newest = pointer.latest();
+      precedesLoad = newest.resolution().mentions() < MIN_MENTIONS;
+      if ((!precedesLoad || newest.sharding().shards() >= LARGE_CLUSTER_SHARDS) && !isOver()) {
         LOG.info("Warming up. The epochs that follow are of made-up mentions");
         WorkerPriority.applyToTaskThread();
         try {
@@ -90,11 +98,6 @@ public final class WorkerWarmup {
     } finally {
       stop();
     }
-  }
-
-  private static boolean isWorthwhile(Manifest newest) {
-    return newest.resolution().mentions() >= MIN_MENTIONS
-        || newest.sharding().shards() >= LARGE_CLUSTER_SHARDS;
   }
 
   /** One at a time, since many handshakes at once would keep the event loop from its pings. */
