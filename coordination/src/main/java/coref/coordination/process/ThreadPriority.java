@@ -55,7 +55,10 @@ public enum ThreadPriority {
   /** A twelfth of the core beside a task. */
   BACKGROUND_COMPILER(16),
 
-  /** A quarter of the core beside a task. Not the quick compiler, which would starve behind the very code that it has yet to compile. */
+  /**
+   * A quarter of the core beside a task. Not the quick compiler, which would starve behind the very
+   * code that it has yet to compile.
+   */
   SERVER_COMPILER(10);
 
   private static final int PRIO_PROCESS = 0;
@@ -93,9 +96,9 @@ public enum ThreadPriority {
   }
 
   /**
-   * Applies to the JVM's optimizing compiler alone. It gets a short slice, since an idle compiler is
-   * woken whenever any method is queued for either compiler. The thread that queues the next one waits
-   * until it has run. See journal/what-a-query-waits-for.md.
+   * Applies to the JVM's optimizing compiler alone. It gets a short slice, since an idle compiler
+   * is woken whenever any method is queued for either compiler. The thread that queues the next one
+   * waits until it has run. See journal/what-a-query-waits-for.md.
    */
   public void applyToCompiler() {
     threads(COMPILER).forEach(thread -> applyTo(thread, SHORT_SLICE));

@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * Sends some queries to a new server while nobody else does. Until the JVM has compiled it, a query
  * costs ten times as much, and a full load would keep the first analysts waiting for seconds.
  *
- * <p>It pauses from the arrival of many mentions to the end of their epoch, whose stages all wait for the busiest node. See
- * journal/warm-workers.md.
+ * <p>It pauses from the arrival of many mentions to the end of their epoch, whose stages all wait
+ * for the busiest node. See journal/warm-workers.md.
  */
 final class JitWarmup implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(JitWarmup.class);

@@ -187,7 +187,9 @@ public final class NodeServer implements Deployment {
                 tokens.of(TokenRole.ADMIN),
                 this::mentionsToWarmUpOn,
                 gateway::queries,
-                () -> Math.max(cluster.recentBacklog(), gateway.backlog() * cluster.gateways().size())),
+                () ->
+                    Math.max(
+                        cluster.recentBacklog(), gateway.backlog() * cluster.gateways().size())),
             "warm-up")
         .start();
   }

@@ -9,14 +9,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 
 /**
- * Gives the threads that a query passes through priority over all else on their node, for up to half
- * of a core. At normal priority they would queue behind compilers, collectors and the writing of
- * segments, and starve among processes that start. Beyond half a core their priority is normal again,
- * so that no flood of queries can starve the node's voter or its epochs.
+ * Gives the threads that a query passes through priority over all else on their node, for up to
+ * half of a core. At normal priority they would queue behind compilers, collectors and the writing
+ * of segments, and starve among processes that start. Beyond half a core their priority is normal
+ * again, so that no flood of queries can starve the node's voter or its epochs.
  */
 final class QueryPriority {
   private static final long PERIOD_MILLIS = 250;
