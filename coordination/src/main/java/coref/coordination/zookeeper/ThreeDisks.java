@@ -1,6 +1,7 @@
 package coref.coordination.zookeeper;
 
 import static coref.config.NodeConfig.REPLICATION_FACTOR;
+import static coref.coordination.zookeeper.ZooKeeperClients.send;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -25,7 +26,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.OpResult.GetDataResult;
@@ -219,20 +219,5 @@ public final class ThreeDisks {
             .toArray(CompletableFuture<?>[]::new);
     var unused = CompletableFuture.allOf(answers).thenRun(() -> enough.complete(false));
     return enough;
-  }
-
-  private static CompletableFuture<List<OpResult>> send(ZooKeeper session, Op... ops) {
-    CompletableFuture<List<OpResult>> result = new CompletableFuture<>();
-    session.multi(
-        List.of(ops),
-        (code, path, context, results) -> {
-          if (Code.get(code) == Code.OK) {
-            result.complete(results);
-          } else {
-            result.completeExceptionally(KeeperException.create(Code.get(code), ops[0].getPath()));
-          }
-        },
-        null);
-    return result;
   }
 }

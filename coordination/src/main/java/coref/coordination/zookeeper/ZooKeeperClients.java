@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -144,6 +145,22 @@ public final class ZooKeeperClients {
             return path;
           }
         });
+  }
+
+  /** Starts a transaction, and does not wait for it. */
+  public static CompletableFuture<List<OpResult>> send(ZooKeeper session, Op... ops) {
+    CompletableFuture<List<OpResult>> result = new CompletableFuture<>();
+    session.multi(
+        List.of(ops),
+        (code, path, context, results) -> {
+          if (Code.get(code) == Code.OK) {
+            result.complete(results);
+          } else {
+            result.completeExceptionally(KeeperException.create(Code.get(code), ops[0].getPath()));
+          }
+        },
+        null);
+    return result;
   }
 
   /** The operation that creates an ordinary znode. */

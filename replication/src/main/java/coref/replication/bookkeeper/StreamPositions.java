@@ -88,7 +88,7 @@ public final class StreamPositions {
    * connection or in another session. It has no results then.
    */
   private CompletableFuture<List<OpResult>> compareAndSet(List<StreamState> next, Op... ops) {
-    return commit(ops)
+    return ZooKeeperClients.send(zooKeeper, ops)
         .exceptionallyCompose(
             refusal ->
                 allMatch(next, StreamState::equals)
@@ -124,7 +124,8 @@ public final class StreamPositions {
                 found ->
                     found.isPresent()
                         ? completedFuture(found)
-                        : commit(Op.check(ROOT, -1)).thenCompose(confirmed -> read(id)))
+                        : ZooKeeperClients.send(zooKeeper, Op.check(ROOT, -1))
+                            .thenCompose(confirmed -> read(id)))
             .thenAccept(found -> found.ifPresentOrElse(stream -> {}, action));
   }
 
@@ -143,7 +144,7 @@ public final class StreamPositions {
 
   /** Seals the stream if it has not changed, without waiting to hear. */
   public void trySeal(StreamState stream) {
-    var unused = commit(sealing(stream));
+    var unused = ZooKeeperClients.send(zooKeeper, sealing(stream));
   }
 
   private static Op sealing(StreamState stream) {
@@ -162,7 +163,7 @@ public final class StreamPositions {
    * quorum, so it and all later reads see every advance that completed before this call.
    */
   public int changeCount() throws IOException {
-    LedgerClient.await(commit(Op.check(ROOT, -1)));
+    LedgerClient.await(ZooKeeperClients.send(zooKeeper, Op.check(ROOT, -1)));
     return ZooKeeperClients.call(() -> zooKeeper.exists(ROOT, false)).getVersion();
   }
 
@@ -204,7 +205,7 @@ public final class StreamPositions {
   /** False if the stream has changed or is gone. */
   private boolean tryCommit(Op... ops) throws IOException {
     try {
-      LedgerClient.await(commit(ops));
+      LedgerClient.await(ZooKeeperClients.send(zooKeeper, ops));
       return true;
     } catch (IOException e) {
       if (e.getCause() instanceof KeeperException.BadVersionException
@@ -213,21 +214,6 @@ public final class StreamPositions {
       }
       throw e;
     }
-  }
-
-  private CompletableFuture<List<OpResult>> commit(Op... ops) {
-    CompletableFuture<List<OpResult>> result = new CompletableFuture<>();
-    zooKeeper.multi(
-        List.of(ops),
-        (code, path, context, results) -> {
-          if (Code.get(code) == Code.OK) {
-            result.complete(results);
-          } else {
-            result.completeExceptionally(KeeperException.create(Code.get(code), ops[0].getPath()));
-          }
-        },
-        null);
-    return result;
   }
 
   private static String path(long id) {
