@@ -47,7 +47,7 @@ public final class RowChunks {
     return length < 0 ? chunk : Arrays.copyOfRange(chunk, offset, offset + length);
   }
 
-  int length(long place) {
+  public int length(long place) {
     int length = ((int) place & (MAX_CHUNK_BYTES - 1)) - 1;
     return length < 0 ? read(place).length : length;
   }

@@ -123,13 +123,23 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Its own array, whose first {@link #size} bytes count. It is valid until the next write. */
+  public byte[] array() {
+    return buffer;
+  }
+
   public byte[] toBytes() {
     return Arrays.copyOf(buffer, size);
   }
 
   private void reserve(int more) {
     if (more > buffer.length - size) {
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, more), buffer.length * 2));
+      grow(more);
     }
+  }
+
+  /** Apart, so that the compilers inline {@link #reserve} without it. */
+  private void grow(int more) {
+    buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, more), buffer.length * 2));
   }
 }

@@ -1,5 +1,6 @@
 package coref.store.lsm;
 
+import coref.store.segment.LargeRowReader;
 import coref.dataflow.RowReader;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ChunkReader;
@@ -146,29 +147,61 @@ public final class LayerStack implements RowReader {
 
   /** Keeps its position in each layer, so most of them cost a look-up only a probe of a filter. */
   public final class PointReader {
+    /**
+     * Each step costs the row's readers one more block, so a patch has to save this much for each
+     * step that the row then has. Small rows are thus soon written whole again, and large ones
+     * seldom.
+     */
+    private static final int MIN_SAVING = 24;
+
+    private static final int MAX_STEPS = 7;
+
     private final Table table;
     private final Map<Layer, Seeker> seekers = new IdentityHashMap<>();
     private final Seeker[][] byStretch = new Seeker[intervals.length][];
     private int stretch;
 
+    // The last look-up. A stage mostly replaces the row that it has just read.
+    private long lastKey = -1;
+    private AssembledRow lastFound;
+
     private PointReader(Table table) {
       this.table = table;
     }
 
-    /** The row, or null. */
+    /** The row, which must not be changed, or null. */
     public byte[] get(long key) {
       AssembledRow found = assemble(key);
       return found == null ? null : found.row;
     }
 
+    /** A patch that turns the key's row into this one, or null if none pays. */
+    public byte[] patchFor(long key, byte[] row) {
+      boolean suitable = row.length > MIN_SAVING && row.length < LargeRowReader.MIN_BYTES;
+      AssembledRow old = suitable ? assemble(key) : null;
+      if (old == null || old.row.length >= LargeRowReader.MIN_BYTES) {
+        return null;
+      }
+      int steps = RowPatch.steps(old.patch) + 1;
+      if (steps > MAX_STEPS || row.length <= steps * MIN_SAVING) {
+        return null;
+      }
+      byte[] patch = RowPatch.diff(old.row, row);
+      return row.length - patch.length >= Math.max(steps * MIN_SAVING, row.length / 3) ? patch : null;
+    }
+
     /** Null if there is no row. */
-    AssembledRow assemble(long key) {
+    private AssembledRow assemble(long key) {
       if (key < 0) {
         return null;
       }
-      Seeker[] column = seekersOf(key);
-      HashedKey sought = new HashedKey(key);
-      return LayerStack.assemble(key, column.length, i -> column[i].get(sought));
+      if (key != lastKey) {
+        Seeker[] column = seekersOf(key);
+        HashedKey sought = column.length == 0 ? null : new HashedKey(key);
+        lastFound = LayerStack.assemble(key, column.length, i -> column[i].get(sought));
+        lastKey = key;
+      }
+      return lastFound;
     }
 
     private Seeker[] seekersOf(long key) {
@@ -256,7 +289,7 @@ public final class LayerStack implements RowReader {
         boolean hidesOlder = !bottom && (cleared & 1L << table.id()) == 0;
         RowCursor rows = cursor(table, first, last, hidesOlder);
         boolean patched = makesPatches && hidesOlder && isPatched(table);
-        writer.write(table, patched ? new PatchingCursor(rows, older.reader(table), false) : rows);
+        writer.write(table, patched ? new PatchingCursor(rows, older.reader(table)) : rows);
       }
     }
   }
@@ -264,11 +297,6 @@ public final class LayerStack implements RowReader {
   /** Whether the table's rows may be stored as patches. */
   public static boolean isPatched(Table table) {
     return !table.kind().isText() && table.kind() != Table.Kind.SCRATCH;
-  }
-
-  /** The patches on these layers, for those of the new rows where one pays. */
-  public RowCursor patchesFor(Table table, RowCursor rows) {
-    return new PatchingCursor(rows, reader(table), /* skipsWholeRows= */ true);
   }
 
   private int intervalOf(long key) {

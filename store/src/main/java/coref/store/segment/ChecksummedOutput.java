@@ -37,11 +37,16 @@ final class ChecksummedOutput {
   }
 
   void write(byte[] bytes) throws IOException {
-    if (bytes.length < BUFFER_BYTES) {
-      next().raw(bytes, 0, bytes.length);
+    write(bytes, bytes.length);
+  }
+
+  /** The array's first bytes. */
+  void write(byte[] bytes, int length) throws IOException {
+    if (length < BUFFER_BYTES) {
+      next().raw(bytes, 0, length);
     } else {
       flush();
-      pass(bytes);
+      pass(bytes, length);
     }
   }
 
@@ -52,13 +57,13 @@ final class ChecksummedOutput {
   }
 
   private void flush() throws IOException {
-    pass(buffer.toBytes());
+    pass(buffer.array(), buffer.size());
     buffer.clear();
   }
 
-  private void pass(byte[] bytes) throws IOException {
-    stream.write(bytes);
-    crc.update(bytes);
-    flushed += bytes.length;
+  private void pass(byte[] bytes, int length) throws IOException {
+    stream.write(bytes, 0, length);
+    crc.update(bytes, 0, length);
+    flushed += length;
   }
 }

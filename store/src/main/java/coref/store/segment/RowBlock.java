@@ -21,6 +21,9 @@ final class RowBlock implements LayerRow {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final VarHandle CHECKSUM =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final byte[] bytes;
   private final int start;
   private final int end;
@@ -65,8 +68,7 @@ final class RowBlock implements LayerRow {
 
   /** Whether a stored block is followed by its checksum. */
   static boolean isIntact(byte[] stored, int start, int end, int mask) {
-    return (crc(stored, start, end) ^ mask)
-        == ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+    return (crc(stored, start, end) ^ mask) == (int) CHECKSUM.get(stored, end);
   }
 
   static int crc(byte[] bytes, int start, int end) {

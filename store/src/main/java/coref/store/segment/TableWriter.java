@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import java.util.Arrays;
 import com.github.luben.zstd.ZstdCompressCtx;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ByteWriter;
@@ -110,13 +111,16 @@ final class TableWriter implements AutoCloseable {
   }
 
   private void seal() throws IOException {
-    byte[] bytes = block.toBytes();
-    block.clear();
-    waiting.add(new FullBlock(bytes, last));
-    waitingBytes += bytes.length;
-    if (!compressed || compressor != null || isLarge()) {
-      writeWaiting();
+    if (blocks > 0) {
+      write(block.array(), block.size(), last);
+    } else {
+      waiting.add(new FullBlock(block.toBytes(), last));
+      waitingBytes += block.size();
+      if (!compressed || isLarge()) {
+        writeWaiting();
+      }
     }
+    block.clear();
   }
 
   private boolean isLarge() {
@@ -137,15 +141,20 @@ final class TableWriter implements AutoCloseable {
       start = out.position();
     }
     for (FullBlock fullBlock : waiting) {
-      byte[] stored = compressed ? compressor.compress(fullBlock.bytes) : fullBlock.bytes;
-      int mask = Salt.mask(out.salt(), out.position());
-      out.write(stored);
-      out.next().fixed32(RowBlock.crc(stored, 0, stored.length) ^ mask);
-      index.fixed64(fullBlock.last).fixed32(stored.length + Integer.BYTES);
-      blocks++;
+      write(fullBlock.bytes, fullBlock.bytes.length, fullBlock.last);
     }
     waiting.clear();
     waitingBytes = 0;
+  }
+
+  private void write(byte[] rows, int length, long lastKey) throws IOException {
+    byte[] stored = compressed ? compressor.compress(Arrays.copyOf(rows, length)) : rows;
+    int storedLength = compressed ? stored.length : length;
+    int mask = Salt.mask(out.salt(), out.position());
+    out.write(stored, storedLength);
+    out.next().fixed32(RowBlock.crc(stored, 0, storedLength) ^ mask);
+    index.fixed64(lastKey).fixed32(storedLength + Integer.BYTES);
+    blocks++;
   }
 
   @Override

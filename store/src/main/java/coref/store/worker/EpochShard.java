@@ -29,6 +29,10 @@ final class EpochShard implements Shard {
   private final List<Layer> written;
   private final LayerStack beneath;
   private final MemTable[] buffers = new MemTable[Table.MAX_TABLES];
+
+  /** For some of the buffers' rows. A tombstone takes back the patch of a row that was replaced. */
+  private final MemTable[] patches = new MemTable[Table.MAX_TABLES];
+
   private final LayerStack.PointReader[] readers = new LayerStack.PointReader[Table.MAX_TABLES];
   private long cleared;
   private long tablesRead;
@@ -130,10 +134,28 @@ final class EpochShard implements Shard {
               + index()
               + ": send it to its shard");
     }
-    if (buffers[table.id()] == null) {
-      buffers[table.id()] = new MemTable(table);
+    add(buffers, table, key, row);
+    if (!published.isEmpty() && LayerStack.isPatched(table) && !isCleared(table)) {
+      addPatch(table, key, row);
     }
-    MemTable buffer = buffers[table.id()];
+  }
+
+  /** The reader mostly still has the old row, so this reads no file. */
+  private void addPatch(Table table, long key, byte[] row) {
+    tablesRead |= 1L << table.id();
+    byte[] patch = readerOf(table).patchFor(key, row);
+    if (patch != null) {
+      add(patches, table, key, patch);
+    } else if (patches[table.id()] != null && patches[table.id()].get(key) != null) {
+      add(patches, table, key, Layer.TOMBSTONE);
+    }
+  }
+
+  private void add(MemTable[] byTable, Table table, long key, byte[] row) {
+    if (byTable[table.id()] == null) {
+      byTable[table.id()] = new MemTable(table);
+    }
+    MemTable buffer = byTable[table.id()];
     long before = buffer.overheadBytes();
     buffer.put(key, row);
     budget.reserve(buffer.overheadBytes() - before + row.length);
@@ -147,6 +169,7 @@ final class EpochShard implements Shard {
   @Override
   public void clear(Table table) {
     buffers[table.id()] = null;
+    patches[table.id()] = null;
     cleared |= 1L << table.id();
   }
 
@@ -172,20 +195,25 @@ final class EpochShard implements Shard {
       return StageWrites.NONE;
     }
     try {
-      return StageWrites.of(this::writePatches, this::writeRows);
+      return StageWrites.of(bytesToPack(), this::writePatches, this::writeRows);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  private long bytesToPack() {
+    return Stream.of(patches, buffers)
+        .flatMap(Stream::of)
+        .filter(Objects::nonNull)
+        .mapToLong(MemTable::bytesInSegment)
+        .sum();
+  }
+
   private void writePatches(SegmentWriter writer) throws IOException {
-    for (MemTable buffer : buffers) {
-      if (buffer != null
-          && !published.isEmpty()
-          && LayerStack.isPatched(buffer.table())
-          && !isCleared(buffer.table())) {
-        tablesRead |= 1L << buffer.table().id();
-        writer.write(buffer.table(), beneath.patchesFor(buffer.table(), buffer.all()));
+    for (int id = 0; id < patches.length; id++) {
+      if (patches[id] != null) {
+        writer.write(patches[id].table(), patches[id].all(/* withTombstones= */ false));
+        patches[id] = null;
       }
     }
   }
@@ -195,7 +223,7 @@ final class EpochShard implements Shard {
     cleared = 0;
     for (int id = 0; id < buffers.length; id++) {
       if (buffers[id] != null) {
-        writer.write(buffers[id].table(), buffers[id].all());
+        writer.write(buffers[id].table(), buffers[id].all(/* withTombstones= */ true));
         buffers[id] = null;
       }
     }

@@ -29,6 +29,7 @@ final class MemTable {
   private final LongArrayList keys = new LongArrayList();
   private final RowChunks chunks = new RowChunks();
   private final LongArrayList rows = new LongArrayList();
+  private long rowBytes;
 
   /** Each key's place in the lists, kept only once they are out of order. */
   private Long2IntOpenHashMap positions;
@@ -49,10 +50,17 @@ final class MemTable {
     return (long) keys.size() * (LIST_BYTES + (positions == null ? 0 : INDEX_BYTES));
   }
 
+  /** A little more than it takes in a segment, with its keys, index and filter. */
+  long bytesInSegment() {
+    return rowBytes + rowBytes / 32 + 12L * keys.size() + 128;
+  }
+
   void put(long key, byte[] row) {
+    rowBytes += row.length;
     int place = positionOf(key);
     if (place >= 0) {
-      rows.set(place, store(row));
+      long replaced = rows.set(place, store(row));
+      rowBytes -= replaced == TOMBSTONE ? 0 : chunks.length(replaced);
       return;
     }
     if (positions == null && !isPastTheEnd(key)) {
@@ -126,7 +134,7 @@ final class MemTable {
     };
   }
 
-  RowCursor all() {
+  RowCursor all(boolean withTombstones) {
     int size = keys.size();
     long[] sorted = positions == null ? keys.elements() : keys.toLongArray();
     long[] locations = positions == null ? rows.elements() : rows.toLongArray();
@@ -138,7 +146,10 @@ final class MemTable {
 
       @Override
       public boolean next() {
-        return ++at < size;
+        do {
+          at++;
+        } while (at < size && !withTombstones && locations[at] == TOMBSTONE);
+        return at < size;
       }
 
       @Override
