@@ -24,44 +24,60 @@ public final class RowPatch {
   /** A shorter copy takes as much as its bytes. */
   private static final int MIN_COPY_BYTES = 4;
 
+  /** No better copy is looked for once one is this long. */
+  private static final int LONG_COPY_BYTES = 8;
+
   private static final int MAX_HASH_BITS = 20;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private RowPatch() {}
 
-  /** Greedy: it goes on in step if it can, and otherwise looks the next four bytes up. */
+  /**
+   * Greedy: it goes on in step if it can, and otherwise looks the next four bytes up. Only every
+   * other position is indexed, so a copy is also extended backwards.
+   */
   public static byte[] diff(byte[] before, byte[] after) {
     int bits =
-        Math.min(MAX_HASH_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(before.length | 1));
+        Math.min(MAX_HASH_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(before.length / 2 | 1));
     int[] places = new int[1 << bits];
-    for (int at = before.length - MIN_COPY_BYTES; at >= 0; at--) {
-      places[hash(before, at, bits)] = at;
+    int last = before.length - MIN_COPY_BYTES;
+    for (int at = last; at >= 0; at -= 2) {
+      places[hash(word(before, at), bits)] = at;
     }
-    ByteWriter out = new ByteWriter().varint(before.length).varint(after.length);
+    ByteWriter out = new ByteWriter(after.length / 2 + 24).varint(before.length).varint(after.length);
     int done = 0;
     int copiedTo = 0;
     for (int at = 0; at + MIN_COPY_BYTES <= after.length; ) {
+      int wanted = word(after, at);
       int inStep = copiedTo + at - done;
       int from = inStep;
-      int count = common(before, from, after, at);
-      for (int way = 0; way < 2; way++) {
-        int other = way == 0 ? copiedTo : places[hash(after, at, bits)];
-        int otherCount = other == from ? 0 : common(before, other, after, at);
+      // A copy in step needs no shift, and so pays from three bytes on.
+      boolean goesOn = inStep <= last && (word(before, inStep) ^ wanted) << Byte.SIZE == 0;
+      int count = goesOn ? common(before, inStep, after, at) : 0;
+      for (int way = 0; way < 2 && count < LONG_COPY_BYTES; way++) {
+        int other = way == 0 ? copiedTo : places[hash(wanted, bits)];
+        boolean matches = other != from && other <= last && word(before, other) == wanted;
+        int otherCount = matches ? common(before, other, after, at) : 0;
         if (otherCount > count + 1) {
           from = other;
           count = otherCount;
         }
       }
-      if (count < MIN_COPY_BYTES - (from == inStep ? 1 : 0)) {
+      if (count == 0) {
         at++;
         continue;
       }
+      int shift = from - inStep;
+      for (; at > done && from > 0 && before[from - 1] == after[at - 1]; count++) {
+        at--;
+        from--;
+      }
       out.varint(at - done).raw(after, done, at - done);
-      if (from == inStep) {
+      if (shift == 0) {
         out.varint(2L * count);
       } else {
-        out.varint(2L * count + 1).signed(from - inStep);
+        out.varint(2L * count + 1).signed(shift);
       }
       at += count;
       done = at;
@@ -73,14 +89,15 @@ public final class RowPatch {
     return out.toBytes();
   }
 
-  private static int hash(byte[] bytes, int at, int bits) {
-    return ((int) WORD.get(bytes, at) * 0x9E3779B1) >>> (Integer.SIZE - bits);
+  private static int word(byte[] bytes, int at) {
+    return (int) WORD.get(bytes, at);
+  }
+
+  private static int hash(int word, int bits) {
+    return (word * 0x9E3779B1) >>> (Integer.SIZE - bits);
   }
 
   private static int common(byte[] one, int from, byte[] other, int at) {
-    if (from >= one.length || one[from] != other[at]) {
-      return 0;
-    }
     int count = Arrays.mismatch(one, from, one.length, other, at, other.length);
     return count < 0 ? one.length - from : count;
   }
