@@ -469,6 +469,40 @@ final class ShardTest {
   }
 
   @Test
+  void aRowThatIsEditedAndThenReplacedInOneStageLosesItsPatch() throws IOException {
+    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
+    Table cleared = InferenceTables.of(0).entities();
+    long replaced = freshKey();
+    long deleted = freshKey();
+    byte[] last = row(10);
+    for (boolean edits : List.of(false, true)) {
+      epoch(
+          1,
+          unmerged,
+          shard -> {
+            for (Table table : List.of(PACKED, cleared)) {
+              for (long key : List.of(replaced, deleted)) {
+                shard.put(table, key, edits ? edited(shard.get(table, key)) : row(1000));
+              }
+            }
+            if (edits) {
+              shard.delete(PACKED, deleted);
+              shard.put(PACKED, replaced, last);
+              shard.clear(cleared);
+              shard.put(cleared, replaced, last);
+            }
+          });
+    }
+
+    try (ShardView view = local.environment.segments().open(manifest, SHARD)) {
+      for (Table table : List.of(PACKED, cleared)) {
+        expected.get(table).put(replaced, show(last));
+        requireScan(view, table, 0, Long.MAX_VALUE);
+      }
+    }
+  }
+
+  @Test
   void aHugeRowIsParsedInLittleMemoryAlsoOnceItHasBeenEdited() throws IOException {
     Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
     long key = freshKey();

@@ -1,10 +1,10 @@
 package coref.store.lsm;
 
-import coref.store.segment.LargeRowReader;
 import coref.dataflow.RowReader;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.HashedKey;
+import coref.store.segment.LargeRowReader;
 import coref.store.segment.Layer;
 import coref.store.segment.Layer.Seeker;
 import coref.store.segment.LayerRow;
@@ -187,7 +187,9 @@ public final class LayerStack implements RowReader {
         return null;
       }
       byte[] patch = RowPatch.diff(old.row, row);
-      return row.length - patch.length >= Math.max(steps * MIN_SAVING, row.length / 3) ? patch : null;
+      return row.length - patch.length >= Math.max(steps * MIN_SAVING, row.length / 3)
+          ? patch
+          : null;
     }
 
     /** Null if there is no row. */

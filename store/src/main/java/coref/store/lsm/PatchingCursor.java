@@ -1,8 +1,6 @@
 package coref.store.lsm;
 
-import coref.store.segment.LargeRowReader;
 import coref.store.segment.RowCursor;
-import coref.store.segment.RowPatch;
 
 /** The rows of a new segment, each as a patch on the layers beneath it where that pays. */
 final class PatchingCursor implements RowCursor {

@@ -6,7 +6,6 @@ import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.ChunkReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;

@@ -45,7 +45,8 @@ public final class RowPatch {
     for (int at = last; at >= 0; at -= 2) {
       places[hash(word(before, at), bits)] = at;
     }
-    ByteWriter out = new ByteWriter(after.length / 2 + 24).varint(before.length).varint(after.length);
+    ByteWriter out =
+        new ByteWriter(after.length / 2 + 24).varint(before.length).varint(after.length);
     int done = 0;
     int copiedTo = 0;
     for (int at = 0; at + MIN_COPY_BYTES <= after.length; ) {

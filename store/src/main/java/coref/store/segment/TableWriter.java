@@ -1,6 +1,5 @@
 package coref.store.segment;
 
-import java.util.Arrays;
 import com.github.luben.zstd.ZstdCompressCtx;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ByteWriter;
@@ -8,6 +7,7 @@ import coref.store.segment.SegmentBytes.Salt;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 

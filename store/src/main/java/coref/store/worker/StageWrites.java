@@ -21,7 +21,8 @@ public record StageWrites(byte[] bytes) implements Serializable {
   public static final StageWrites NONE = new StageWrites(new byte[0]);
 
   /** The patches are asked for first, so that each table's rows can be let go once written. */
-  static StageWrites of(long expectedBytes, SegmentContents patches, SegmentContents rows) throws IOException {
+  static StageWrites of(long expectedBytes, SegmentContents patches, SegmentContents rows)
+      throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream(Math.toIntExact(expectedBytes));
     SegmentWriter ofPatches = new SegmentWriter(out, false);
     patches.writeTo(ofPatches);
