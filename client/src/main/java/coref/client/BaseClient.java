@@ -41,6 +41,11 @@ public final class BaseClient implements Closeable {
   /** One part in so many is not waited for. Its survey hardly matters, and it catches up. */
   private static final int PARTS_PER_LATE_ONE = 50;
 
+  /** Hundreds of surveys tell enough of the others, so beyond these more may be late. */
+  private static final int MANY_PARTS = 100;
+
+  private static final int FURTHER_PARTS_PER_LATE_ONE = 10;
+
   private final CorefClient client;
   private final IngestClient ingest;
   private final int parts;
@@ -172,11 +177,15 @@ public final class BaseClient implements Closeable {
         deadline = System.nanoTime() + timeout;
       }
       if (!isEmpty(state)
-          || seen >= parts - parts / PARTS_PER_LATE_ONE
+          || seen >= parts - latePartsAllowed()
           || System.nanoTime() - deadline > 0) {
         return;
       }
     }
+  }
+
+  private int latePartsAllowed() {
+    return Math.max(parts / PARTS_PER_LATE_ONE, (parts - MANY_PARTS) / FURTHER_PARTS_PER_LATE_ONE);
   }
 
   private void pause() throws InterruptedException {

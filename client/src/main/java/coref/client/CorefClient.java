@@ -53,6 +53,11 @@ public final class CorefClient {
     return new CorefClient(sender.pinnedTo(url));
   }
 
+  /** Prefers this one of its gateways, as long as that works and is no busier than the others. */
+  public void setNearest(URI url) {
+    sender.setNearest(url);
+  }
+
   /** Text as one segment of a path, or as the value of a parameter. */
   public static String encode(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");

@@ -20,9 +20,15 @@ final class GatewayBalancer {
   private final List<URI> leastRecentFirst;
   private final Map<URI, Integer> inFlight = new HashMap<>();
   private final Map<URI, Long> failedAt = new HashMap<>();
+  private URI nearest;
 
   GatewayBalancer(List<URI> urls) {
     leastRecentFirst = new ArrayList<>(urls);
+  }
+
+  /** This one is chosen whenever no other has fewer requests under way. */
+  synchronized void setNearest(URI url) {
+    nearest = url;
   }
 
   synchronized List<URI> all() {
@@ -38,7 +44,7 @@ final class GatewayBalancer {
             .thenComparing(failedAt::containsKey);
     URI chosen =
         Collections.min(
-            leastRecentFirst, healthyFirst.thenComparing(url -> inFlight.getOrDefault(url, 0)));
+            leastRecentFirst, healthyFirst.thenComparing(url -> inFlight.getOrDefault(url, 0)).thenComparing(url -> !url.equals(nearest)));
     leastRecentFirst.remove(chosen);
     leastRecentFirst.add(chosen);
     inFlight.merge(chosen, 1, Integer::sum);

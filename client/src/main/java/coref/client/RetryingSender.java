@@ -90,6 +90,10 @@ final class RetryingSender {
     return new RetryingSender(http, List.of(url), token, Duration.ZERO, notice -> {});
   }
 
+  void setNearest(URI url) {
+    gateways.setNearest(checked(url));
+  }
+
   /** Returns a success. */
   HttpResponse<byte[]> send(String path, HttpRequest.Builder request, ResponseReceiver receiver)
       throws IOException, InterruptedException {

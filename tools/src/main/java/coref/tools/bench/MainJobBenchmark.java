@@ -182,7 +182,13 @@ public final class MainJobBenchmark {
   /** The mentions are made as they are read, so only their sort needs the disk. */
   private void sendAsBase(long from, long to) throws IOException, InterruptedException {
 
-    IngestClient ingest = new IngestClient(client, parallel, settings.part.count());
+    ServiceUnderTest share = service.shareOf(settings.part);
+    CorefClient sender = share.client();
+    if (settings.part.count() == service.urls().size()) {
+      // Each client is likely to run on its first node, so its lines need not cross the network.
+      sender.setNearest(share.urls().get(0));
+    }
+    IngestClient ingest = new IngestClient(sender, parallel, settings.part.count());
     try (BaseClient base =
         new BaseClient(client, ingest, settings.part.index(), settings.part.count(), log)) {
       base.read(
