@@ -44,7 +44,10 @@ final class GatewayBalancer {
             .thenComparing(failedAt::containsKey);
     URI chosen =
         Collections.min(
-            leastRecentFirst, healthyFirst.thenComparing(url -> inFlight.getOrDefault(url, 0)).thenComparing(url -> !url.equals(nearest)));
+            leastRecentFirst,
+            healthyFirst
+                .thenComparing(url -> inFlight.getOrDefault(url, 0))
+                .thenComparing(url -> !url.equals(nearest)));
     leastRecentFirst.remove(chosen);
     leastRecentFirst.add(chosen);
     inFlight.merge(chosen, 1, Integer::sum);

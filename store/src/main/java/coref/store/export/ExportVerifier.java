@@ -29,7 +29,8 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
   }
 
   /** Written last into a share's folder, by each slice. */
-  private record CompletionMarker(SnapshotClaim claim, int part, int parts, int share) {}
+  private record CompletionMarker(
+      SnapshotClaim claim, int part, int parts, int share, long plainBytes) {}
 
   /** Verifies an export, or all the slices of one, and returns what it rightly claims. */
   public SnapshotClaim verify(List<Path> folders) throws IOException {
@@ -133,7 +134,8 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
     }
     for (int share = 0; share < shares.size(); share++) {
       CompletionMarker marker =
-          new CompletionMarker(header.claim(), header.part(), header.parts(), share);
+          new CompletionMarker(
+              header.claim(), header.part(), header.parts(), share, members.plainBytes(share));
       ExportFolder.JSON.writeValue(shares.get(share).resolve(name + ".json").toFile(), marker);
     }
   }
@@ -152,8 +154,9 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
     List<Path> files =
         receipts.stream().map(r -> folder.resolve("from-" + r.part + ".members")).toList();
     try (VerifierWorkspace workspace = workspace()) {
+      long bytes = receipts.stream().mapToLong(CompletionMarker::plainBytes).sum();
       ScoreCheck scoreCheck =
-          new ScoreCheck(share.model(claim), workspace, workspace.buckets(files));
+          new ScoreCheck(share.model(claim), workspace, workspace.buckets(bytes));
       workspace.run(
           files.size(),
           i ->

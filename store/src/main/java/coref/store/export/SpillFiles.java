@@ -26,6 +26,7 @@ public final class SpillFiles {
 
   private final IntFunction<Path> files;
   private final ByteWriter[] buffers;
+  private final long[] plainBytes;
   private final int bufferBytes;
   private final boolean compressed;
 
@@ -42,6 +43,7 @@ public final class SpillFiles {
     this.files = files;
     this.compressed = compressed;
     this.buffers = new ByteWriter[buckets];
+    this.plainBytes = new long[buckets];
     this.bufferBytes = (int) Math.min(256 << 10, Math.max(4 << 10, bufferedBytes / buckets));
     Arrays.setAll(buffers, bucket -> new ByteWriter());
   }
@@ -64,9 +66,15 @@ public final class SpillFiles {
     }
   }
 
+  /** The size of a finished bucket's records, before any compression. */
+  long plainBytes(int bucket) {
+    return plainBytes[bucket];
+  }
+
   private void flush(int bucket) {
     ByteWriter buffer = buffers[bucket];
     byte[] plain = buffer.toBytes();
+    plainBytes[bucket] += plain.length;
     byte[] records =
         (compressed
                 ? WireCompression.write(plain, buffer.clear())

@@ -17,6 +17,12 @@ final class VerifierWorkspace implements AutoCloseable {
   /** How much larger than its text a mention may be in the heap, as a summary. */
   private static final int EXPANSION = 16;
 
+  /** The objects of so small a bucket seldom outlive a collection. */
+  private static final int SMALL_BUCKET_BYTES = 512 << 10;
+
+  /** More would be written in too small pieces. */
+  private static final int MAX_SMALL_BUCKETS = 256;
+
   /** One of several jobs, by its number. */
   interface IndexedTask {
     void run(int index) throws IOException;
@@ -38,7 +44,12 @@ final class VerifierWorkspace implements AutoCloseable {
     for (Path file : files) {
       bytes += Files.size(file);
     }
-    return Math.toIntExact(bytes / bucketBytes + 1);
+    return buckets(bytes);
+  }
+
+  int buckets(long bytes) {
+    long small = Math.min(MAX_SMALL_BUCKETS, bytes / SMALL_BUCKET_BYTES);
+    return Math.toIntExact(Math.max(small, bytes / bucketBytes) + 1);
   }
 
   Path file(String kind, int bucket) {
