@@ -8,6 +8,7 @@ import coref.config.NodeConfig;
 import coref.node.restart.ClusterState.Node;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -81,7 +82,7 @@ public final class RollingRestart {
           "With only three nodes, ingest and epochs wait while each restarts. Queries go on.");
     }
     for (Node node : state.nodes()) {
-      Optional<String> obstacle = cluster.obstacleToRestart(node);
+      Optional<String> obstacle = obstacleToRestart(node);
       if (obstacle.isPresent()) {
         throw stopped(node.id() + " could not start again: " + obstacle.get());
       }
@@ -92,6 +93,19 @@ public final class RollingRestart {
       left.removeAll(restarted);
     }
     return restarted.size();
+  }
+
+  /** Asks again if the answer is lost. */
+  private Optional<String> obstacleToRestart(Node node) throws IOException, InterruptedException {
+    List<String> obstacles = new ArrayList<>();
+    await(
+        () -> {
+          cluster.obstacleToRestart(node).ifPresent(obstacles::add);
+          return List.of();
+        },
+        1,
+        FIRST_TIMEOUT);
+    return obstacles.stream().findFirst();
   }
 
   /** The leaders come last, so that each post changes hands only once. */

@@ -104,7 +104,8 @@ class RollingRestartTest {
     }
 
     @Override
-    public Optional<String> obstacleToRestart(Node node) {
+    public Optional<String> obstacleToRestart(Node node) throws IOException {
+      loseSome();
       return Optional.of("A bad setting.").filter(it -> node.id().equals(misconfigured));
     }
 
