@@ -20,17 +20,24 @@ Of that, 0.6 s were the first stage, 0.6 the last, and 0.7 lay outside any stage
 ## What changed
 
 - **Old probes are taken up in proportion.** Beside a settled snapshot, a shard takes 8, and one more for each of its new mentions. All shards together take at least 2,048. So a day still takes all, and a feed spreads that day's over about a dozen epochs.
-- **A small epoch yields to its feed.** After one round it looks at the log. If 50 mentions wait, its probes go to the next epoch, whose first round runs anyway. A feed's last epoch searches to the end, and so does a lone request's.
-  Like a day's, such a snapshot counts as settled. Otherwise nobody who waits for one would get it beside a feed.
+  Those are settled, as the day's snapshot was with the same probes left. Each searches as far for its own mentions as before, and its expansions take up no further old probes.
 - **Few tasks read the log.** Each entry had gone to another task, which asked ZooKeeper twice and connected to a bookie. Now a task takes eight entries or 500 mentions, and the readers are always the first shards.
 - **Tasks are assigned in about linear time.** `TaskAssigner` searched the whole cluster from every node that could not hand a shard on. No test had shown that, since it needs many nodes of uneven speed.
 - **Less for each task.** A shard without mail gets none. A node no longer sorts all its tasks before each. A lone file is written without a new thread, and a stack's changes are found without hashing its entries.
+
+## What lost: yielding to the feed
+
+A small epoch looked at the log after one round. If 50 mentions waited, it left its probes to the next epoch, whose first round runs anyway. That saves at least five stages, or 0.3 to 0.7 s in the epochs above.
+It cost no accuracy: with 18,000 mentions fed to 200,000, F1 was the same to four digits as when each batch was awaited, on an ordinary and a skewed corpus.
+
+But its snapshots said `settled` with work left on their own mentions, which a second reader caught. If they say otherwise, `ingest --wait` needs a thorough epoch every so often, and those then decide the p99.
+So we removed it. The commit is "Let a small epoch yield to its feed, and take up old probes in proportion".
 
 ## Not built
 
 | | why not |
 | --- | --- |
-| Leave expansions to the next epoch too | New mentions reset their count, so an entity that comes together again would be expanded in every epoch of a feed |
+| Leave expansions to the next epoch | New mentions reset their count, so an entity that comes together again would be expanded in every epoch of a feed |
 | Run a day's probes once the service is idle | Entities would change after a settled snapshot, with no new evidence and the idle search off |
 | Send workers only the changes of their stacks | With `bench/grid 500 4` and 120 entries a shard, a whole view takes 20 to 30 ms of the distributor's CPU, and 0.6 ms of a worker's |
 | Begin the next epoch while this one is written | Promise 5 needs the cut to follow the publish |

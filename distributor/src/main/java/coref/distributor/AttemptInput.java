@@ -81,8 +81,7 @@ final class AttemptInput {
     }
     return expectedCorpus > 0 && draft.isAtFirstPass()
         ? new PassKind.LoadStart(expectedCorpus)
-        : FeedWatch.kindOfPass(
-            environment.storage().log(), cut, mentions, base.sharding().shards());
+        : PassKind.ORDINARY;
   }
 
   MentionInput mentionsOf(PassScope scope) {

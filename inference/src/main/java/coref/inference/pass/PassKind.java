@@ -2,7 +2,6 @@ package coref.inference.pass;
 
 import coref.inference.context.RecoveryPass;
 import coref.inference.stages.fitting.BaseSurvey;
-import java.util.function.BooleanSupplier;
 
 /**
  * How a pass differs from the ordinary one, which takes any mentions and does all optional work.
@@ -13,13 +12,6 @@ public sealed interface PassKind {
   PassKind RESTORED = new Restored();
 
   record Ordinary() implements PassKind {}
-
-  /**
-   * The only pass of an epoch with few mentions.
-   *
-   * @param feedWaits whether a feed has meanwhile sent the mentions of a further epoch
-   */
-  record Small(BooleanSupplier feedWaits) implements PassKind {}
 
   /**
    * Begins a load by fitting a model. What is stored must be little enough to rescore in one epoch.

@@ -83,11 +83,6 @@ public record PassSpec(
     return kind instanceof PassKind.ByName;
   }
 
-  /** Whether it is {@link PassKind.Small}, and by now keeps a feed waiting. */
-  public boolean feedWaits() {
-    return kind instanceof PassKind.Small small && small.feedWaits().getAsBoolean();
-  }
-
   public boolean isRecovery() {
     return kind instanceof PassKind.Recovery;
   }

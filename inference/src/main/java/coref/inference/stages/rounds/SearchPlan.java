@@ -1,7 +1,6 @@
 package coref.inference.stages.rounds;
 
 import coref.inference.schema.ResolutionState.Slice;
-import java.util.function.BooleanSupplier;
 
 /**
  * How much one pass searches. See journal/small-epochs.md.
@@ -9,29 +8,22 @@ import java.util.function.BooleanSupplier;
  * @param review which entities to review, or null
  * @param resumes false to leave all of the search that was carried over to a later pass
  * @param maxCarriedProbes how many of the probes that were carried over a shard takes up at a time
- * @param feedWaits whether a further epoch is due at once. The search then ends after one round,
- *     and that epoch's first round does the work of this one's second
  */
-public record SearchPlan(
-    StoppingRule rule,
-    Slice review,
-    boolean resumes,
-    long maxCarriedProbes,
-    BooleanSupplier feedWaits) {
+public record SearchPlan(StoppingRule rule, Slice review, boolean resumes, long maxCarriedProbes) {
   /** A probe costs a few milliseconds, and a day leaves over a hundred on each shard. */
   private static final int PROBES_PER_SHARD = 8;
 
-  /** In all shards together. That is more than a small epoch leaves to the next. */
+  /** In all shards together, so that a small service takes up all at once. */
   private static final int MIN_PROBES = 2048;
 
   /** For a pass that takes up all that was carried over, or none of it. */
-  public static SearchPlan unhurried(StoppingRule rule, Slice review, boolean resumes) {
-    return new SearchPlan(rule, review, resumes, Long.MAX_VALUE, () -> false);
+  public static SearchPlan unbounded(StoppingRule rule, Slice review, boolean resumes) {
+    return new SearchPlan(rule, review, resumes, Long.MAX_VALUE);
   }
 
   /** For so many new mentions beside a settled snapshot, whose probes may wait further. */
-  public static SearchPlan inProportion(long mentions, int shards, BooleanSupplier feedWaits) {
+  public static SearchPlan inProportion(long mentions, int shards) {
     long probes = Math.max(PROBES_PER_SHARD, MIN_PROBES / shards) + mentions / shards;
-    return new SearchPlan(StoppingRule.afterAttaching(mentions), null, true, probes, feedWaits);
+    return new SearchPlan(StoppingRule.afterAttaching(mentions), null, true, probes);
   }
 }

@@ -160,23 +160,6 @@ final class MentionAttacherTest {
   }
 
   @Test
-  void anEpochThatKeepsAFeedWaitingLeavesItsSecondRoundToTheNext() {
-    resolver.resolve(send(people.mentions("m", 12_000, 12_000)));
-    MentionInput first = send(people.mentions("first", 4900, 12_000));
-
-    assertThat(resolver.advance(PassSpec.of(first, new PassKind.Small(() -> true))).settled())
-        .isTrue();
-    assertThat(resolver.totals().get(CounterNames.POSTPONED)).isPositive();
-    assertThat(carriedProbes()).isPositive();
-    InvariantChecker.of(resolver, corpus);
-
-    MentionInput last = send(people.mentions("last", 10, 12_000));
-    resolver.advance(PassSpec.of(last, new PassKind.Small(() -> false)));
-    assertThat(carriedProbes()).isZero();
-    InvariantChecker.of(resolver, corpus);
-  }
-
-  @Test
   void smallEpochsShareTheProbesThatADayHasLeft() {
     resolver.resolve(send(people.mentions("m", 12_000, 12_000)));
     byte[] probe = new ByteWriter().longs(new long[] {1}).toBytes();
