@@ -73,6 +73,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Loading a base in one epoch](bulk-load.md), and [sorted by name](a-sorted-base.md)
 - [Where a first load's time goes, and clients that keep in step](clients-in-step.md)
 - [A base of 1,000 parts](a-base-of-1000-parts.md)
+- [A hot name in the query index, and fewer bytes for a load](a-faster-load.md)
 - [A cheaper refit, and dense nodes](a-cheaper-refit.md)
 - [Epochs that cannot succeed](epochs-that-cannot-succeed.md) *(partly overtaken)*
 - [A failed epoch was repeated unchanged for ever: memory budgets and the quarantine](quarantine.md)
