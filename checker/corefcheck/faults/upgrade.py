@@ -9,6 +9,7 @@ from .outages import kill_together
 def upgrade_under_kills(injector):
     cluster, workload = injector.cluster, injector.workload
     injector.expect_progress(cluster.nodes, epochs=6)
+    old_format = injector.read("/v1/status").get("format")
     # Only the version that wrote a snapshot can recompute its score.
     with workload.without_exports():
         kill_together(cluster.nodes)
@@ -16,7 +17,11 @@ def upgrade_under_kills(injector):
         with injector.fault(cluster.nodes, what="upgraded"):
             cluster.upgrade()
             injector.record.add("upgrade", end=injector.record.now())
-            _await_conversion(injector, 0)
+            injector.expect(
+                "the conversion begins, unless the format is the same",
+                lambda: cluster.rebuilds() > 0 or cluster.status().get("format", "") == old_format,
+            )
+            time.sleep(injector.rng.uniform(0, 2))
         with injector.fault(cluster.nodes, what="distributor killed"):
             rebuilds = cluster.rebuilds()
             for node in cluster.nodes:
@@ -32,7 +37,7 @@ def upgrade_under_kills(injector):
     workload.read_changes_since(injector.rng, before)
 
 
-def _await_conversion(injector, rebuilds, published=float("inf")):
+def _await_conversion(injector, rebuilds, published):
     """Returns a little after an attempt at it has begun, or once it is surely over."""
     injector.expect(
         "the conversion begins",
