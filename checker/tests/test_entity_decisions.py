@@ -65,3 +65,7 @@ class EntityDecisions(AnalysisTest):
         start = self.record["decide"]["start"] - 0.1
         self.record.events["fault"] = {"event": "fault", "kind": "", "start": start, "end": 99, "under_three": ["n1"]}
         self.noticed_by(durable.fewer_than_three_acknowledge_nothing)
+
+    def test_one_that_names_an_erased_mention(self):
+        self.record.read("a in 5", "mention", 5, status=410, id="a")
+        self.noticed_by(entity_decisions.entity_decisions_name_no_erased_mention)

@@ -26,6 +26,10 @@ def each_entity_decision_is_as_it_was_last_ruled(history: History) -> Iterator[V
             if decision["status"] != "held" or not least <= decision["bound"] <= most:
                 detail = f"epoch {epoch} has {decision}, which has to hold with {least} to {most} mentions"
                 yield Violation("decisions", detail, event)
+
+
+def entity_decisions_name_no_erased_mention(history: History) -> Iterator[Violation]:
+    for epoch, _, decision, event in _views(history):
         if decision and any(history.is_erased(mention_id, epoch) for mention_id in decision["apart"]):
             yield Violation("erasure", f"epoch {epoch} names an erased mention in {decision}", event)
 
@@ -80,4 +84,8 @@ def _key(decision: dict) -> Key:
     return decision["kind"], decision["as_of"], *sorted(decision["entities"])
 
 
-CHECKS = [each_entity_decision_is_as_it_was_last_ruled, snapshots_obey_their_entity_decisions]
+CHECKS = [
+    each_entity_decision_is_as_it_was_last_ruled,
+    entity_decisions_name_no_erased_mention,
+    snapshots_obey_their_entity_decisions,
+]
