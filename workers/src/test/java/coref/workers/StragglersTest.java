@@ -62,6 +62,21 @@ class StragglersTest {
   }
 
   @Test
+  void aNodeThatWaitsForAStalledOneToTakeItsMailIsNotSlow() {
+    cluster.nodes.forEach(node -> node.heapBytes = 0);
+    Node light = cluster.nodes.get(1);
+    light.taskNanos = Duration.ofMillis(10).toNanos();
+    light.slowness = 30;
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      // All others have finished by then, and the light node has one task left.
+      cluster.network.after(
+          Duration.ofSeconds(1), () -> cluster.nodes.get(2).process.pause(Duration.ofSeconds(2)));
+      attempt.run(new Scatter(0, 50, 16, true, false));
+    }
+    assertThat(engine.slow()).isEmpty();
+  }
+
+  @Test
   void briefStallsOfOneNodeAfterAnotherDoNotLeaveThemAllOut() {
     cluster = new SimulatedCluster(1, 40, 160, folder);
     engine = cluster.elect();

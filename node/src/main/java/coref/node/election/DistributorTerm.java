@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import coref.config.NodeConfig;
 import coref.coordination.placement.PlacementController;
 import coref.coordination.process.DiskProbe;
+import coref.coordination.process.StallMeter;
 import coref.coordination.process.ThreadPriority;
 import coref.coordination.zookeeper.ClusterMembers;
 import coref.coordination.zookeeper.MembershipCache;
@@ -50,6 +51,7 @@ final class DistributorTerm {
   private final EpochPointer pointer;
   private final ResignationPolicy policy;
   private final ReplicaLeader replicas;
+  private final StallMeter stalls = StallMeter.start();
   private boolean hasPublished;
 
   /**
@@ -158,12 +160,17 @@ final class DistributorTerm {
             epochs.sinceProgress(),
             epochs.status().failuresInARow(),
             engine.hasSharedFault(),
-            DiskProbe.isFull(Path.of(node.dir())));
+            DiskProbe.isFull(Path.of(node.dir())))
+.or(() -> policy.reasonToMakeWay(stalls.stalled(), isInEpoch()));
     if (reason.isPresent()) {
       LOG.warn(reason.get());
       endTrial();
     }
     return reason.isPresent();
+  }
+
+  private boolean isInEpoch() {
+    return epochs.status().backlog() > 0 || engine.stage() != null;
   }
 
   /** Or else the successor would blame the mentions on trial for this distributor's end. */

@@ -22,9 +22,14 @@ final class ResignationPolicy {
   /** From a snapshot's retirement until the bookies have given back its space. */
   private static final Duration GC_DELAY = Duration.ofMinutes(5);
 
+  /** About what a change of distributor costs, apart from the epoch under way. */
+  private static final Duration HANDOVER = Duration.ofSeconds(3);
+
   private final Duration retention;
   private final LongSupplier nanoTime;
   private volatile boolean predecessorFailed;
+  private volatile boolean hasBuilt;
+  private volatile long epochBeganAt;
   private long healthyAt;
   private boolean sharedFault;
 
@@ -64,6 +69,23 @@ final class ResignationPolicy {
 
   void onEpochBuilt() {
     predecessorFailed = false;
+    epochBeganAt = nanoTime.getAsLong();
+    hasBuilt = true;
+  }
+
+  /**
+   * Every stage waits for the distributor, so one whose node keeps stalling leaves once that has
+   * cost more than beginning the epoch again would. It first builds one epoch, since the other nodes
+   * may be no better. See journal/a-day-under-faults.md.
+   */
+  Optional<String> reasonToMakeWay(Duration stalled, boolean inEpoch) {
+    if (!inEpoch) {
+      epochBeganAt = nanoTime.getAsLong();
+    }
+    Duration worked = Duration.ofNanos(nanoTime.getAsLong() - epochBeganAt).minus(stalled);
+    return hasBuilt && stalled.compareTo(HANDOVER) > 0 && stalled.compareTo(worked) > 0
+        ? Optional.of("This node keeps stalling, which has cost " + stalled.toSeconds() + " s")
+        : Optional.empty();
   }
 
   /**

@@ -119,6 +119,7 @@ public final class VoterMain {
         Executors.newScheduledThreadPool(5, ThreadUtils.newGenericThreadFactory("voter-checks"));
     repeat(chores, new EnsembleReconfigurer(node, peer)::step, Duration.ofSeconds(2));
     repeat(chores, new LeaderConnectivityCheck(node, peer)::step, LeaderConnectivityCheck.INTERVAL);
+    repeat(chores, new LeaderStallCheck(peer)::step, Duration.ofSeconds(1));
     repeat(chores, new TreeDivergenceCheck(node, peer, folder)::step, Duration.ofSeconds(2));
     repeat(chores, register::reloadIfChanged, Duration.ofSeconds(1));
     repeat(chores, this::exitIfOutdated, Duration.ofSeconds(2));

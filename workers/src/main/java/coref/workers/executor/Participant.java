@@ -47,6 +47,7 @@ final class Participant {
   private Lender lender;
   private Borrower borrower;
   private long cpuAtStart;
+  private CompletableFuture<Outcome> tasks = completedFuture(new Outcome());
 
   Participant(
       Peers peers,
@@ -95,6 +96,7 @@ final class Participant {
       case PROGRESS -> {
         Outcome soFar = new Outcome();
         soFar.lastNodeCpuNanos = machine.processCpuNanos() - cpuAtStart;
+        soFar.nodesRun = tasks.isDone() ? 1 : 0;
         yield completedFuture(soFar);
       }
       case ROW_END -> {
@@ -158,7 +160,8 @@ final class Participant {
               next.forecast(task.taskNanos, busy.size());
               return task;
             });
-    CompletableFuture<Outcome> ran = lender.run(busy);
+    tasks = lender.run(busy);
+    CompletableFuture<Outcome> ran = tasks;
     if (waitsForStorage) {
       Lender current = lender;
       machine.mailThread().execute(() -> current.overlap(busy));

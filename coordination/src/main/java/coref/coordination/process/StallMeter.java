@@ -1,0 +1,59 @@
+package coref.coordination.process;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Measures for how long this process has lately been kept from running, by how late a sleeping
+ * thread wakes. A busy core wakes it nearly on time. A machine that is throttled or swapping does
+ * not.
+ */
+public final class StallMeter {
+  public static final Duration TICK = Duration.ofMillis(100);
+
+  private static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(200);
+
+  /** One long pause says nothing about the time after it. */
+  private static final long MAX_STALL_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A tick on time makes up for this much. So stalls add up only if they take most of the time. */
+  private static final long RECOVERY_NANOS = 2 * TICK.toNanos();
+
+  private final LongSupplier nanoTime;
+  private long tickedAt;
+  private volatile long stalledNanos;
+
+  public StallMeter(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+    tickedAt = nanoTime.getAsLong();
+  }
+
+  /** Its clock stands still during garbage collections, which another node would have as well. */
+  public static StallMeter start() {
+    List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
+    LongSupplier collectingMillis =
+        () -> collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+    StallMeter meter =
+        new StallMeter(() -> System.nanoTime() - MILLISECONDS.toNanos(collectingMillis.getAsLong()));
+    Watchdog.repeat("stall-meter", TICK, meter::tick);
+    return meter;
+  }
+
+  public void tick() {
+    long now = nanoTime.getAsLong();
+    long late = now - tickedAt - TICK.toNanos();
+    tickedAt = now;
+    long change = late > MIN_STALL_NANOS ? Math.min(late, MAX_STALL_NANOS) : -RECOVERY_NANOS;
+    long stalled = Math.max(0, stalledNanos + change);
+    stalledNanos = stalled;
+  }
+
+  public Duration stalled() {
+    return Duration.ofNanos(stalledNanos);
+  }
+}
