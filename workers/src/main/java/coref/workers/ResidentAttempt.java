@@ -124,7 +124,9 @@ final class ResidentAttempt implements EpochWorkers {
     if (!stage.waitsForStorage()) {
       registry.speeds.record(outcome.times, runnerOf);
     }
-    stragglers.afterStage(view, outcome).ifPresent(this::removeAsSlow);
+    // A task ends a warm-up, so a node that still asks to be spared is stalling.
+    List<PeerAddress> stalling = view.nodes.stream().filter(registry::asksToBeSpared).toList();
+    stragglers.afterStage(view, outcome, scheduler.since(began).toNanos(), stalling).ifPresent(this::removeAsSlow);
     return outcome.counters();
   }
 

@@ -242,14 +242,14 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   /** The nodes that get no shard that another holder can run. */
   private Set<PeerAddress> slowOrCold(Collection<PeerAddress> nodes) {
     // A few warm workers would take as long for twice their share as the cold ones for theirs.
-    boolean fewAreCold = 2 * nodes.stream().filter(registry::isCold).count() <= nodes.size();
+    boolean fewAsk = 2 * nodes.stream().filter(registry::asksToBeSpared).count() <= nodes.size();
     double maxCost = nodes.size() > settings.directNodes() ? MAX_COST_OF_RELAY : Double.MAX_VALUE;
     return nodes.stream()
         .filter(
             node ->
                 registry.drops.isSlow(node)
                     || registry.speeds.cost(registry.nameOf(node)) >= maxCost
-                    || (fewAreCold && registry.isCold(node)))
+                    || (fewAsk && registry.asksToBeSpared(node)))
         .collect(Collectors.toSet());
   }
 

@@ -8,6 +8,7 @@ import coref.workers.protocol.Outcome;
 import coref.workers.protocol.View;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -47,16 +48,27 @@ final class StragglerPolicy {
     return movesLeft > 0 ? NANOSECONDS.toMillis(moveNanos()) : 0;
   }
 
-  /** Takes the outcome of a stage, and names a node that should leave. */
-  Optional<PeerAddress> afterStage(View view, Outcome stage) {
+  /**
+   * Takes the outcome of a stage, and names a node that should leave.
+   *
+   * @param stalling the nodes that say so themselves. Short tasks seldom show it, since most stalls
+   *     fall between them
+   */
+  Optional<PeerAddress> afterStage(View view, Outcome stage, long stageNanos, List<PeerAddress> stalling) {
     replayNanos += stage.taskNanos / view.shards();
     long others = (stage.nodeNanos - stage.lastNodeNanos) / Math.max(1, stage.nodesRun - 1);
+    if (stalling.size() == 1) {
+      return charge(stalling.get(0), Math.max(0, stageNanos - others));
+    }
     if (stage.nodesRun < 2
         || stage.lastNodeNanos <= SLOW_FACTOR * Math.max(others, stage.lastNodeCpuNanos)) {
       return Optional.empty();
     }
-    PeerAddress node = view.nodes.get(stage.lastNode);
-    long delay = delays.merge(node, stage.lastNodeNanos - others, Long::sum);
+    return charge(view.nodes.get(stage.lastNode), stage.lastNodeNanos - others);
+  }
+
+  private Optional<PeerAddress> charge(PeerAddress node, long nanos) {
+    long delay = delays.merge(node, nanos, Long::sum);
     return movesLeft > 0 && delay > moveNanos() ? Optional.of(node) : Optional.empty();
   }
 

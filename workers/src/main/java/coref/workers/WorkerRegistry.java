@@ -126,9 +126,9 @@ final class WorkerRegistry {
     return reply != null && reply.version().equals(version);
   }
 
-  synchronized boolean isCold(PeerAddress node) {
+  synchronized boolean asksToBeSpared(PeerAddress node) {
     Heartbeat.Reply reply = entry(node).reply;
-    return reply != null && reply.cold();
+    return reply != null && reply.asksToBeSpared();
   }
 
   synchronized boolean wasProbed(PeerAddress node) {

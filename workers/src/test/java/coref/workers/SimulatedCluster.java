@@ -239,7 +239,7 @@ final class SimulatedCluster {
     }
 
     @Override
-    public boolean isCold() {
+    public boolean asksToBeSpared() {
       return cold;
     }
 

@@ -77,6 +77,20 @@ class StragglersTest {
   }
 
   @Test
+  void aNodeThatSaysThatItStallsLeavesOnceThatHasCostEnough() {
+    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofMillis(1).toNanos());
+    Node stalling = cluster.nodes.get(3);
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      stalling.cold = true;
+      for (int number = 0; number < 12; number++) {
+        stalling.process.pause(Duration.ofMillis(450));
+        attempt.run(new Scatter(number, 5, 16, true, false));
+      }
+    }
+    assertThat(engine.slow()).containsExactly("n3");
+  }
+
+  @Test
   void briefStallsOfOneNodeAfterAnotherDoNotLeaveThemAllOut() {
     cluster = new SimulatedCluster(1, 40, 160, folder);
     engine = cluster.elect();

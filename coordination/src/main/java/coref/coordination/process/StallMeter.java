@@ -24,6 +24,9 @@ public final class StallMeter {
   /** A tick on time makes up for this much. So stalls add up only if they take most of the time. */
   private static final long RECOVERY_NANOS = 2 * TICK.toNanos();
 
+  /** It also keeps only this share, so that even hours of stalls are forgotten within seconds. */
+  private static final double KEPT = 0.95;
+
   private final LongSupplier nanoTime;
   private long tickedAt;
   private volatile long stalledNanos;
@@ -48,9 +51,11 @@ public final class StallMeter {
     long now = nanoTime.getAsLong();
     long late = now - tickedAt - TICK.toNanos();
     tickedAt = now;
-    long change = late > MIN_STALL_NANOS ? Math.min(late, MAX_STALL_NANOS) : -RECOVERY_NANOS;
-    long stalled = Math.max(0, stalledNanos + change);
-    stalledNanos = stalled;
+    long before = stalledNanos;
+    stalledNanos =
+        late > MIN_STALL_NANOS
+            ? before + Math.min(late, MAX_STALL_NANOS)
+            : Math.max(0, (long) (before * KEPT) - RECOVERY_NANOS);
   }
 
   public Duration stalled() {

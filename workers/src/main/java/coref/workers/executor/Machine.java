@@ -44,8 +44,8 @@ public interface Machine {
   /** A figure that changes whenever a task or the mail thread gets anywhere. */
   long progress();
 
-  /** Whether it is still warming up, and would rather get no shards. */
-  default boolean isCold() {
+  /** Whether it is still warming up or keeps stalling, and would rather get no shards. */
+  default boolean asksToBeSpared() {
     return false;
   }
 }

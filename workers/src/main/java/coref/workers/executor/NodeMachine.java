@@ -12,6 +12,8 @@ import coref.store.worker.TaskEnvironment;
 import coref.workers.warmup.WorkerWarmup;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import coref.coordination.process.StallMeter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,9 @@ final class NodeMachine implements Machine {
   private static final OperatingSystemMXBean OS =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
+  private static final Duration MAX_STALLED = Duration.ofSeconds(1);
+
+  private final StallMeter stalls = StallMeter.start();
   private final TaskEnvironment environment;
   private final WorkerWarmup warmup;
   private final ModelRelay models;
@@ -109,8 +114,8 @@ final class NodeMachine implements Machine {
   }
 
   @Override
-  public boolean isCold() {
-    return warmup.isCold();
+  public boolean asksToBeSpared() {
+    return warmup.isCold() || stalls.stalled().compareTo(MAX_STALLED) > 0;
   }
 
   @Override

@@ -114,7 +114,7 @@ public final class Worker implements RpcServer.RpcHandler {
         version,
         term,
         attempts.isEmpty() ? 0 : machine.progress(),
-        machine.isCold(),
+        machine.asksToBeSpared(),
         machine.coreCount());
   }
 

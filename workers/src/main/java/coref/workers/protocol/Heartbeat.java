@@ -22,16 +22,16 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
    * @param version of the worker's coref
    * @param term the greatest that the worker has heard of lately
    * @param progress changes whenever its tasks get anywhere
-   * @param cold whether it is still warming up
+   * @param asksToBeSpared whether it is still warming up or keeps stalling
    * @param cores how many tasks it runs at once
    */
-  public record Reply(String version, long term, long progress, boolean cold, int cores) {
+  public record Reply(String version, long term, long progress, boolean asksToBeSpared, int cores) {
     public byte[] toBytes() {
       return new ByteWriter()
           .string(version)
           .varint(term)
           .fixed64(progress)
-          .varint(cold ? 1 : 0)
+          .varint(asksToBeSpared ? 1 : 0)
           .varint(cores)
           .toBytes();
     }
