@@ -126,7 +126,9 @@ final class ResidentAttempt implements EpochWorkers {
     }
     // A task ends a warm-up, so a node that still asks to be spared is stalling.
     List<PeerAddress> stalling = view.nodes.stream().filter(registry::asksToBeSpared).toList();
-    stragglers.afterStage(view, outcome, scheduler.since(began).toNanos(), stalling).ifPresent(this::removeAsSlow);
+    stragglers
+        .afterStage(view, outcome, scheduler.since(began).toNanos(), stalling)
+        .ifPresent(this::removeAsSlow);
     return outcome.counters();
   }
 

@@ -54,7 +54,8 @@ final class StragglerPolicy {
    * @param stalling the nodes that say so themselves. Short tasks seldom show it, since most stalls
    *     fall between them
    */
-  Optional<PeerAddress> afterStage(View view, Outcome stage, long stageNanos, List<PeerAddress> stalling) {
+  Optional<PeerAddress> afterStage(
+      View view, Outcome stage, long stageNanos, List<PeerAddress> stalling) {
     replayNanos += stage.taskNanos / view.shards();
     long others = (stage.nodeNanos - stage.lastNodeNanos) / Math.max(1, stage.nodesRun - 1);
     if (stalling.size() == 1) {

@@ -42,7 +42,8 @@ public final class StallMeter {
     LongSupplier collectingMillis =
         () -> collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
     StallMeter meter =
-        new StallMeter(() -> System.nanoTime() - MILLISECONDS.toNanos(collectingMillis.getAsLong()));
+        new StallMeter(
+            () -> System.nanoTime() - MILLISECONDS.toNanos(collectingMillis.getAsLong()));
     Watchdog.repeat("stall-meter", TICK, meter::tick);
     return meter;
   }

@@ -156,12 +156,13 @@ final class DistributorTerm {
 
   private boolean shouldResign() {
     Optional<String> reason =
-        policy.reasonToResign(
-            epochs.sinceProgress(),
-            epochs.status().failuresInARow(),
-            engine.hasSharedFault(),
-            DiskProbe.isFull(Path.of(node.dir())))
-.or(() -> policy.reasonToMakeWay(stalls.stalled(), isInEpoch()));
+        policy
+            .reasonToResign(
+                epochs.sinceProgress(),
+                epochs.status().failuresInARow(),
+                engine.hasSharedFault(),
+                DiskProbe.isFull(Path.of(node.dir())))
+            .or(() -> policy.reasonToMakeWay(stalls.stalled(), isInEpoch()));
     if (reason.isPresent()) {
       LOG.warn(reason.get());
       endTrial();

@@ -75,8 +75,8 @@ final class ResignationPolicy {
 
   /**
    * Every stage waits for the distributor, so one whose node keeps stalling leaves once that has
-   * cost more than beginning the epoch again would. It first builds one epoch, since the other nodes
-   * may be no better. See journal/a-day-under-faults.md.
+   * cost more than beginning the epoch again would. It first builds one epoch, since the other
+   * nodes may be no better. See journal/a-day-under-faults.md.
    */
   Optional<String> reasonToMakeWay(Duration stalled, boolean inEpoch) {
     if (!inEpoch) {

@@ -1,7 +1,7 @@
 package coref.node.voter;
 
-import coref.coordination.process.StallMeter;
 import coref.coordination.patches.RecoveringQuorumPeer;
+import coref.coordination.process.StallMeter;
 import coref.coordination.zookeeper.VoterStatus;
 import java.time.Duration;
 import org.slf4j.Logger;

@@ -1,6 +1,7 @@
 package coref.workers.executor;
 
 import com.sun.management.OperatingSystemMXBean;
+import coref.coordination.process.StallMeter;
 import coref.coordination.process.TaskWatchdog;
 import coref.coordination.process.WorkerPriority;
 import coref.dataflow.Packet;
@@ -12,7 +13,6 @@ import coref.store.worker.TaskEnvironment;
 import coref.workers.warmup.WorkerWarmup;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import coref.coordination.process.StallMeter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

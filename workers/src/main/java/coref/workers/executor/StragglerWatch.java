@@ -12,7 +12,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A row's leader looks for a node that is starved during a stage. One that is late because its
- * shard is heavy has used more CPU than the others, and is left alone. So is one that has run its tasks, and waits for a slow node to take its mail. Used on the event loop only.
+ * shard is heavy has used more CPU than the others, and is left alone. So is one that has run its
+ * tasks, and waits for a slow node to take its mail. Used on the event loop only.
  */
 final class StragglerWatch {
   private final Scheduler loop;
