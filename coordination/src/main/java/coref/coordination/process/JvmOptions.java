@@ -27,19 +27,6 @@ public final class JvmOptions {
   public static final List<String> FRUGAL_COMPILER =
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500", "-XX:LoopUnrollLimit=0");
 
-  /**
-   * Leaves a method to the quick compiler for longer, and has the optimizing one guess fewer types.
-   * So it passes over most code that runs only for a while, as that of a fit does. See
-   * journal/cold-code-in-a-day.md.
-   */
-  public static final List<String> LATE_COMPILER =
-      List.of(
-          "-XX:Tier4InvocationThreshold=15000",
-          "-XX:Tier4MinInvocationThreshold=1800",
-          "-XX:Tier4CompileThreshold=150000",
-          "-XX:Tier4BackEdgeThreshold=1000000",
-          "-XX:TypeProfileLevel=0");
-
   /** Loading a base or fitting a model fills a heap. Then the shards' pages need the memory. */
   public static final List<String> SHRINK_HEAP_AT_ONCE =
       List.of("-XX:-ShrinkHeapInSteps", "-XX:MaxHeapFreeRatio=55");

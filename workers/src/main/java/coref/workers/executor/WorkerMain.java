@@ -60,7 +60,6 @@ public final class WorkerMain {
     // A heap that starts small is collected in full, again and again, on its way up.
     options.addAll(List.of("-Xms" + heapMb * 2 / 5 + "m", "-Xmn" + heapMb / 5 + "m"));
     options.addAll(JvmOptions.FRUGAL_COMPILER);
-    options.addAll(JvmOptions.LATE_COMPILER);
     options.addAll(JvmOptions.hugePages());
     return ChildSpec.everywhere(NAME, WorkerMain.class, heapMb, options.toArray(String[]::new));
   }
