@@ -79,9 +79,6 @@ public final class Compactor {
   /** Its limit to garbage on nearly full disks, so that none of its merges frees under a fifth. */
   private static final double DAY_GARBAGE = 0.45;
 
-  /** Writes of this share of an old segment's size are stored with the patches of their stages. */
-  private static final double KEEPS_PATCHES_FROM = 0.25;
-
   /** The share of epochs that train a new dictionary for their text, to follow its changes. */
   private static final double NEW_DICTIONARY = 1.0 / 16;
 
@@ -262,14 +259,13 @@ public final class Compactor {
     }
     List<Layer> beneath = layers.subList(0, kept);
     // A small epoch makes its patches anew, or a busy row would get a step from each.
-    boolean hasPatches = writtenBytes >= limits.youngBytes * KEEPS_PATCHES_FROM;
-    List<Layer> stored = hasPatches ? delta.stream().map(Layer::asPatches).toList() : delta;
+    List<Layer> stored = large ? delta.stream().map(Layer::asPatches).toList() : delta;
     List<KeySlice> slices = whole.splitAlong(segments.subList(0, old), SLICES);
     for (KeySlice slice : files(delta, without(slices, large ? merges : List.of()))) {
       // Only the last file trains a dictionary, since later files reuse that of the newest.
       boolean trains = seededRandom < NEW_DICTIONARY && slice.last() == whole.last();
       List<Layer> lenders = trains ? List.of() : layers;
-      files.add(() -> write(slice, contentsOf(stored, slice, beneath, lenders, !hasPatches)));
+      files.add(() -> write(slice, contentsOf(stored, slice, beneath, lenders, !large)));
     }
     // Starting a thread costs as much as writing the one file of a small epoch.
     List<Optional<Segment>> written =
