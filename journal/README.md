@@ -181,6 +181,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 - [The cost of a score](the-cost-of-a-score.md)
 - [Less work in a day's stages](less-work-in-a-day.md)
+- [Cold code in a day, and what a warm one costs](cold-code-in-a-day.md)
 - [The cost of a query](the-cost-of-a-query.md)
 - [Queries beside the catch-up](queries-beside-the-catch-up.md)
 - [What a query costs on small virtual machines: packets](packets-for-each-query.md) *(partly overtaken)*
