@@ -91,6 +91,7 @@ export function boundBy({ kind, entities, as_of: epoch, bound, apart, apart_size
   const [first, second] = entities.map((id) => entityLink(id, code(id)));
   const scope = h("small", {}, `${count(bound, "mention")}, as of epoch ${epoch}`);
   if (kind === "same") return ["All of ", first, " and ", second, scope];
+  if (apart.length === 0) return [`${count(apartSize, "mention")} apart from `, first, scope];
   const listed = apart.slice(0, LISTED_APART).map((id) => h("div", {}, mentionLink(id, code(id))));
   return [listed, apartSize > listed.length && `and ${count(apartSize - listed.length, "other")} `, "apart from ", first, scope];
 }

@@ -94,6 +94,23 @@ class EntityDecisionEndpointsTest {
   }
 
   @Test
+  void aRevokedOneNamesNoMentionThatIsErasedLater() throws Exception {
+    CorefClient client = fixture.client();
+    String path = "/v1/decisions/" + decide(client, apart(client, seen, "c0", "c1"));
+    fixture.resolve(GatewayFixture.mentions(500, 1));
+    assertThat(client.get(path).toString()).contains("\"c0\"");
+    client.delete(path);
+    fixture.resolve(GatewayFixture.mentions(501, 1));
+    client.erase("c0");
+    fixture.resolve(GatewayFixture.mentions(502, 1));
+
+    assertThat(client.get(path).toString()).contains("\"apart_size\":2").doesNotContain("\"c0\"");
+    assertThat(ExportContents.from(client, folder).lines(ExportFile.DECISIONS))
+        .hasSize(1)
+        .noneMatch(line -> line.contains("\"c0\""));
+  }
+
+  @Test
   void itBindsTheMentionsOfItsEpochThoughOthersCameAndSomeLeftBeforeItWasRead() throws Exception {
     CorefClient client = fixture.client();
     Decision late =

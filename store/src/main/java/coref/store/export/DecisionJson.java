@@ -49,7 +49,9 @@ public final class DecisionJson {
     if (state.decision().isOnEntities()) {
       DecisionState.Extent extent = state.extent();
       json.put("bound", extent.mentions()).put("apart_size", extent.apartSize());
-      extent.apart().forEach(json.putArray("apart")::add);
+      // A revoked decision binds nobody, so it does not hear when one of those is erased.
+      List<String> apart = state.isActive() ? extent.apart() : List.of();
+      apart.forEach(json.putArray("apart")::add);
       json.put("notes_erased", extent.erased());
     }
     for (Attribution other : state.alsoMade()) {
