@@ -35,3 +35,21 @@ So a lone client waits for nothing. But one gateway that takes all requests look
 Beginning and ending a stream still takes five transactions, for each 32 MB or each pause of 10 s.
 
 `PositionWriterTest` simulates lost and late messages, two writers, sealed streams and unknown outcomes. `ClusterStorageTest` has a lost reply and a late writer on real voters. The case `shared-writers-fail` pauses and kills both gateways under load.
+
+## Measured
+
+`BASE=20000 PACE=10 SPELL=30 INGESTS=150 LOGGED=300 bench/small-epochs/run DIR 12`, in turn on seeds 911 to 913, with no idle search and only the quick compiler. Three nodes shared four cores of a busy machine, so trust the counts most.
+"Before" is `a6152dde`. No request failed.
+
+| | before | after |
+| --- | --- | --- |
+| transactions a second, in the busiest ten seconds | 141, 129, 141 | **65, 80, 76** |
+| in all of the first run: for positions; for the trail | 1,616; 1,649 | 800; 678 |
+| the voters' CPU seconds | 37.5, 35.8, 36.5 | 31.2, 31.7, 30.3 |
+| an ingest request, p50 in ms | 96, 95, 97 | **122, 137, 126** |
+| its p99 | 274, 329, 268 | 335, 506, 425 |
+| a logged read, p50 | 189, 203, 199 | 154, 174, 151 |
+
+So ingest pays about 30 ms. At twice those rates the cores were full, and slow writes made large groups by themselves: 60 transactions a second before, and 48 after, in one run.
+With 4,000 shards, a feed of 100 mentions and 2,000 unlogged queries a second, the busiest ten seconds had 15 a second, and none of 230,930 queries failed.
+Hundreds of gateways were only simulated: 1,000 busy streams share under 45 transactions a second.

@@ -74,3 +74,7 @@ Each case ran once. Ten on salvage, purges and damaged bookies ran before the le
 The migration held, with all nodes killed during it, from the last release with 3 and with 1,024 shards, and from the build before this change. `cluster-upgrade` held too. The second reader's runs of the checker found no violation.
 
 Not tried: more than 32 nodes, where models are relayed, and the migration of a *cluster* older than format `5.5.31`.
+
+**Run again after [the shared commits](one-commit-for-all-streams.md).** Once three nodes had become six, `replicas-follow-the-nodes` found 1.01 times the mean of bytes on the fullest, and exactly three copies of all 37 files.
+With 150,000 mentions, the first three had gone from 176 to 114 MB when we stopped looking, within a minute of the shards' move. 500 unlogged searches passed with 48 transactions in all.
+The distributor's memory still grows with the cluster's files, and faster epochs retain more of them.

@@ -22,13 +22,41 @@ Of that, 0.6 s were the first stage, 0.6 the last, and 0.7 lay outside any stage
 - **Old probes are taken up in proportion.** Beside a settled snapshot, a shard takes 8, and one more for each of its new mentions. All shards together take at least 2,048. So a day still takes all, and a feed spreads that day's over about a dozen epochs.
   Those are settled, as the day's snapshot was with the same probes left. Each searches as far for its own mentions as before, and its expansions take up no further old probes.
 - **Few tasks read the log.** Each entry had gone to another task, which asked ZooKeeper twice and connected to a bookie. Now a task takes eight entries or 500 mentions, and the readers are always the first shards.
-- **Tasks are assigned in about linear time.** `TaskAssigner` searched the whole cluster from every node that could not hand a shard on. No test had shown that, since it needs many nodes of uneven speed.
-- **Less for each task.** A shard without mail gets none. A node no longer sorts all its tasks before each. A lone file is written without a new thread, and a stack's changes are found without hashing its entries.
+- **Tasks are assigned with far fewer searches.** `TaskAssigner` searched the whole cluster from every node that could not hand a shard on. No test had shown that, since it needs many nodes of uneven speed.
+- **Less for each task.** A shard without mail gets none. A node no longer sorts all its tasks before each. A lone file is written without a new thread, and a stack's changes are found with a cheaper hash.
+
+## What it gains
+
+**The assignment, by itself.** CPU time for one pass, with four shards a node and made-up speeds that differ by a quarter, on three seeds. The busiest node's time was the same in each pair.
+
+| nodes | before, ms | after |
+| --- | --- | --- |
+| 64 | 2, 3, 4 | 2, 2, 2 |
+| 500 | 86, 60, 388 | 39, 34, 52 |
+| 1,000 | **1,980, 807, 1,802** | 109, 101, 99 |
+
+**The readers and the costs of a task, together.** `BASE=80000 PACE=200 SPELL=40 bench/small-epochs/run DIR 512 --set idle-search=off`, on seeds 931 to 933.
+Three cold nodes shared four cores of a busy machine, and a build ran beside the first old run, so trust the CPU times most.
+
+| | before | after |
+| --- | --- | --- |
+| epochs | 8, 11, 12 | 15, 15, 16 |
+| the workers' CPU seconds for each | 8.0, 7.6, 6.8 | 4.7, 4.6, 4.4 |
+| acknowledged to found, p50 in s | 10.6, 6.7, 6.0 | 4.8, 4.7, 4.4 |
+| p99 | 14.8, 10.3, 9.3 | 7.1, 7.0, 7.0 |
+
+We did not time those changes apart. On 256 shards the first stage took 370 ms in one epoch before, and 62 in a smaller one after. With 4,000 shards on those cores, beside 2,000 queries a second, an epoch still takes 24 to 31 s.
+With so many shards on a node, four fifths of a warm epoch are the last stage: nine files for each shard, whose cost is mostly the kernel's.
+
+**The share of old probes has only a test of its counts,** since no day that we ran here leaves over 2,048. On paper it cuts those 9.8 s to under one.
+
+**Nothing here has been timed on real machines, and we expect the aims to be missed.** They are a p99 of 3 s on 64 nodes and 6 s on 1,000, and the p99 is two epochs. On 500 quiet nodes that should now be about 10 s.
+Each of some 25 stages waits for the one node whose disk or collector is slow just then. With the idle search on, a twentieth of a feed's mentions also wait for a slice.
 
 ## What lost: yielding to the feed
 
 A small epoch looked at the log after one round. If 50 mentions waited, it left its probes to the next epoch, whose first round runs anyway. That saves at least five stages, or 0.3 to 0.7 s in the epochs above.
-It cost no accuracy: with 18,000 mentions fed to 200,000, F1 was the same to four digits as when each batch was awaited, on an ordinary and a skewed corpus.
+It cost no accuracy: with 18,000 mentions fed to 200,000, F1 over the whole corpus was the same to four digits as when each batch was awaited, on two ordinary corpora and a skewed one.
 
 But its snapshots said `settled` with work left on their own mentions, which a second reader caught. If they say otherwise, `ingest --wait` needs a thorough epoch every so often, and those then decide the p99.
 So we removed it. The commit is "Let a small epoch yield to its feed, and take up old probes in proportion".
