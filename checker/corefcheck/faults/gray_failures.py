@@ -25,9 +25,9 @@ def flapping_node(injector):
             time.sleep(injector.rng.uniform(0.2, 4))
 
 
-def slow_node(injector):
+def slow_node(injector, role=None):
     """It runs for a tenth of the time."""
-    node = injector.any_leader_or_node()
+    node = injector.node_with(role) if role else injector.any_leader_or_node()
 
     def stall():
         node.signal(signal.SIGSTOP)
