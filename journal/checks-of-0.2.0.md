@@ -494,3 +494,97 @@ As committed, the kind still sends one day, and so can fail on a sound service. 
 | `BlobFaultsTest`, both reports | **Slightly less strict.** The first report may now lack a lost file. The final set must still be exact |
 | `StorageFaultsTest`, a write that is lost before its third disk | **Narrower.** It is as strict for a model, but no longer loses a segment. In `./test` only `ReplicaScenariosTest` does that, on simulated nodes, since `disks-replaced-in-a-long-epoch` is not in `ci.txt` |
 | `RestoreTest`, in `845cc621` | As strict. Its exact counts rose by one, for the decision on entities that the trail now has |
+
+## At size, with decisions on entities and shared writers
+
+A reader who wrote none of the product ran these on 4 to 12 cores, at a load average of 50 to 190. Only seeds 7803, 7808 and 7809 judged speed.
+
+| seed | product | nodes | faults | requests | acknowledged | epochs | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7801 | `a6152dde`, after `66293c16` | 5 | 9 | 76,838 | 1,043,894 | 230 | No violation |
+| 7802 | `a6152dde` | `serve` | 3 | 3,659 | 3,750 | 37 | No violation |
+| 7803 | `a6152dde` | 4 to 8 | 11 | 137,272 | 226,661 | 47 | **Failed: `coref cluster restart` gave up,** and mentions waited 144 s after a restart of all nodes |
+| 7804 | `12a3ecc4`, after `a6152dde` | 5 | 1 | 29,639 | 70,981 | 555 | **Failed on `progress`,** by a fault of the checker. No other violation |
+| 7805 | `edea9fb2` | 5 | 13 | 61,518 | 81,353 | 359 | **Failed on `erasure`:** a revoked decision named an erased id. No other violation |
+| 7806 | `29b38e78`, with a check of its own rows | `serve` | 6 | 22,410 | 132,628 | 422 | **The same** |
+| 7807 | `29b38e78` | 3 | 4 | 16,726 | 425,125 | 58 | No violation |
+| 7808 | `4986b9d8` | 4 to 8 | 10 | 67,667 | 178,482 | 167 | **Failed on `erasure`,** as seed 7805. No other violation |
+| 7809 | `b8899b69` | 5 to 6 | 19 | 72,650 | 1,176,764 | 230 | **The same** |
+| 7810 | `b8899b69`, after `a6152dde` | 5 | 18 | 78,817 | 123,966 | 265 | **The same, and failed on `restore`:** after a salvage, one mention changed its entity |
+| 7811 | `282bec8d` | 5 | 4 | 14,088 | 9,827 | 22 | No violation |
+
+    QUICK="--set server-java-options=-XX:TieredStopAtLevel=1"
+    BOTH="$QUICK --set executor-java-options=-XX:TieredStopAtLevel=1 --export-every 3600"
+    GROW="$BOTH --nodes 4 --shards 4 --base 120000 --hot-name 0.02 --backlog 40000 --queries 40 --loads 2 --follow-every 2 --entity-analysts 3 --logged-searches 4 --stream-every 300 --timeout 600"
+    FEED="$BOTH --nodes 5 --base 15000 --backlog 10000 --mentions 150 --queries 20 --loads 2 --follow-every 2 --entity-analysts 4 --logged-searches 8 --stream-every 90 --stall 0"
+    checker/check local --seed 7801 --at-size $QUICK --old-coref OLD/coref --shards 5 --backlog 100000 --mentions 50 --queries 20 --follow-every 2 --timeout 500 --stall 0 --kinds upgrade-under-kills,old-disk,slow-node,damaged-files,purge-and-kill-distributor,drain-interrupted
+    checker/check local --seed 7802 --nodes 1 --mentions 20 --queries 10 --entity-analysts 6 --logged-searches 5 --inspect-every 2 --stall 0 --export-every 3600 --follow-every 1 --kinds kill-all,power-loss-on-all,double-shards
+    checker/check local --seed 7803 $GROW --kinds grow-without-stopping,split
+    checker/check local --seed 7804 $FEED --shards 5 --timeout 400 --old-coref OLD/coref --kinds upgrade-under-kills    # its further kinds were not reached
+    checker/check local --seed 7805 $FEED --shards 32 --timeout 200 --kinds lose-shared-writers,split,power-loss-and-two-empty-disks,only-two-bookies,pause-executors-at-any-stage,erasures-race-a-purge-pause-server,pause-node-of-zookeeper-leader,voter-with-old-disk
+    checker/check local --seed 7806 --nodes 1 --base 60000 --hot-name 0.05 --backlog 20000 --mentions 300 --queries 15 --decisions 4 --erasures 3 --loads 2 --entity-analysts 6 --logged-searches 3 --inspect-every 3 --stall 0 --stream-every 60 --export-every 3600 --follow-every 1 --kinds busy-company,evidence-against-a-decision,double-shards,purge-and-power-loss,tune-and-power-loss,erase-what-is-shown
+    checker/check local --seed 7807 $BOTH --nodes 3 --shards 2 --base 100000 --backlog 40000 --mentions 20 --queries 6 --follow-every 4 --stall 0 --timeout 200 --stream-every 3600 --set idle-search=off --kinds merges-interrupted
+    checker/check local --seed 7808 $GROW --kinds grow-without-stopping
+    checker/check local --seed 7809 --at-size $QUICK --shards 6 --backlog 8000 --mentions 150 --queries 30 --follow-every 2 --entity-analysts 4 --logged-searches 4 --timeout 400 --kinds base-under-kills,days-under-faults,rebalance-under-faults,split,double-shards-and-power-loss,slow-disk,slow-node,corrupt-segments-in-use,backup-under-kills
+    checker/check local --seed 7811 $BOTH --nodes 5 --shards 5 --base 5000 --backlog 10000 --mentions 60 --queries 15 --follow-every 2 --entity-analysts 10 --logged-searches 4 --stream-every 45 --stall 0 --timeout 240 --kinds slow-node-of-distributor,split,slow-node-of-zookeeper-leader
+
+Seed 7810 is described [below](#the-final-check-after-these-changes). Seeds 7801 and 7809 are the first at a million mentions with a migration, a purge, an old disk, damaged files, a slow node or disk, days in a row, and faults during a rebalancing.
+
+### What was found
+
+| finding | state |
+| --- | --- |
+| A revoked decision on an entity went on listing an erased mention's id in `apart`. It kept no text, and standing decisions were right. It took an erasure after a revocation, which the earlier check never made | Mended in `713279a9`. On `serve`, such a decision then listed no id, and was the same after an export and a restore |
+| `coref cluster restart` exited with 1 at one slow answer. Its first question to each node was the only call that it never repeated | Mended in `baf234d9`, and held in seeds 7808 and 7810 |
+| A distributor on a node that ran a tenth of the time kept its post, and an epoch was 99 s late. It also left out a sound node as slow | Changed in `15e236b6`. In seed 7811, which was far smaller, an epoch was 13 s late |
+| Draining the node of ZooKeeper's leader gave a 503 at every node for 3 s | **Open,** and in [the limits](../docs/limits.md#operations) |
+| A salvage revoked a `same` whose other mention was lost. The survivor stayed in the unrelated entity, in two settled snapshots. The restore of a later backup then moved it to its own, so one id of 109,075 and the score differed (P249) | **Open.** Probably the salvage does not sample that entity again, and the restore does when it replays old revocations. That was not confirmed. Without a salvage or decisions, a restore right after a day was exact on `serve` |
+| By reading: a small epoch that stopped after one round for a feed said `settled`, which weakened P161 | Removed in `8719e60c` |
+| By reading: a new distributor does not know that merges are owed, so they wait for the next day | Open. It costs only disk |
+
+**Growing without stopping.** Seed 7803 had 42 processes on four cores, which they saturated: an epoch took 11 s, mentions waited up to 65 s, and 445 of 90,425 requests failed. Seed 7808 repeated it with the mended restart, on twelve cores, and drained no leader.
+Its work took 247 s. A mention waited 2.5 s in the median, and 12.8 s at most, until the epoch in which it was due. No query and no ingest failed at a sound node.
+**But five decisions and five erasures of 52,928 requests got a 503** while a voter restarted, so the aim that none fails is missed. The speed of a day on eight nodes against four was not measured.
+
+**Merges.** `merges-interrupted` replaces `merges-after-a-day`. Merges take a tenth of a second here, so a timer misses them, as in seed 7608. The kind now lets the workers run in steps of 5 ms, and holds them once a merged file appears.
+In seed 7807 no merge was due after 14 days, which a refit had followed, nor after 20. After 26 the distributor was killed in one. A mention ended the next, every worker was killed in the third, and the fourth left the figures as they were.
+
+**Faults of the checker.** Seed 7804 waited for a conversion between two versions of one format, and so never started its warehouse either. The kind now waits only if the format differs. That change and `merges-interrupted` have had no second reader.
+The first check of decisions on entities would have missed a lost one. Its own tests showed that, and seed 7802 was judged again.
+
+| change that was read | suspicion | outcome |
+| --- | --- | --- |
+| One writer of positions | A late or repeated update takes effect after a seal | No: it names the znode's version. A stale one fails its whole transaction, which costs only time |
+| A reader keeps its last row, and patches are made from it | A stage that changed that array would lose its own write | The build of seed 7806 compared each row with a copy, and none was changed. 400,000 random patches applied rightly |
+| Postings wait for a further pass | A search misses a postponed mention that is revised or erased | With the limit lowered to 64, paged searches by a hot name and a hot address matched the assignments after each of four days |
+
+The rewritten manual was read against the list of promises. No promise was found missing, but P177, P178 and P208 are only in the changelog.
+
+### Second verdicts
+
+| test | verdict |
+| --- | --- |
+| `SyntheticCorpusTest` | **Less strict:** 8% of mentions must share a name, where it was 10%. No spread over seeds is recorded. It is no fault test |
+| `EpochResolverTest` | **Less strict:** the trial has 4,000 unlike mentions to notice, where it had 2,500. It is no fault test |
+| `purge.py`, `cluster-upgrade`, `LogForwarderTest`, `planted/forward.patch` | As strict. Code was renamed or moved |
+| `salvage_and_restore.py` | Stricter: it compares the bindings too |
+| `OtherLedgers.java` | As strict. As many uploads are registered, where the replica store now keeps them |
+| `ReplicaSimulation` | Stricter by shared files. Renaming its nodes changed a hash that chooses owners, and so each seed's history. It passes with the old names too |
+| `BlobFaultsTest`, `SegmentFaultsTest` | As strict as on ledgers again, and stricter on bytes. The second waits 5 s, in which the product assumes that no disk is replaced |
+| `ShardTest` | Stricter than before, with 33 layers for 35, and more keys and draws. Still looser than the 23 from before days put their merges off |
+| `WatchdogTest` | Its hung disk went with a method that only the test called. `freeze-disk-of-distributor` held in seed 7810 |
+| `old-segment-without-a-footer`, `RollingRestartTest` | Stricter: every segment with mentions is damaged, and one more call loses its answers |
+
+**Not tried:** a salvage or a restore of an export at a million mentions, decisions on entities that disagree, P270, P271, and a cluster whose shared writers are no voters. No bug was planted for the new checks; their tests alter a record.
+
+### The final check after these changes
+
+It needs root and twelve cores. `OLD` is a built checkout of `a6152dde`. Give it a new seed, and judge a failure before you run it again.
+
+    checker/check local --seed 7810 --old-coref OLD/coref --nodes 5 --shards 8 --base 60000 --hot-name 0.02 --backlog 10000 \
+      --mentions 100 --queries 20 --loads 2 --follow-every 2 --inspect-every 4 --entity-analysts 4 --logged-searches 5 \
+      --stream-every 150 --export-every 3600 --jobs 4 --stall 0 --timeout 240 \
+      --set server-java-options=-XX:TieredStopAtLevel=1 --set executor-java-options=-XX:TieredStopAtLevel=1 \
+      --kinds upgrade-under-kills,lose-shared-writers,double-shards-and-depose-distributor,split,record-ledgers-away,slow-node-of-distributor,purge-and-power-loss,restart-cluster,salvage-one-shard,restore-last-backup
+
+Seed 7810 took 16 minutes beside the whole of `./test`. It had `freeze-disk-of-distributor` in place of the slow node, and expected the revoked decision's failure. While the salvage's finding is open, the restore can fail in the same way.
