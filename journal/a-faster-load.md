@@ -94,3 +94,24 @@ On the 500 the export took 100 s and the exchanges 187, against under 80 s for a
 | A machine fetches from all of its row at once | Four slow machines could hold up the rest. Not measured |
 
 The check also reports the worst false merge now. We did not time it on real machines.
+
+## A load and a refit in one process
+
+R is the CPU of `66293c16`'s `resolve` for the same file. The service was `coref serve --shards 4 --idle-search off`, loaded by `coref ingest --base`. The figures are CPU seconds, the service's and then the client's.
+The smaller corpora ran on one core with `--backlog 40000`, at `b9035c3c` and in turn with `a6152dde`. The larger ran on four, at `b8899b69`.
+
+| mentions, seed | `resolve` | the load at `a6152dde` | the load now | a refit | B-cubed F1: `resolve`, load, refit |
+| --- | --- | --- | --- | --- | --- |
+| 1.5 million, 8101 | 95 | 181 + 33 | 189 + 40 = 2.4 R | 112 = 1.2 R | .9646, .9640, .9648 |
+| 1.5 million `skewed`, 8102 | 109 | 187 + 31 | 188 + 36 = 2.1 R | 108 = 1.0 R | .9581, .9576, .9585 |
+| 1.5 million, 8103 | 89 | 175 + 31 | 185 + 32 = 2.4 R | 105 = 1.2 R | .9651, .9645, .9652 |
+| 5 million, 8111 | 282 | | 455 + 66 = 1.8 R | 354 = 1.3 R | .9625, .9621, .9627 |
+| 5 million `skewed`, 8112 | 270 | | 485 + 74 = 2.1 R | our script ended it early | .9511, .9573 |
+| 5 million, 8113 | 267 | | 487 + 70 = 2.1 R | 348 = 1.3 R | .9626, .9624, .9628 |
+
+**The load misses its aim of 1.7 R,** and its F1 is at most .0006 below that of `resolve`. **A refit meets 1.2 R only on the smaller corpora,** where compiling makes R larger.
+
+**In one process the load got no cheaper.** It took 3 to 7% more CPU than at `a6152dde`, with other changes of those days included, and its F1 is .0002 lower at most. Two builds that shared one core for 700,000 mentions took 109 + 26 s before and 111 + 25 s after, and their profiles show no one cause.
+Its mail fell from 969 to 915 bytes a mention, before compression. So the gains are those of a large cluster: the epochs that are not done again, and the bytes.
+
+**50 million mentions in one `serve` have still not been run.** The largest run remains [that of 20 million](a-cheaper-refit.md#dense-nodes), where a day's mention cost no more than at 3 million. All its files fitted the page cache, which those of 50 million in 32 GiB may not.

@@ -24,7 +24,7 @@ import java.util.Set;
  * went.
  */
 public final class QueryIndex {
-  /** A counter: the shards that have {@link IndexTables#POSTPONED_MOVES}. */
+  /** A counter: the shards that have {@link IndexTables#POSTPONED_MENTIONS}. */
   public static final String BEHIND = "index_behind";
 
   private QueryIndex() {}
