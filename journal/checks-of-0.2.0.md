@@ -575,7 +575,7 @@ The rewritten manual was read against the list of promises. No promise was found
 | `WatchdogTest` | Its hung disk went with a method that only the test called. `freeze-disk-of-distributor` held in seed 7810 |
 | `old-segment-without-a-footer`, `RollingRestartTest` | Stricter: every segment with mentions is damaged, and one more call loses its answers |
 
-**Not tried:** a salvage or a restore of an export at a million mentions, decisions on entities that disagree, P270, P271, and a cluster whose shared writers are no voters. No bug was planted for the new checks; their tests alter a record.
+**Not tried:** a salvage or a restore of an export at a million mentions, decisions on entities that disagree, P270, P271, and a cluster whose shared writers are no voters. No stalling leader of ZooKeeper was seen to resign: that of seed 7811 had run for only about two minutes. No bug was planted for the new checks; their tests alter a record.
 
 ### The final check after these changes
 
