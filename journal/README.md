@@ -158,6 +158,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [What a Spark stage costs, and light mail through the driver](cheaper-stages.md)
 - [Warm workers, the first day, and queries first](warm-workers.md)
 - [Starting quickly](starting-quickly.md)
+- [What a query waits for, and what a first day costs](what-a-query-waits-for.md)
 - [A day under one node's fault](a-day-under-faults.md)
 - [Stragglers among resident workers](stragglers.md)
 - [Where a day's time goes on a cluster](a-day-on-a-cluster.md)

@@ -27,9 +27,18 @@ On paper we rejected letting the next in line judge by the times of its pings. I
 **For the day that was struck this gained nothing,** and may cost 2 s: the successor took another 4 to 6 s to find that the same node's worker was slow. The gain is that no later epoch waits for that node.
 
 **So the worker says that it stalls,** in the bit of its heartbeat that meant "still warming up". A new epoch then gives it no shards, and one under way charges it with each stage's delay.
-Before, only a task's own time counted, and most stalls fall between short tasks: one such node stayed until stage 23. In two runs of three the successor's epoch took 4.5 to 5 s, and in one 6.1, against 5.3 to 10.6 before.
+Before, only a task's own time counted, and most stalls fall between short tasks: one such node stayed until stage 23. The successor's epoch now took 4.5, 5.1 and 6.1 s, against 5.3 to 10.6 before.
 
 **A node that has run its tasks is no longer taken for starved** while it waits for a slow one to accept its mail. That is shown in simulation only.
+
+## The cases
+
+One run each, with all of these changes.
+
+| | |
+| --- | --- |
+| `overloaded-machine` | Holds. No watchdog fired, and the longest epoch took 176 s |
+| A rolling restart of four nodes under a feed | 62 epochs in its 109 s. The longest wait was 16 s |
 
 ## What is left
 

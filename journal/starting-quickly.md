@@ -26,6 +26,8 @@ Three nodes on four cores of a 32-core AMD EPYC VM, at a load of 80 to 170. CPU 
 | --- | --- | --- |
 | CPU seconds of all processes until the cluster serves | 97, 77 | 58 |
 | of those, in the main threads | 41, 34 | 22 |
-| `cold-start-under-overload`, s | 120, and failed | 76 |
+| `cold-start-under-overload`, s | 120, and failed | 76, 85 |
+
+In those two runs the case had its core to itself. Under `./test` it shares that core with other jobs, and we have not seen it hold there. So `cases/ci.txt` still lets it fail.
 
 `coref --version` went from 0.54 to 0.45 s, and back to 0.52 with the archive's checksum. So the other commands and the Python package, which start no node, do without it.
