@@ -96,6 +96,21 @@ final class EntityDecisionsTest {
     assertThat(sizes()).containsExactly(700);
   }
 
+  /** With no rounds, the blocking index cannot lead them back. */
+  @Test
+  void aRevocationItselfOffersTheMentionsToTheEntityThatTheyLeft() {
+    resolver.close();
+    InferenceSettings noRounds =
+        new InferenceSettings(seed, SamplerSettings.STANDARD, InferenceSettings.PlacementStrategy.EDGES, 0, 700, 512 << 20);
+    resolver = new InMemoryResolver(4, 2, noRounds, MODEL);
+    add("a", 12, "Maria Okafor", MARIA);
+    assertThat(sizes()).containsExactly(12);
+    Decision different = setApart(membersWith("a0").subList(0, 5));
+    assertThat(sizes()).containsExactlyInAnyOrder(5, 7);
+    revoke(different);
+    assertThat(sizes()).containsExactly(12);
+  }
+
   @Test
   void aDifferentTakesOnlyItsOwnMentionsOutOfASameAndTheyReturnWhenItEnds() {
     add("a", 40, "Maria Okafor", MARIA);

@@ -237,6 +237,13 @@ public final class Sampler {
     return false;
   }
 
+  /** Moves some of one entity's units to that of another unit, or to a new one, if that gains. */
+  public void tryMove(IntList units, int other) {
+    if (subEntities.proposeBest(units, List.of(entities.entityOf(other)), move)) {
+      acceptOrReject(0);
+    }
+  }
+
   void observe(Observer observer) {
     this.observer = observer;
   }

@@ -15,10 +15,18 @@ import coref.inference.superentities.SuperEntityWorker;
 import coref.model.factors.Bindings;
 import java.util.ArrayList;
 import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Samples the entities whose mentions a revocation has freed, and has them look for candidates. The
  * two entities of a "same" start apart again, and stay together only if the evidence prefers that.
+ * The mentions that a "different" has set apart return together, if that gains.
  */
 record ResampleFreedStage(RoundContext context) implements Stage.MailDriven {
   /** So many mentions of the unit with this handle or first page have lost the end. */
@@ -36,9 +44,16 @@ record ResampleFreedStage(RoundContext context) implements Stage.MailDriven {
     }
   }
 
+  /** An entity, and the handles or first pages of those of its units that were set apart. */
+  private record Returning(StoredEntity holder, LongList units) {}
+
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
+    exchange.forEachKey(
+        MessageChannels.EXTRACTED_ENTITIES,
+        in -> new Returning(context.entity(in.fixed64(), in.bytes(), worker.model()), LongList.of(in.longs())),
+        (id, returning) -> tryReturn(returning.get(0), worker.load(id), worker));
     exchange.forEachKey(
         MessageChannels.BOUND_MENTIONS,
         Freed::read,
@@ -60,6 +75,23 @@ record ResampleFreedStage(RoundContext context) implements Stage.MailDriven {
               new SuperEntity(id, List.of(entity), parts, true, SuperEntityWorker.ALL_KEYS));
         });
     worker.report(counters);
+  }
+
+  private static void tryReturn(Returning returning, StoredEntity rest, SuperEntityWorker worker) {
+    List<MoveUnit> units = returning.holder.units();
+    IntList apart = new IntArrayList();
+    for (int unit = 0; unit < units.size(); unit++) {
+      if (returning.units.contains(RebindEntitiesStage.placesOf(units.get(unit))[0])) {
+        apart.add(rest.units().size() + unit);
+      }
+    }
+    worker.sample(
+        SuperEntity.of(rest.id(), List.of(rest, returning.holder), SuperEntityWorker.ALL_KEYS),
+        sampler -> {
+          sampler.tryMove(apart, 0);
+          sampler.tryEdgeMoves(apart.getInt(0), 0);
+          sampler.enqueueAll();
+        });
   }
 
   /** By the sides of a revoked "same", unless another decision holds them together. */
