@@ -101,7 +101,13 @@ final class EntityDecisionsTest {
   void aRevocationItselfOffersTheMentionsToTheEntityThatTheyLeft() {
     resolver.close();
     InferenceSettings noRounds =
-        new InferenceSettings(seed, SamplerSettings.STANDARD, InferenceSettings.PlacementStrategy.EDGES, 0, 700, 512 << 20);
+        new InferenceSettings(
+            seed,
+            SamplerSettings.STANDARD,
+            InferenceSettings.PlacementStrategy.EDGES,
+            0,
+            700,
+            512 << 20);
     resolver = new InMemoryResolver(4, 2, noRounds, MODEL);
     add("a", 12, "Maria Okafor", MARIA);
     assertThat(sizes()).containsExactly(12);

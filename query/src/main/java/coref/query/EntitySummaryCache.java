@@ -4,12 +4,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.dataflow.codec.ByteWriter;
+import coref.inference.confidence.EntityCuts;
 import coref.inference.entities.StoredEntity;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.query.index.EntityPreview;
 import coref.query.shard.EntitySummaryQuery;
 import coref.query.shard.ShardClient;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ public final class EntitySummaryCache {
   public static final int MAX_BYTES = 8 << 20;
 
   private static final int LONG_BYTES = 128 << 10;
+  private static final int LONG_ROW_BYTES = 32 << 10;
   private static final int SAMPLED_MENTIONS = 100;
   private static final int TIMEOUT_SECONDS = 10;
 
@@ -44,6 +47,8 @@ public final class EntitySummaryCache {
 
   private record Key(long epoch, long entity) {}
 
+  private record CachedCuts(byte[] row, Model model, EntityCuts cuts) {}
+
   private final Executor executor;
   private final int maxBytes;
 
@@ -53,6 +58,7 @@ public final class EntitySummaryCache {
   private final Map<Key, CachedSummary> cached =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private CompletableFuture<?> fetching = completedFuture(null);
+  private volatile CachedCuts lastCuts;
 
   /** The executor does all the work that needs the model. */
   public EntitySummaryCache(Executor executor) {
@@ -66,6 +72,19 @@ public final class EntitySummaryCache {
 
   Executor executor() {
     return executor;
+  }
+
+  /** Those of the last long row are kept, since they take tens of milliseconds to find. */
+  EntityCuts cuts(long entity, byte[] row, Model model) {
+    CachedCuts last = lastCuts;
+    if (last != null && last.model.equals(model) && Arrays.equals(last.row, row)) {
+      return last.cuts;
+    }
+    EntityCuts cuts = new EntityCuts(new StoredEntity(entity, row, model, 0), model);
+    if (row.length > LONG_ROW_BYTES) {
+      lastCuts = new CachedCuts(row, model, cuts);
+    }
+    return cuts;
   }
 
   /** What {@code use} makes of each entity that is not retired. It must not keep the summary. */

@@ -2,7 +2,6 @@ package coref.query;
 
 import coref.inference.blocking.BlockMembers;
 import coref.inference.confidence.EntityCuts;
-import coref.inference.entities.StoredEntity;
 import coref.inference.schema.EntityIds;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
@@ -80,6 +79,11 @@ public final class MentionScorer {
 
   public Model model() {
     return model;
+  }
+
+  /** The cuts of the entity with this row. Other requests may share them. */
+  public EntityCuts cuts(long entity, byte[] row) {
+    return summaryCache.cuts(entity, row, model);
   }
 
   /** Whether the entity is likelier than a new one. Strictness must not hide it from a query. */
@@ -230,8 +234,7 @@ public final class MentionScorer {
             (row, place) ->
                 row.isEmpty()
                     ? EntityCuts.ofStaying(odds, LongStream.of(own.gain()))
-                    : new EntityCuts(new StoredEntity(entity, row.get(), model, 0), model)
-                        .probability(place.handle(), place.page(), lone),
+                    : cuts(entity, row.get()).probability(place.handle(), place.page(), lone),
             executor);
   }
 

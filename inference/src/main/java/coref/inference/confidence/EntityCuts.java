@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 
 /**
  * The likeliest ways in which one entity could be two, and from those how firmly it holds each of
- * its mentions. Not thread-safe.
+ * its mentions. Threads may share it, if nothing else uses the entity.
  *
  * <p>The entity's units are merged again, the best pair first, and each group on the way is cut
  * from the rest. The two halves of a false merge each hold their own mentions firmly, so only such
@@ -112,7 +112,7 @@ public final class EntityCuts {
    *
    * @param page the page that lists the mention, or {@link EntityIds#NONE}
    */
-  public double probability(long handle, long page, Summary mention) {
+  public synchronized double probability(long handle, long page, Summary mention) {
     int unit =
         IntStream.range(0, units.size())
             .filter(i -> holds(units.get(i), handle, page))
@@ -144,7 +144,7 @@ public final class EntityCuts {
   /**
    * Of the cuts that are {@linkplain Doubt#isClose close}, that whose size times odds is highest.
    */
-  public Optional<Split> mostDoubtful() {
+  public synchronized Optional<Split> mostDoubtful() {
     return cuts.stream()
         .filter(cut -> 1 - odds.probability(cut.loss) >= Doubt.MIN_CONFIDENCE)
         .max(

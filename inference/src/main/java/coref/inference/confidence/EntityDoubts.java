@@ -62,14 +62,18 @@ public final class EntityDoubts {
 
   /** The likeliest of the merges, in that order, and then the entity's most doubtful cut if any. */
   public List<Finding> withCut(List<Finding> merges) {
+    return withCut(merges, new EntityCuts(entity, model));
+  }
+
+  /** The same, for a caller that has the entity's cuts already. */
+  public List<Finding> withCut(List<Finding> merges, EntityCuts cuts) {
     Map<Doubt.Reason, Integer> counts = new EnumMap<>(Doubt.Reason.class);
     Stream<Finding> likeliest =
         merges.stream()
             .sorted(Comparator.comparingDouble(merge -> -merge.doubt().confidence()))
             .filter(merge -> counts.merge(merge.doubt().reason(), 1, Integer::sum) <= MAX_MERGES);
     Optional<Finding> cut =
-        new EntityCuts(entity, model)
-            .mostDoubtful()
+        cuts.mostDoubtful()
             .map(
                 split ->
                     new Finding(

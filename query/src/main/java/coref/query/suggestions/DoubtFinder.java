@@ -60,7 +60,8 @@ public record DoubtFinder(SnapshotReader reader, MentionScorer scorer, Executor 
                       new StoredEntity(entity, row.get(), scorer.model(), 0), scorer.model());
               return scorer
                   .mapCandidates(doubts.keys(), EntityDoubts.CANDIDATES, doubts::mergeWith)
-                  .thenApplyAsync(doubts::withCut, executor);
+                  .thenApplyAsync(
+                      merges -> doubts.withCut(merges, scorer.cuts(entity, row.get())), executor);
             },
             executor);
   }

@@ -12,12 +12,12 @@ import coref.inference.entities.StoredEntity;
 import coref.inference.schema.MessageChannels;
 import coref.inference.stages.bindings.ResampleFreedStage.Freed;
 import coref.model.factors.Bindings;
+import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.ArrayList;
-import java.io.Serializable;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -56,10 +56,7 @@ final class FreedHolders {
     workers.run(new SendFreedStage(context, pairs(holders, context.settings().entityBytes())));
   }
 
-  /**
-   * An entity
-   * is in at most one pair, and in none if a revoked "same" is about to divide it.
-   */
+  /** An entity is in at most one pair, and in none if a revoked "same" is about to divide it. */
   private static List<Pair> pairs(List<Holder> fewestMentionsFirst, long maxBytes) {
     Map<Long, Holder> byEnd = new TreeMap<>();
     Set<Long> taken = new HashSet<>();
@@ -127,8 +124,15 @@ final class FreedHolders {
             } else if (id == pair.holder) {
               byte[] row = shard.get(context.tables().entities(), id);
               long[] units =
-                  freed.stream().filter(it -> it.end() == pair.end).mapToLong(Freed::unit).toArray();
-              exchange.send(MessageChannels.EXTRACTED_ENTITIES, pair.rest).fixed64(id).bytes(row).longs(units);
+                  freed.stream()
+                      .filter(it -> it.end() == pair.end)
+                      .mapToLong(Freed::unit)
+                      .toArray();
+              exchange
+                  .send(MessageChannels.EXTRACTED_ENTITIES, pair.rest)
+                  .fixed64(id)
+                  .bytes(row)
+                  .longs(units);
             }
           });
     }

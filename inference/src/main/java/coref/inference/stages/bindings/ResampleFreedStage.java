@@ -13,15 +13,11 @@ import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityWorker;
 import coref.model.factors.Bindings;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.stream.Collectors;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * Samples the entities whose mentions a revocation has freed, and has them look for candidates. The
@@ -52,7 +48,9 @@ record ResampleFreedStage(RoundContext context) implements Stage.MailDriven {
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
     exchange.forEachKey(
         MessageChannels.EXTRACTED_ENTITIES,
-        in -> new Returning(context.entity(in.fixed64(), in.bytes(), worker.model()), LongList.of(in.longs())),
+        in ->
+            new Returning(
+                context.entity(in.fixed64(), in.bytes(), worker.model()), LongList.of(in.longs())),
         (id, returning) -> tryReturn(returning.get(0), worker.load(id), worker));
     exchange.forEachKey(
         MessageChannels.BOUND_MENTIONS,
