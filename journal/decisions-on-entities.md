@@ -45,7 +45,7 @@ One run of `bench/analysts URL CORPUS mend largest requests`, in wall time. An e
 | 5,000 mentions out of it | yes, in 7.3 s | yes, in 1.8 s |
 
 A revocation hands the question back to the evidence, and does not restore an old partition. Of the 100 merges, 9 stayed whole. Of the 99 parts that were set apart, 54 went back, 29 stayed in another
-entity that they had joined, and 16 stayed alone. We did not find out whether the evidence or the search keeps those 16 out.
+entity that they had joined, and 16 stayed alone. [The last section](#why-a-revocation-did-not-undo) says why.
 
 The same run timed the other new requests, 500 of each, by HTTP. 115,000 entities have the hot name.
 
@@ -58,3 +58,29 @@ The same run timed the other new requests, 500 of each, by HTTP. 115,000 entitie
 | screening one row | 11 | 9.5 | 3.0 |
 
 5,000 names were screened in about 3.2 s.
+
+## Why a revocation did not undo
+
+We resolved 400,000 generated mentions (seed 77) in memory, made one decision on each of the 100 largest errors, and revoked all in one epoch. We then scored the old and the new partition of each case's entities.
+
+| revoked | as before | otherwise, with a higher score | otherwise, with a lower score |
+| --- | --- | --- | --- |
+| 98 "same" | 90 | 8 | 0 |
+| 100 "different" | 44 | 27 | 29 |
+| the same 100, with `FreedHolders` | 60 | 32 | 8 |
+
+So half of the false merges that did not return had been the search's own errors, and the decision had led it to a better state. In most of the other 29, the mentions had joined a third entity.
+The search moves the holders of one shared key from an entity to another, and no key was held by just those mentions.
+
+A revocation now brings the main holder of each side to one worker, which tries to move the freed mentions back together. That costs two short stages, only in an epoch that revokes a decision on entities.
+Of the 8 that remain, two were entities that had exchanged mentions under two decisions, two had scattered over several entities, and in the others further mentions had moved as well.
+
+Restoring the old partition whatever its score was not built: it would need a record of every mention that moved, and the next search could undo it.
+In 7 of the 100, the decision parted the two sides, but the evidence then divided the smaller one, so they do not count as mended.
+
+In a service of 21 million mentions, before that change, with an entity of 1,265,806:
+
+| | seconds, and the server's CPU seconds | to revoke it |
+| --- | --- | --- |
+| 11,591 mentions into it | 2.5, 12 | 1.1, 4.5; all left again |
+| 998 mentions out of it | 2.3, 9.8 | 0.9, 4.0; they returned |

@@ -50,3 +50,13 @@ The same machine, one client, no cached answers. 850,000 mentions: 19,911 entiti
 Python adds about a millisecond. `coref search` takes 1.2 s in all.
 Of 200 values in another spelling, all phones and identifiers had their entity among the first 100 results, and 198 addresses. The other two addresses have over 100 holders.
 With a million companies at one address and in one filing, the p99 was 4.0 ms for the value, 3.7 ms for the filing, and 26 ms for links.
+
+## Together with the logs of changes
+
+One run of `coref serve` on a skewed million, with seven days of 30,000 mentions, on a busy machine.
+
+- **Stages.** These lists and [the logs](the-log-of-changed-mentions.md) have none of their own: each of their steps is joined to a stage that ran anyway.
+- **CPU.** Of 2,167 samples in five days, the values had 1.0%, the filings 0.2%, the two logs 0.4%, and all posting lists 0.8%. That leaves out the writing and merging of their segments. Confidences, tuning and bindings had no sample.
+- **Disk.** The values take 13.4 bytes a mention, the filings 17.2 and the logs 3.8, beside 423 for all else: 8.1% more. With 30 days in the logs it would be about 10%.
+
+A mention of the second day cost 237 µs of CPU there, and 180 µs in a day of 600,000 on a base of 20 million.
