@@ -588,3 +588,28 @@ It needs root and twelve cores. `OLD` is a built checkout of `a6152dde`. Give it
       --kinds upgrade-under-kills,lose-shared-writers,double-shards-and-depose-distributor,split,record-ledgers-away,slow-node-of-distributor,purge-and-power-loss,restart-cluster,salvage-one-shard,restore-last-backup
 
 Seed 7810 took 16 minutes beside the whole of `./test`. It had `freeze-disk-of-distributor` in place of the slow node, and expected the revoked decision's failure. While the salvage's finding is open, the restore can fail in the same way.
+
+### The final check's run, and further second verdicts
+
+A second reader, who wrote none of the product or the checker, ran that command once with a new seed. It took 12 minutes on twelve cores.
+
+| seed | product | nodes | faults | requests | acknowledged | epochs | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7812 | `1d11a49e`, after `a6152dde` | 5 | 18 | 58,424 | 104,852 | 446 | **Failed on `restore`** (P249). The other 27 groups had no violation |
+
+After the salvage, the restored assignments were not the backup's, and the two scores were 92,064,966,254 and 92,065,018,252.
+That is the symptom of seed 7810, for which this build had no fix. The mentions that differ were not looked up, so the same cause is likely but not shown. The run says nothing about any later fix.
+
+| test | verdict |
+| --- | --- |
+| `merges-interrupted` | Stricter than `merges-after-a-day` on safety: it keeps the figures, the changes and the export, and adds two kills and a mention. It allows 32 days before merges are due, where the old kind wrongly demanded them after one. Its first comparison may compare an epoch with itself, but the last cannot |
+| `upgrade-under-kills` | As strict where the status's `format` differs, and no kill or later check is gone. With one format, as in seed 7812, it need not interrupt any conversion. **One gap:** that label omits `words`, and the lower of `generations` and `directory`. If only those changed, the kind would not insist on a conversion |
+| `WatchdogTest` | As strict for what the product runs. Only the test called the removed method. The supervisor sends heartbeats only after its probe of the disk returns, and a child without them must still end. A hung disk itself is left to the checker's `freeze-disk-of-distributor`, which `checker/test` does not name |
+
+These changes were read, and no loss or wrong answer was found. No test was aimed at them.
+
+| change | suspicion | outcome |
+| --- | --- | --- |
+| `b56144f2`, the cuts of the last large entity | A stale or erased answer | No: a hit needs the same model object, and every byte of the row that the request has just read. Its methods are synchronized. An erased value can stay in the server's memory until another long row replaces it |
+| `cf1eff58`, the revoked `different` | Two workers rewrite one entity | No: an entity is in one pair at most, and a pair's entities get no other message of freed mentions |
+| The fast path of `EpochPointerReader.read` | An older epoch is returned | No: every call still asks a majority. It returns the known value only if that very value is confirmed, and the floor is at its epoch |
