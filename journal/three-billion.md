@@ -7,3 +7,5 @@
 2. **1,000 nodes, once, if the pool lends them.** Do barriers, connections, voters and recall hold at 3 billion? [At half that size](the-full-size.md), two costs appeared that no smaller run had shown.
 
    The run on 64 nodes showed that the check would not end within the budget on 1,000, of which starting them takes a fifth. So we asked for 900, with the whole 3 billion.
+   The pool refused that too: it again lent at most 500 nodes.
+3. **500 nodes, with the corpus and seed of the earlier run.** Are [the heaviest tasks](the-heaviest-task.md), the epochs that were done twice and the slow feed mended? They showed only at 1.5 billion mentions, and a cut on one machine cannot say that nothing else was behind them.
