@@ -149,7 +149,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 **Epochs on many nodes**
 
-- [The distributor runs its own resident workers](resident-workers.md), and [both engines on real machines](engines-on-real-machines.md); [the full size](the-full-size.md), and [its heaviest tasks](the-heaviest-task.md)
+- [The distributor runs its own resident workers](resident-workers.md), and [both engines on real machines](engines-on-real-machines.md); [the full size](the-full-size.md), and [its heaviest tasks](the-heaviest-task.md); [a second attempt](three-billion.md)
 - [Preparing for a thousand workers](a-thousand-workers.md)
 - [The distributor runs its own resident workers](resident-workers.md)
 - [Spark leaves the service](spark-leaves-the-service.md)

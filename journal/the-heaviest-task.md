@@ -21,7 +21,7 @@ All four runs had the same score after every epoch.
 
 1. **A new mention that did not merge tried every sub-entity of its keys.** Each try summed all the units with that key, among them the thousands that had just joined. Those tries now share a budget of 64 mentions' work for each unit. A mention that finds it spent is still queued, and tried alone.
 2. **A renamed company has no name with a majority.** With aliases, every change and every score then hashed all of its distinct names, to find the commonest. The factor now keeps an upper bound on the runner-up, and counts again only when the lead is within it. A majority is the special case. No score changes.
-3. **When an entity's top values would change, all its values are compared anew,** which overran the cache of 2,048 comparisons. Entities of over 128 values use one of 32,768. This gain is within the noise of the mean, but shows in the slowest task.
+3. **When an entity's top values would change, all its values are compared anew,** which overran the cache of 2,048 comparisons. We gave entities of over 128 values one of 32,768, **and removed it again.** Each thread kept 1.4 MB, so `chain-beyond-the-heap` ran out of its 128 MiB on a machine of many cores. The commit is "Give large entities a larger cache of comparisons".
 
 ## Left as it is
 

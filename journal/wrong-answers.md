@@ -1,6 +1,6 @@
 # Wrong answers that a new user met
 
-People who had not seen the code tried `f378582`. Each choice below was made by reasoning; we built only the option that is named last.
+Reviews made apart from the code tried `f378582`. Each choice below was made by reasoning; we built only the option that is named last.
 
 **A key meant different things in different places.** The commands turned the column `Birth Date` into `birth_date`, the model
 knew `dob`, and the service, the search and the Python client knew neither. Posted with such keys, 27 of febrl3's 4,994 mentions

@@ -8,36 +8,22 @@ import coref.model.comparison.WeightedValue;
  */
 final class ComparisonCache {
   private static final ThreadLocal<ComparisonCache> OF_THREAD =
-      ThreadLocal.withInitial(() -> new ComparisonCache(1 << 11));
-
-  /** A large entity compares all its values anew whenever its top values would change. */
-  private static final ThreadLocal<ComparisonCache> LARGE_OF_THREAD =
-      ThreadLocal.withInitial(() -> new ComparisonCache(1 << 15));
-
-  private static final int MAX_VALUES_IN_SMALL = 128;
+      ThreadLocal.withInitial(ComparisonCache::new);
+  private static final int COMPARISONS = 1 << 11;
 
   /** Scratch space for changing a factor. */
   final ValueCountsDelta scratchDelta = new ValueCountsDelta(this);
 
   /** In threes: a value's fingerprint, its top value's, and their link. */
-  private final long[] comparisons;
+  private final long[] comparisons = new long[3 * COMPARISONS];
 
   /** The two values of each comparison, since fingerprints can collide. */
-  private final WeightedValue[] compared;
+  private final WeightedValue[] compared = new WeightedValue[3 * COMPARISONS];
 
   /** The single-valued field and the model of each link. */
-  private final CostsBySource[] comparedUnder;
+  private final CostsBySource[] comparedUnder = new CostsBySource[COMPARISONS];
 
-  private ComparisonCache(int size) {
-    comparisons = new long[3 * size];
-    compared = new WeightedValue[3 * size];
-    comparedUnder = new CostsBySource[size];
-  }
-
-  /** The cache to use for comparing so many values with their top values. */
-  ComparisonCache sizedFor(int values) {
-    return values <= MAX_VALUES_IN_SMALL ? this : LARGE_OF_THREAD.get();
-  }
+  private ComparisonCache() {}
 
   static ComparisonCache get() {
     return OF_THREAD.get();
@@ -49,8 +35,12 @@ final class ComparisonCache {
    */
   @SuppressWarnings("ReferenceEquality") // Comparing two models would take far longer.
   int compare(WeightedValue value, WeightedValue leader, CostsBySource costs) {
+<<<<<<< HEAD
     int at =
         3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (comparedUnder.length - 1));
+=======
+    int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (COMPARISONS - 1));
+>>>>>>> parent of 5ef4a651 (Give large entities a larger cache of comparisons)
     if (comparisons[at] != value.fingerprint
         || comparisons[at + 1] != leader.fingerprint
         || comparedUnder[at / 3] != costs

@@ -305,9 +305,8 @@ final class ValueCountsDelta {
 
   /** A row's best link to one of the first few top values. */
   private int bestComparison(int row, int few) {
-    ComparisonCache sized = cache.sizedFor(rows);
     for (int rank = 0; rank < few; rank++) {
-      int link = sized.compare(values[row], values[ranked[rank]], costs);
+      int link = cache.compare(values[row], values[ranked[rank]], costs);
       if (ValueComparison.level(link) == ComparisonLevel.PART
           && ValueComparison.evidence(link) >= values[row].weight
           && !ValueComparison.conflictsWithTopValue(comparisons[ranked[rank]])) {
