@@ -35,12 +35,7 @@ final class ComparisonCache {
    */
   @SuppressWarnings("ReferenceEquality") // Comparing two models would take far longer.
   int compare(WeightedValue value, WeightedValue leader, CostsBySource costs) {
-<<<<<<< HEAD
-    int at =
-        3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (comparedUnder.length - 1));
-=======
     int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (COMPARISONS - 1));
->>>>>>> parent of 5ef4a651 (Give large entities a larger cache of comparisons)
     if (comparisons[at] != value.fingerprint
         || comparisons[at + 1] != leader.fingerprint
         || comparedUnder[at / 3] != costs
