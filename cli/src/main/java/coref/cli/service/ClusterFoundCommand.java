@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
         "Founds a new cluster on seeds that run on empty folders. Run it once, on any node.")
 final class ClusterFoundCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final int NODE_START_SECONDS = 30;
+  private static final int NODE_START_SECONDS = 120;
 
   @Spec CommandSpec spec;
 
@@ -32,7 +32,7 @@ final class ClusterFoundCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** The node may have been started a moment ago. */
+  /** The node may have been started a moment ago, and may first make its class-data archive. */
   static NodeConfig awaitNode(Path dir) throws IOException, InterruptedException {
     for (int i = 0; i < NODE_START_SECONDS && Files.notExists(dir.resolve("node.json")); i++) {
       Thread.sleep(1_000);
