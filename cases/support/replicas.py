@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import subprocess
 from collections.abc import Sequence
 
 from disks import Nodes
@@ -23,3 +24,41 @@ def copies(service: Nodes, nodes: Sequence[int]) -> dict[int, int]:
     """For each number of copies on these nodes, how many files have it."""
     held = collections.Counter(name for node in nodes for name in service.segment_files(node))
     return dict(collections.Counter(held.values()))
+
+
+def is_full(service, nodes, via=None):
+    """Fully replicated, as docs/operations.md defines it."""
+    storage = service.storage(nodes[0] if via is None else via)
+    addresses = sorted(service.address(n) for n in nodes)
+    return (
+        storage.get("short_of_copies") == 0
+        and not storage["refilling"]
+        and sorted(storage["bookies"]) == addresses
+        and len(storage["voters"]) == min(5, len(addresses))
+        and set(storage["voters"]) <= set(addresses)
+    )
+
+
+def holders(service, nodes):
+    found = collections.defaultdict(list)
+    for node in nodes:
+        for name in service.segment_files(node):
+            found[name].append(node)
+    return found
+
+
+def epoch_of(name):
+    return int(name) >> 34
+
+
+def drain(service, node, via=None):
+    command = [
+        "./coref",
+        "cluster",
+        "drain",
+        "--dir",
+        service.disk(node if via is None else via),
+        "--id",
+        f"node{node}",
+    ]
+    return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
