@@ -163,6 +163,8 @@ public record Orders(
     snapshot.orders().entries().forEach(orders::add);
     orders.decisions.forEach(event -> orders.requestedDecisions.remove(event.decision().id()));
     // An erasure has deleted those.
+    orders.decisions.removeIf(
+        event -> event.decision().mentions().stream().anyMatch(orders.erasures::contains));
     orders
         .requestedDecisions
         .keySet()

@@ -40,7 +40,7 @@ final class BindMentions {
   /**
    * A decision that begins or ceases to stand.
    *
-   * @param entities by side
+   * @param entities by side. None if its event has listed the mentions
    */
   record Change(long number, boolean revokes, long epoch, List<Long> entities)
       implements Serializable {
@@ -51,7 +51,7 @@ final class BindMentions {
           decision.number(),
           event.revokes(),
           decision.epoch(),
-          decision.entities().stream().map(EntityIds::parse).toList());
+          event.listsMentions() ? List.of() : decision.entities().stream().map(EntityIds::parse).toList());
     }
   }
 

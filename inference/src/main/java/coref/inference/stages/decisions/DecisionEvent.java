@@ -14,15 +14,36 @@ import java.util.stream.Stream;
 /**
  * One request to make a decision, or to revoke it, as the log holds it.
  *
- * @param apart the mentions that a "different" on an entity sets apart.
+ * @param apart the mentions that a "different" on an entity sets apart. If the event {@link #listsMentions}, those of the second side of either kind
+ * @param firstSide null unless the event {@link #listsMentions}
  */
 public record DecisionEvent(
-    Decision decision, boolean revokes, Attribution attribution, List<String> apart) {
+    Decision decision, boolean revokes, Attribution attribution, List<String> apart, List<String> firstSide) {
+  private static final int REVOKES = 1;
+  private static final int LISTS_MENTIONS = 2;
+
   /** The copy for a salvage has no room for more of the ids that are set apart. */
   private static final int MAX_KEPT_BYTES = 16 << 10;
 
   public DecisionEvent(Decision decision, boolean revokes, Attribution attribution) {
     this(decision, revokes, attribution, List.of());
+  }
+
+  public DecisionEvent(Decision decision, boolean revokes, Attribution attribution, List<String> apart) {
+    this(decision, revokes, attribution, apart, null);
+  }
+
+  /** The same decision on entities, which binds these mentions whatever the entities hold. */
+  public DecisionEvent binding(List<String> first, List<String> second) {
+    return new DecisionEvent(decision, revokes, attribution, second, first);
+  }
+
+  /**
+   * Whether it has the ids of all the mentions that it binds. Only a restore makes such events,
+   * since its replay does not form the entities that the log names.
+   */
+  public boolean listsMentions() {
+    return firstSide != null;
   }
 
   /**
@@ -82,19 +103,32 @@ public record DecisionEvent(
 
   public void writeTo(ByteWriter out) {
     decision.writeTo(out);
-    attribution.writeTo(out.varint(revokes ? 1 : 0));
+    attribution.writeTo(out.varint((revokes ? REVOKES : 0) | (listsMentions() ? LISTS_MENTIONS : 0)));
     if (decision.isOnEntities()) {
-      out.varint(apart.size());
-      apart.forEach(out::string);
+      writeIds(apart, out);
+    }
+    if (listsMentions()) {
+      writeIds(firstSide, out);
     }
   }
 
   public static DecisionEvent readFrom(ByteReader in) {
     Decision decision = Decision.readFrom(in);
+    int flags = in.count();
     return new DecisionEvent(
         decision,
-        in.varint() == 1,
+        (flags & REVOKES) != 0,
         Attribution.readFrom(in),
-        Stream.generate(in::string).limit(decision.isOnEntities() ? in.count() : 0).toList());
+        decision.isOnEntities() ? readIds(in) : List.of(),
+        (flags & LISTS_MENTIONS) != 0 ? readIds(in) : null);
+  }
+
+  private static void writeIds(List<String> ids, ByteWriter out) {
+    out.varint(ids.size());
+    ids.forEach(out::string);
+  }
+
+  private static List<String> readIds(ByteReader in) {
+    return Stream.generate(in::string).limit(in.count()).toList();
   }
 }

@@ -73,6 +73,10 @@ final class OrphanDecisionCleanup {
                 && ends.stream().anyMatch(end -> end.entity == EntityIds.NONE)) {
               lost.add("decision", decision.kind().label(), decision.first(), decision.second());
               shard.put(InferenceTables.DECISION_STATES, key, state.orphaned().toRow());
+              if (state.inForce() && decision.kind() == Decision.Kind.SAME) {
+                // As after any revocation, the evidence decides again where the other mention is.
+                shard.put(InferenceTables.STALE_DECISIONS, key, new byte[0]);
+              }
             } else if (ends.stream().anyMatch(end -> end.entity == EntityIds.NONE)) {
               // An id that is lost cannot be erased, so no note on it may stay.
               shard.put(InferenceTables.DECISION_STATES, key, state.withoutText().toRow());

@@ -77,11 +77,15 @@ record StoreDecisionsStage() implements Stage {
     DecisionEvent first = events.get(0);
     DecisionState before = writer.stateOf(first.decision());
     DecisionState after = before.after(events);
+    if (after.equals(before)) {
+      return false;
+    }
     writer.put(before, after, first.attribution().ticket());
-    // One of a new decision's mentions may have been erased, and only locating them would show it.
-    return !before.wasMade()
-        || after.isActive() != before.isActive()
-        || after.made().ticket() != before.made().ticket();
+    // Revoking what nobody has made moves no mention. But its note may be on one that is erased,
+    // and only locating them would show that.
+    return after.wasMade()
+        ? after.isActive() != before.isActive() || after.made().ticket() != before.made().ticket()
+        : events.stream().anyMatch(event -> !event.attribution().note().isEmpty());
   }
 
   private static void storeOnEntities(
@@ -98,27 +102,31 @@ record StoreDecisionsStage() implements Stage {
         && events.stream().anyMatch(event -> !event.attribution().note().isEmpty())) {
       counters.add(CounterNames.RESENT_ERASED, 1); // The note is in the log.
     }
-    if (after.isActive()) {
+    if (after.isActive() && !after.equals(before)) {
       new BindingQueue(shard).add(decision.number());
     }
     if (after.isActive() == before.isActive()) {
       return;
     }
     ByteWriter change = new ByteWriter();
-    new DecisionEvent(decision, before.isActive(), DecisionEvent.Attribution.NONE).writeTo(change);
+    DecisionEvent bare = new DecisionEvent(decision, before.isActive(), DecisionEvent.Attribution.NONE);
+    boolean listed = events.stream().anyMatch(DecisionEvent::listsMentions);
+    (listed ? bare.binding(List.of(), List.of()) : bare).writeTo(change);
     counters.addPayload(change.toBytes());
     counters.add(DecisionStages.REBOUND, 1);
     if (after.isActive()) {
-      long end = Bindings.secondSide(decision.number());
-      events.stream()
-          .flatMap(event -> event.apart().stream())
-          .distinct()
-          .forEach(
-              id ->
-                  exchange
-                      .send(MessageChannels.BOUND_MENTIONS, ShardLookup.keyOf(id))
-                      .string(id)
-                      .fixed64(end));
+      for (DecisionEvent event : events) {
+        bind(event.apart(), Bindings.secondSide(decision.number()), exchange);
+        if (event.listsMentions()) {
+          bind(event.firstSide(), decision.number(), exchange);
+        }
+      }
+    }
+  }
+
+  private static void bind(List<String> ids, long end, Exchange exchange) {
+    for (String id : ids) {
+      exchange.send(MessageChannels.BOUND_MENTIONS, ShardLookup.keyOf(id)).string(id).fixed64(end);
     }
   }
 }
