@@ -103,7 +103,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     this.base = base;
     this.cut = cut;
     this.refitRequests = refitRequests;
-    this.tuning = environment.storage().pointer().requests().tuning().orElse(null);
+    this.tuning = environment.storage().pointer().requests().tuningFor(base).orElse(null);
     this.draft =
         new DraftSnapshot(base, environment.storage().pointer().requests().retryRequests());
     this.input = new AttemptInput(shared, base, cut, draft, expectedCorpus);
@@ -217,7 +217,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
                 search.movableBytes(),
                 /* logged= */ true,
                 draft.totals()));
-    return draft.finish(cut, refitRequests, start);
+    return draft.finish(cut, refitRequests, tuning, start);
   }
 
   @Override

@@ -7,6 +7,7 @@ import coref.dataflow.Counters;
 import coref.dataflow.FusingWorkers;
 import coref.inference.pass.PassResult;
 import coref.inference.schema.ResolutionState;
+import coref.model.tuning.Tuning;
 import coref.store.changelog.ChangeLogState;
 import coref.store.log.Cut;
 import coref.store.snapshot.EpochReport;
@@ -117,7 +118,7 @@ final class DraftSnapshot {
   /**
    * The snapshot to publish, for an attempt that began at this reading of {@link System#nanoTime}.
    */
-  Manifest finish(Cut cut, long refitRequests, long start) {
+  Manifest finish(Cut cut, long refitRequests, Tuning wanted, long start) {
     EpochReport report =
         new EpochReport(
             NANOSECONDS.toMillis(System.nanoTime() - start),
@@ -138,6 +139,6 @@ final class DraftSnapshot {
         refitRequests,
         built.stacks(),
         report,
-        base.provenance().replayed().upgraded().with(changeLog));
+        base.provenance().replayed().upgraded().with(changeLog).wanting(wanted));
   }
 }

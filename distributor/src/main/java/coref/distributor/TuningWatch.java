@@ -26,7 +26,7 @@ final class TuningWatch {
       return;
     }
     OperatorRequests requests = storage.pointer().requests();
-    Optional<Tuning> wanted = requests.tuning();
+    Optional<Tuning> wanted = requests.tuningFor(published);
     if (wanted.isPresent()
         && !wanted.get().equals(BlobModelStore.load(storage.blobs(), model.address()).tuning())
         && requests.refitRequests() <= published.refitRequests()) {

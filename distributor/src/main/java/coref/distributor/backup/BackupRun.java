@@ -3,6 +3,7 @@ package coref.distributor.backup;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.inference.schema.ResolutionState;
+import coref.model.tuning.Tuning;
 import coref.store.Storage;
 import coref.store.backup.AccessArchive;
 import coref.store.backup.Backup;
@@ -19,6 +20,7 @@ import coref.store.backup.TargetState;
 import coref.store.backup.TargetState.BackupContents;
 import coref.store.backup.TargetState.BackupProgress;
 import coref.store.export.SnapshotClaim;
+import coref.store.log.Cut;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
@@ -67,6 +69,8 @@ final class BackupRun {
   /** A time after its snapshot was read, and before the log was cut. */
   private long takenAt;
 
+  private Cut acknowledged;
+
   BackupRun(
       Storage storage,
       BackupSource source,
@@ -99,9 +103,11 @@ final class BackupRun {
     }
     long number =
         BackupState.update(storage.pointer().requests(), BackupState::withNextNumber).counter();
-    HeldHistory.Pinned pinned = held.pinNewest(backup.address());
+    HeldHistory.Moment present = held.pinPresent(backup.address(), storage.log());
+    HeldHistory.Pinned pinned = present.pinned();
     Manifest snapshot = pinned.snapshot();
-    takenAt = System.currentTimeMillis();
+    takenAt = present.time();
+    acknowledged = present.acknowledged();
     boolean followsFailure = target.outcome().error() != null || target.progress() != null;
     boolean listsTarget =
         followsFailure || previous.isEmpty() || isListingDue(previous.get(), snapshot);
@@ -198,8 +204,7 @@ final class BackupRun {
     Manifest snapshot = pinned.snapshot();
     PointName name =
         new PointName(number, takenAt, snapshot.epoch(), snapshot.erasures().rewritten());
-    List<LogPiece> waiting =
-        LogPiece.between(number, snapshot.cut(), storage.log().cut(snapshot.cut()));
+    List<LogPiece> waiting = LogPiece.between(number, snapshot.cut(), acknowledged);
     await(uploads.uploadLog(waiting), 0);
     // The log from before a purge has the erased bytes.
     Optional<PointName> continued =
@@ -233,8 +238,11 @@ final class BackupRun {
             resolution.entities(),
             resolution.score(),
             resolution.model() == null ? null : resolution.model().version());
+    String tuning =
+        storage.pointer().requests().tuningFor(snapshot).map(Tuning::toText).orElse(null);
     ownBytes +=
-        backup.commit(new BackupPoint(name, claim, epochs, logSince, waiting, auditEnd), snapshot);
+        backup.commit(
+            new BackupPoint(name, claim, epochs, logSince, waiting, auditEnd, tuning), snapshot);
     BackupContents contents =
         new BackupContents(
             target.request().number(),

@@ -5,6 +5,7 @@ import coref.store.backup.BackupPoint.PublishedCut;
 import coref.store.backup.BackupState;
 import coref.store.backup.TargetState;
 import coref.store.log.Cut;
+import coref.store.log.IngestLog;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
@@ -47,12 +48,42 @@ final class HeldHistory implements BackupHolds {
    */
   record Pinned(Manifest snapshot, long logSince) {}
 
+  /**
+   * All that the service held at one time, in milliseconds since 1970.
+   *
+   * @param acknowledged a cut that was taken after that time, while the snapshot was the newest
+   */
+  record Moment(Pinned pinned, long time, Cut acknowledged) {}
+
   private final EpochPointer pointer;
   private final List<Long> pinned = new CopyOnWriteArrayList<>();
   private final NavigableMap<Long, PublishedCut> cuts = new ConcurrentSkipListMap<>();
 
   HeldHistory(EpochPointer pointer) {
     this.pointer = pointer;
+  }
+
+  /**
+   * Begins again if an epoch is published before the log is cut. The cut might then hold a decision
+   * on the entities of that epoch, which no restore could find.
+   */
+  Moment pinPresent(String address, IngestLog log) throws IOException {
+    while (true) {
+      Pinned newest = pinNewest(address);
+      boolean isStillNewest = false;
+      try {
+        long now = System.currentTimeMillis();
+        Cut acknowledged = log.cut(newest.snapshot.cut());
+        isStillNewest = pointer.latest().epoch() == newest.snapshot.epoch();
+        if (isStillNewest) {
+          return new Moment(newest, now, acknowledged);
+        }
+      } finally {
+        if (!isStillNewest) {
+          release(newest.snapshot);
+        }
+      }
+    }
   }
 
   synchronized Pinned pinNewest(String address) throws IOException {

@@ -16,6 +16,7 @@ import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.inference.stages.refit.CorpusSize;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
+import coref.model.tuning.Tuning;
 import coref.store.export.ExportFile;
 import coref.store.export.LastFit;
 import coref.store.export.SnapshotClaim;
@@ -107,7 +108,7 @@ final class Restorer {
     ResolutionState restored;
     try {
       restored =
-          new DerivedTableRebuild(passes.models(), settings, passes)
+          new DerivedTableRebuild(passes.models(), settings, passes, Tuning.NONE)
               .run(ResolutionState.EMPTY, model);
     } catch (DerivedTableRebuild.IncompleteRecordException e) {
       throw new InconsistentExportException(e.getMessage());
@@ -133,7 +134,11 @@ final class Restorer {
             .after(new RestoredAccess(environment.storage()).storedEarlier(submissions));
     // The export's model may have been fitted to mentions that were erased since.
     ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, System.currentTimeMillis());
-    return passes.result(restored, new Provenance(FormatVersions.CURRENT, restore).with(erasures));
+    return passes.result(
+        restored,
+        new Provenance(FormatVersions.CURRENT, restore)
+            .with(erasures)
+            .wanting(model == null ? null : model.tuning()));
   }
 
   /** Goes on counting towards the next refit where the exported service had got to. */

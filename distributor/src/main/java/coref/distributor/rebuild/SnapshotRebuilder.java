@@ -8,6 +8,7 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.admission.DropCarriedSearchStage;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.model.Model;
+import coref.model.tuning.Tuning;
 import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
 import coref.store.backup.BackupRefusedException;
@@ -216,8 +217,10 @@ public final class SnapshotRebuilder {
       // Version 0.1 left entities for the next epoch's search, which would move mentions.
       passes.run(pipeline -> pipeline.run(new DropCarriedSearchStage()));
     }
+    Tuning wanted = environment.storage().pointer().requests().tuningFor(base).orElse(Tuning.NONE);
     ResolutionState rebuilt =
-        new DerivedTableRebuild(passes.models(), settings, passes).run(base.resolution(), model);
+        new DerivedTableRebuild(passes.models(), settings, passes, wanted)
+            .run(base.resolution(), model);
     if (base.provenance().format().outdated().contains(TableFamily.RECORD)) {
       // A salvage reads an older segment less well: it may lack landmarks, and it has no salt.
       passes.rewriteRecord();

@@ -4,6 +4,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 
@@ -74,6 +75,15 @@ public record Tuning(long strictness, Calibration persons, Calibration companies
     persons.writeTo(out.signed(strictness));
     companies.writeTo(out);
     return out;
+  }
+
+  /** Its bytes in Base64, for a field of JSON. */
+  public String toText() {
+    return Base64.getEncoder().encodeToString(writeTo(new ByteWriter()).toBytes());
+  }
+
+  public static Tuning fromText(String text) {
+    return read(new ByteReader(Base64.getDecoder().decode(text)));
   }
 
   public static Tuning read(ByteReader in) {

@@ -1,5 +1,6 @@
 package coref.store.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import coref.store.export.SnapshotClaim;
 import coref.store.log.Cut;
 import coref.store.snapshot.Manifest;
@@ -13,6 +14,8 @@ import java.util.List;
  *     the service no longer had all of that
  * @param waiting what was acknowledged, and in no snapshot yet
  * @param auditEnd the audit trail is in the backup at least up to this record
+ * @param tuning the one that was wanted, as {@link coref.store.snapshot.Provenance#tuning} has it.
+ *     It may be newer than the snapshot's
  */
 public record BackupPoint(
     PointName name,
@@ -20,12 +23,21 @@ public record BackupPoint(
     List<PublishedCut> epochs,
     List<LogPiece> logSincePrevious,
     List<LogPiece> waiting,
-    long auditEnd) {
+    long auditEnd,
+    String tuning) {
 
-  /** What a snapshot covered, and when it was published, in milliseconds since 1970. */
-  public record PublishedCut(long epoch, long publishedAt, Cut cut) {
+  /**
+   * When a snapshot was published, in milliseconds since 1970, what it covered, and which tuning it
+   * wanted.
+   */
+  public record PublishedCut(
+      long epoch,
+      long publishedAt,
+      Cut cut,
+      @JsonInclude(JsonInclude.Include.NON_NULL) String tuning) {
     public static PublishedCut of(Manifest snapshot) {
-      return new PublishedCut(snapshot.epoch(), snapshot.publishedAt(), snapshot.cut());
+      return new PublishedCut(
+          snapshot.epoch(), snapshot.publishedAt(), snapshot.cut(), snapshot.provenance().tuning());
     }
   }
 

@@ -30,6 +30,12 @@ public interface OperatorRequests {
   /** The tuning that was last asked for, if any was. It may lag. */
   Optional<Tuning> tuning() throws IOException;
 
+  /** The same, or else the one that a restore has brought into the snapshot. */
+  default Optional<Tuning> tuningFor(Manifest snapshot) throws IOException {
+    return tuning()
+        .or(() -> Optional.ofNullable(snapshot.provenance().tuning()).map(Tuning::fromText));
+  }
+
   /** Asks, durably, that all quarantined mentions are tried again. Any node may. */
   void requestRetry() throws IOException;
 

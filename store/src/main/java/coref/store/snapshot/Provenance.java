@@ -2,6 +2,7 @@ package coref.store.snapshot;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import coref.dataflow.codec.Hashes;
+import coref.model.tuning.Tuning;
 import coref.store.changelog.ChangeLogState;
 import coref.store.log.Cut;
 import io.soabase.recordbuilder.core.RecordBuilder;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
  * @param keyParts as in {@link coref.dataflow.Sharding}, or 0 until a manifest sets it
  * @param changeLog null until an epoch sets it: see {@link Manifest#changeLog}
  * @param splits the epochs at whose end the shards were doubled, in order
+ * @param tuning the one that was wanted when the epoch began, as {@link Tuning#toText} gives it, or
+ *     null if none ever was
  */
 @RecordBuilder
 public record Provenance(
@@ -32,7 +35,8 @@ public record Provenance(
     int keyParts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EpochPin> pins,
     @JsonInclude(JsonInclude.Include.NON_NULL) ChangeLogState changeLog,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> splits)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> splits,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String tuning)
     implements ProvenanceBuilder.With {
   /** Of a service that this build has founded. */
   public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
@@ -139,7 +143,7 @@ public record Provenance(
   }
 
   public Provenance(FormatVersions format, RestoreInfo restore) {
-    this(format, 0, restore, null, null, null, 0, null, null, null);
+    this(format, 0, restore, null, null, null, 0, null, null, null, null);
   }
 
   public Provenance after(SalvageInfo last) {
@@ -158,13 +162,18 @@ public record Provenance(
     return withChangeLog(state);
   }
 
+  /** The same with this tuning, or as it is if that is null. */
+  public Provenance wanting(Tuning wanted) {
+    return wanted == null ? this : withTuning(wanted.toText());
+  }
+
   Provenance withSplitAfter(long epoch) {
     List<Long> all = Stream.concat(splits.stream(), Stream.of(epoch)).toList();
     return withSplits(all);
   }
 
   public static Provenance foundedAt(long now) {
-    return new Provenance(FormatVersions.CURRENT, now, null, null, null, null, 0, null, null, null);
+    return NEW.withFounded(now);
   }
 
   /**

@@ -42,10 +42,13 @@ class RestorePlanTest {
         new BackupPoint(
             new PointName(epoch, 100 * epoch + 10, epoch, 0),
             new SnapshotClaim(epoch, 0, 0, 0, null),
-            Arrays.stream(epochs).mapToObj(it -> new PublishedCut(it, 100 * it, cut(it))).toList(),
+            Arrays.stream(epochs)
+                .mapToObj(it -> new PublishedCut(it, 100 * it, cut(it), null))
+                .toList(),
             withLog ? LogPiece.between(epoch, cut(previous), cut(epoch)) : null,
             LogPiece.between(epoch, cut(epoch), cut(epoch + 1)),
-            0);
+            0,
+            null);
     var unused =
         backup.commit(
             point,

@@ -51,7 +51,9 @@ final class BindMentions {
           decision.number(),
           event.revokes(),
           decision.epoch(),
-          event.listsMentions() ? List.of() : decision.entities().stream().map(EntityIds::parse).toList());
+          event.listsMentions()
+              ? List.of()
+              : decision.entities().stream().map(EntityIds::parse).toList());
     }
   }
 

@@ -14,11 +14,16 @@ import java.util.stream.Stream;
 /**
  * One request to make a decision, or to revoke it, as the log holds it.
  *
- * @param apart the mentions that a "different" on an entity sets apart. If the event {@link #listsMentions}, those of the second side of either kind
+ * @param apart the mentions that a "different" on an entity sets apart. If the event {@link
+ *     #listsMentions}, those of the second side of either kind
  * @param firstSide null unless the event {@link #listsMentions}
  */
 public record DecisionEvent(
-    Decision decision, boolean revokes, Attribution attribution, List<String> apart, List<String> firstSide) {
+    Decision decision,
+    boolean revokes,
+    Attribution attribution,
+    List<String> apart,
+    List<String> firstSide) {
   private static final int REVOKES = 1;
   private static final int LISTS_MENTIONS = 2;
 
@@ -29,7 +34,8 @@ public record DecisionEvent(
     this(decision, revokes, attribution, List.of());
   }
 
-  public DecisionEvent(Decision decision, boolean revokes, Attribution attribution, List<String> apart) {
+  public DecisionEvent(
+      Decision decision, boolean revokes, Attribution attribution, List<String> apart) {
     this(decision, revokes, attribution, apart, null);
   }
 
@@ -103,7 +109,8 @@ public record DecisionEvent(
 
   public void writeTo(ByteWriter out) {
     decision.writeTo(out);
-    attribution.writeTo(out.varint((revokes ? REVOKES : 0) | (listsMentions() ? LISTS_MENTIONS : 0)));
+    attribution.writeTo(
+        out.varint((revokes ? REVOKES : 0) | (listsMentions() ? LISTS_MENTIONS : 0)));
     if (decision.isOnEntities()) {
       writeIds(apart, out);
     }

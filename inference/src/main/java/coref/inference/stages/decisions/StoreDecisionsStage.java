@@ -109,7 +109,8 @@ record StoreDecisionsStage() implements Stage {
       return;
     }
     ByteWriter change = new ByteWriter();
-    DecisionEvent bare = new DecisionEvent(decision, before.isActive(), DecisionEvent.Attribution.NONE);
+    DecisionEvent bare =
+        new DecisionEvent(decision, before.isActive(), DecisionEvent.Attribution.NONE);
     boolean listed = events.stream().anyMatch(DecisionEvent::listsMentions);
     (listed ? bare.binding(List.of(), List.of()) : bare).writeTo(change);
     counters.addPayload(change.toBytes());

@@ -31,6 +31,7 @@ import coref.inference.stages.refit.RescoreEntitiesStage;
 import coref.inference.stages.rounds.BlockingStage;
 import coref.model.Model;
 import coref.model.mentions.Mention;
+import coref.model.tuning.Tuning;
 import java.io.Serializable;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
@@ -103,13 +104,17 @@ public final class DerivedTableRebuild {
   private final ModelStore models;
   private final InferenceSettings settings;
   private final PassExecutor passes;
+  private final Tuning tuning;
 
   /** Null until it has been chosen. */
   private ModelRef fitted;
 
   private long mentions;
 
-  public DerivedTableRebuild(ModelStore models, InferenceSettings settings, PassExecutor passes) {
+  /** A model that it has to fit gets the tuning. */
+  public DerivedTableRebuild(
+      ModelStore models, InferenceSettings settings, PassExecutor passes, Tuning tuning) {
+    this.tuning = tuning;
     this.models = models;
     this.settings = settings;
     this.passes = passes;
@@ -222,7 +227,7 @@ public final class DerivedTableRebuild {
     }
     return passes.run(
         workers -> {
-          Model listing = model.with(DetectCommonValuesStage.underrated(workers));
+          Model listing = model.with(DetectCommonValuesStage.underrated(workers)).with(tuning);
           return save(
               FindProlificEntitiesStage.addTo(listing, workers, settings, previous.generation()),
               size);

@@ -15,6 +15,7 @@ import coref.inference.schema.ResolutionState.Slice;
 import coref.model.Model;
 import coref.model.ValueOccurrence;
 import coref.model.mentions.Mention;
+import coref.model.tuning.Tuning;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -50,7 +51,7 @@ final class DerivedTableRebuildTest {
                   }));
 
       ResolutionState restored =
-          new DerivedTableRebuild(models, settings, new Passes(workers))
+          new DerivedTableRebuild(models, settings, new Passes(workers), Tuning.NONE)
               .run(ResolutionState.EMPTY, null);
 
       Model model = models.load(restored.model().address());

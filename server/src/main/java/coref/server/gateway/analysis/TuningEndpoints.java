@@ -89,7 +89,7 @@ public record TuningEndpoints(
                   model == null
                       ? Tuning.NONE
                       : BlobModelStore.load(deployment.storage().blobs(), model.address()).tuning();
-              return new Tunings(inForce, requests().tuning().orElse(inForce));
+              return new Tunings(inForce, requests().tuningFor(snapshot).orElse(inForce));
             })
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
