@@ -147,6 +147,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private static boolean mayBeBackup(String source) {
     return LocalPaths.isUrl(source)
         || !Files.isReadable(Path.of(source))
-        || Files.exists(Path.of(source, Backup.MARKER));
+        || Files.exists(Path.of(source, Backup.MARKER))
+        || Files.isRegularFile(Path.of(source, Backup.CATALOG));
   }
 }

@@ -170,7 +170,7 @@ public final class BackupRepair {
     List<Manifest> newest = new ArrayList<>();
     for (Backup backup : backups) {
       try {
-        List<PointName> points = backup.points();
+        List<PointName> points = backup.catalog().points();
         if (!points.isEmpty()) {
           newest.add(backup.manifest(points.get(points.size() - 1).epoch()));
         }

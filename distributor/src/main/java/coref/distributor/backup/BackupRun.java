@@ -5,8 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import coref.inference.schema.ResolutionState;
 import coref.model.tuning.Tuning;
 import coref.store.Storage;
-import coref.store.backup.AccessArchive;
 import coref.store.backup.Backup;
+import coref.store.backup.BackupCatalog;
+import coref.store.backup.BackupCheck;
 import coref.store.backup.BackupGarbage;
 import coref.store.backup.BackupInventory;
 import coref.store.backup.BackupPoint;
@@ -14,6 +15,8 @@ import coref.store.backup.BackupPoint.PublishedCut;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.BackupRetention;
 import coref.store.backup.BackupState;
+import coref.store.backup.BackupWriter;
+import coref.store.backup.DamagedFileException;
 import coref.store.backup.LogPiece;
 import coref.store.backup.PointName;
 import coref.store.backup.TargetState;
@@ -41,13 +44,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt to bring a target up to date. It deletes nothing that a kept point needs, and its own
- * point comes last, so it may fail or die at any step. The next attempt keeps the segments that
- * this one has copied.
+ * One attempt to bring a target up to date. It deletes nothing that a kept point needs, and the
+ * catalog names its own point last, so it may fail or die at any step. The next attempt keeps the
+ * segments that this one has copied.
  */
 final class BackupRun {
   private static final Logger LOG = LoggerFactory.getLogger(BackupRun.class);
   private static final int PROGRESS_SECONDS = 2;
+  private static final int MAX_FINDINGS = 5;
 
   /**
    * @param isClosed whether another scheduler may have taken over in this process
@@ -58,10 +62,16 @@ final class BackupRun {
   private final BackupSource source;
   private final HeldHistory held;
   private final Backup backup;
-  private final AccessArchive access;
+  private final BackupWriter writer;
   private final TargetState target;
   private final Supervisor supervisor;
   private final UploadDispatcher uploads;
+
+  /** Files of the target that are missing or damaged, and could not be copied again. */
+  private final List<String> findings = new ArrayList<>();
+
+  private long checkedBytes;
+  private long reportedAt = System.nanoTime();
 
   /** What this process has stored itself. */
   private long ownBytes;
@@ -76,14 +86,14 @@ final class BackupRun {
       BackupSource source,
       HeldHistory held,
       Backup backup,
-      AccessArchive access,
+      BackupWriter writer,
       TargetState target,
       Supervisor supervisor) {
     this.storage = storage;
     this.source = source;
     this.held = held;
     this.backup = backup;
-    this.access = access;
+    this.writer = writer;
     this.target = target;
     this.supervisor = supervisor;
     this.uploads = new UploadDispatcher(source.uploaders(), backup);
@@ -91,16 +101,8 @@ final class BackupRun {
 
   /** Returns false if a purge has taken away what it was copying, so that it has to begin again. */
   boolean run() throws IOException, InterruptedException, DeposedException {
-
-    List<PointName> points = new ArrayList<>(backup.points());
-    Optional<PointName> previous = points.stream().reduce((earlier, later) -> later);
-    requireNotBehind(previous);
-    long found = previous.map(PointName::number).orElse(0L);
-    change(it -> it.contents() == null ? it.with(BackupContents.NONE.withLastPoint(found)) : it);
-    if (points.isEmpty() && target.hasBackup()) {
-      // The target was emptied, so the status must no longer tell of a backup there.
-      change(it -> it.with(BackupContents.NONE.withLastPoint(it.contents().lastPoint())));
-    }
+    BackupCatalog catalog = writer.currentCatalog(backup);
+    Optional<PointName> previous = catalog.newest();
     long number =
         BackupState.update(storage.pointer().requests(), BackupState::withNextNumber).counter();
     HeldHistory.Moment present = held.pinPresent(backup.address(), storage.log());
@@ -111,16 +113,17 @@ final class BackupRun {
     boolean followsFailure = target.outcome().error() != null || target.progress() != null;
     boolean listsTarget =
         followsFailure || previous.isEmpty() || isListingDue(previous.get(), snapshot);
+    BackupInventory stored;
     try {
       if (followsFailure) {
         // What the last attempt has left may be what fills the target.
-        deleteLeftovers(points, snapshot);
+        deleteLeftovers(catalog, snapshot, number);
       }
-      BackupInventory stored =
+      stored =
           listsTarget
               ? BackupInventory.listed(backup)
               : BackupInventory.of(backup.manifest(previous.get().epoch()));
-      points.add(copy(number, pinned, previous, stored));
+      copy(number, pinned, catalog, stored);
     } catch (IOException | UncheckedIOException e) {
       if (hasLost(snapshot)) {
         return false;
@@ -130,9 +133,7 @@ final class BackupRun {
       held.release(snapshot);
     }
     if (listsTarget) {
-      deleteAllBut(
-          BackupRetention.of(points, Duration.ofSeconds(target.request().keepSeconds())), snapshot);
-      change(it -> it.with(it.contents().withPurged(snapshot.erasures().rewritten())));
+      expire(snapshot, number, stored);
     }
     return true;
   }
@@ -153,11 +154,63 @@ final class BackupRun {
         || previous.takenAt() / step != takenAt / step;
   }
 
-  private void deleteAllBut(BackupRetention kept, Manifest snapshot)
+  /**
+   * Takes what has expired out of the catalog, and then deletes its files. On request it first
+   * looks for files that the earlier backups lack. Only a check gives those backups up, since the
+   * files may yet be put back.
+   */
+  private void expire(Manifest snapshot, long number, BackupInventory stored)
       throws IOException, DeposedException {
-    BackupGarbage garbage = BackupGarbage.list(backup, kept, snapshot);
-    requireLead();
-    garbage.delete();
+    boolean checks = target.isCheckRequested();
+    BackupCatalog before = writer.currentCatalog(backup);
+    BackupCheck check =
+        new BackupCheck(backup, checks ? BackupInventory.empty() : stored, this::noteChecked);
+    BackupCatalog sound = target.isRequested() ? check.run(before, snapshot) : before;
+    findings.addAll(check.findings());
+    BackupCatalog left = checks || findings.isEmpty() ? sound : before;
+    Duration period = Duration.ofSeconds(target.request().keepSeconds());
+    BackupCatalog kept =
+        left.retaining(BackupRetention.of(left.points(), left.snapshots()::contains, period));
+    try {
+      BackupGarbage garbage = new BackupGarbage(backup, kept, snapshot);
+      garbage.addExpired(before);
+      garbage.addLeftovers(number);
+      requireLead();
+      writer.replacePoints(backup, before, kept);
+      garbage.delete();
+      garbage.requireWholeListing();
+      change(it -> it.with(it.contents().withPurged(snapshot.erasures().rewritten())));
+    } catch (DamagedFileException e) {
+      findings.add((findings.isEmpty() ? e.getMessage() + " " : "") + "Nothing expires meanwhile.");
+    }
+    requireNoFindings(checks);
+  }
+
+  private void noteChecked(long bytes) throws IOException {
+    checkedBytes += bytes;
+    supervisor.onProgress.run();
+    if (System.nanoTime() - reportedAt >= SECONDS.toNanos(PROGRESS_SECONDS)) {
+      reportedAt = System.nanoTime();
+      long done = uploads.finishedSegmentBytes() + checkedBytes;
+      change(it -> it.with(new BackupProgress(done, done)));
+    }
+  }
+
+  private void requireNoFindings(boolean givenUp) throws IOException {
+    if (findings.isEmpty()) {
+      return;
+    }
+    findings.forEach(finding -> LOG.warn("{}: {}", backup.address(), finding));
+    List<String> sentences = new ArrayList<>(findings.stream().limit(MAX_FINDINGS).toList());
+    if (findings.size() > MAX_FINDINGS) {
+      sentences.add(
+          "The distributor's log names %d more.".formatted(findings.size() - MAX_FINDINGS));
+    }
+    sentences.add(
+        givenUp
+            ? "The service has no copy, so that can no longer be restored."
+            : "The service has no copy. Put it back, or give up what needs it with `coref backup --check`.");
+    throw new IOException(String.join(" ", sentences));
   }
 
   private void requireLead() throws IOException, DeposedException {
@@ -168,22 +221,14 @@ final class BackupRun {
     supervisor.onProgress.run();
   }
 
-  /** A service that runs on an old copy of its disks has the same owner as the backup. */
-  private void requireNotBehind(Optional<PointName> newest) throws IOException {
-    long lastPoint =
-        target.contents() == null ? target.request().number() : target.contents().lastPoint();
-    if (newest.isPresent()
-        && (newest.get().number() > lastPoint
-            || newest.get().epoch() > storage.pointer().latest().epoch())) {
-      throw new BackupRefusedException(
-          "%s has a backup, of epoch %d, that this service does not know. The service may run on an old copy of its data. Restore that backup, or name a new target. Nothing was changed."
-              .formatted(backup.address(), newest.get().epoch()));
-    }
-  }
-
-  private void deleteLeftovers(List<PointName> points, Manifest snapshot) throws DeposedException {
+  private void deleteLeftovers(BackupCatalog catalog, Manifest snapshot, long number)
+      throws DeposedException {
     try {
-      deleteAllBut(new BackupRetention(points, points), snapshot);
+      BackupGarbage garbage = new BackupGarbage(backup, catalog, snapshot);
+      garbage.addLeftovers(number);
+      requireLead();
+      var unusedStillOurs = writer.currentCatalog(backup);
+      garbage.delete();
     } catch (IOException e) {
       LOG.warn(
           "What a failed backup has left in {} stays for now: {}", backup.address(), e.toString());
@@ -198,10 +243,11 @@ final class BackupRun {
             .isEmpty();
   }
 
-  private PointName copy(
-      long number, HeldHistory.Pinned pinned, Optional<PointName> previous, BackupInventory stored)
+  private void copy(
+      long number, HeldHistory.Pinned pinned, BackupCatalog catalog, BackupInventory stored)
       throws IOException, InterruptedException, DeposedException {
     Manifest snapshot = pinned.snapshot();
+    Optional<PointName> previous = catalog.newest();
     PointName name =
         new PointName(number, takenAt, snapshot.epoch(), snapshot.erasures().rewritten());
     List<LogPiece> waiting = LogPiece.between(number, snapshot.cut(), acknowledged);
@@ -219,7 +265,7 @@ final class BackupRun {
             .flatMap(List::stream)
             .filter(it -> blobs.add(it.blob()))
             .toList();
-    boolean checks = target.request().lastCheck() > target.outcome().request();
+    boolean checks = target.isCheckRequested();
     List<Segment> wanted = files.stream().filter(it -> checks || !stored.has(it)).toList();
     await(uploads.uploadSegments(wanted, checks), UploadDispatcher.bytesOf(wanted));
     ResolutionState resolution = snapshot.resolution();
@@ -227,7 +273,9 @@ final class BackupRun {
       ownBytes += backup.addModel(model, storage.blobs());
     }
     long auditEnd = storage.access().auditEnd();
-    ownBytes += access.update(storage, source.issuer(), checks);
+    BackupWriter.AccessOutcome access = writer.updateAccess(backup, checks);
+    ownBytes += access.bytes();
+    findings.addAll(access.findings());
 
     change(it -> it.with(it.contents().withLastPoint(number)));
     requireLead();
@@ -241,8 +289,9 @@ final class BackupRun {
     String tuning =
         storage.pointer().requests().tuningFor(snapshot).map(Tuning::toText).orElse(null);
     ownBytes +=
-        backup.commit(
+        backup.addPoint(
             new BackupPoint(name, claim, epochs, logSince, waiting, auditEnd, tuning), snapshot);
+    writer.replacePoints(backup, catalog, catalog.plus(name));
     BackupContents contents =
         new BackupContents(
             target.request().number(),
@@ -266,24 +315,39 @@ final class BackupRun {
         snapshot.epoch(),
         backup.address(),
         contents.copiedBytes());
-    return name;
   }
 
-  /** Null if it fails. The snapshot has all that this log held, so no backup waits for it. */
+  /**
+   * Null if the previous point or the service's log is damaged. The snapshot has all that this log
+   * held, so no backup waits for it.
+   */
   private List<LogPiece> copyLogSince(PointName previous, long number, Manifest snapshot)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
+    List<LogPiece> pieces = List.of();
     try {
-      List<LogPiece> pieces =
-          LogPiece.between(number, backup.point(previous).ownEpoch().cut(), snapshot.cut());
+      pieces = LogPiece.between(number, backup.point(previous).ownEpoch().cut(), snapshot.cut());
       await(uploads.uploadLog(pieces), 0);
       return pieces;
     } catch (IOException e) {
+      if (!(e instanceof DamagedFileException) && pieces.stream().allMatch(this::isInLog)) {
+        throw e;
+      }
       LOG.warn(
           "{} goes without the log since epoch {}: {}",
           backup.address(),
           previous.epoch(),
           e.toString());
       return null;
+    }
+  }
+
+  private boolean isInLog(LogPiece piece) {
+    try {
+      storage.log().read(piece.stream(), piece.first(), piece.end(), entry -> {});
+      supervisor.onProgress.run();
+      return true;
+    } catch (IOException | RuntimeException e) {
+      return false;
     }
   }
 

@@ -5,12 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import coref.distributor.disk.GarbageCollector;
 import coref.store.Storage;
 import coref.store.ThreadPools;
-import coref.store.backup.AccessArchive;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupPoint.PublishedCut;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.BackupState;
-import coref.store.backup.BackupTarget;
+import coref.store.backup.BackupWriter;
 import coref.store.backup.TargetState;
 import coref.store.backup.TargetState.BackupOutcome;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -89,7 +88,7 @@ public final class BackupScheduler implements AutoCloseable {
   private final Map<String, TargetJobs> jobs = new ConcurrentHashMap<>();
 
   /** By the owner and the address. */
-  private final Map<List<String>, AccessArchive> archives = new ConcurrentHashMap<>();
+  private final Map<List<String>, BackupWriter> writers = new ConcurrentHashMap<>();
 
   private final Thread thread = ThreadPools.background("backup-scheduler").newThread(this::repeat);
   private volatile boolean closed;
@@ -199,18 +198,14 @@ public final class BackupScheduler implements AutoCloseable {
     long request = target.request().number();
     long began = System.currentTimeMillis();
     try {
-      // A target that has vanished may be a disk that is not mounted, so only a request begins it
-      // anew.
-      Backup backup =
-          target.isRequested() || target.contents() == null
-              ? Backup.claim(target.address(), ownerOf(state))
-              : Backup.openOwn(target.address(), ownerOf(state));
+      BackupWriter writer = writerOf(state, target.address());
+      Backup backup = writer.open(target.isRequested());
       return new BackupRun(
                   storage,
                   source,
                   held,
                   backup,
-                  archiveOf(backup),
+                  writer,
                   target,
                   new BackupRun.Supervisor(job::noteProgress, () -> closed))
               .run()
@@ -233,8 +228,7 @@ public final class BackupScheduler implements AutoCloseable {
   private void copyAccess(BackupState state, TargetState target) {
     String address = target.address();
     try {
-      archiveOf(new Backup(address, ownerOf(state), BackupTarget.at(address)))
-          .follow(storage, source.issuer());
+      writerOf(state, address).followAccess();
       if (target.accessError() != null) {
         record(address, it -> it.withAccessError(null));
       }
@@ -246,9 +240,11 @@ public final class BackupScheduler implements AutoCloseable {
     }
   }
 
-  private AccessArchive archiveOf(Backup backup) {
-    return archives.computeIfAbsent(
-        List.of(backup.owner(), backup.address()), absent -> new AccessArchive(backup));
+  private BackupWriter writerOf(BackupState state, String address) throws IOException {
+    String owner = ownerOf(state);
+    return writers.computeIfAbsent(
+        List.of(owner, address),
+        absent -> new BackupWriter(address, storage, owner, source.folders(), source.issuer()));
   }
 
   private String ownerOf(BackupState state) throws IOException {

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.curator.framework.CuratorFramework;
@@ -114,6 +115,7 @@ final class DistributorTerm {
     epochs.makeBackupsOf(
         new BackupSource(
             "",
+            Set::of,
             DerivedTokens.fingerprint(node.secret().adminToken()),
             new ShardUploaders(standby.servers(), placementController::current, members::get)));
   }

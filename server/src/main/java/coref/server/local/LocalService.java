@@ -14,6 +14,7 @@ import coref.server.shards.BackupUploader;
 import coref.server.shards.ShardPreloader;
 import coref.server.shards.ShardServer;
 import coref.store.DiskReserve;
+import coref.store.FolderIdentity;
 import coref.store.RebuildReserve;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.SegmentCache;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
@@ -98,8 +100,10 @@ public final class LocalService implements AutoCloseable {
 
     BackupUploader uploader = new BackupUploader(segments, storage.log());
     parts.register(uploader::close);
+    Set<Long> identity = Set.of(FolderIdentity.of(folder, folder.resolve("epochs")));
     BackupSource backups =
-        new BackupSource(folder.toRealPath().toString(), tokens.fingerprint(), uploader);
+        new BackupSource(
+            folder.toRealPath().toString(), () -> identity, tokens.fingerprint(), uploader);
     LocalEpochs epochs = new LocalEpochs(storage, environment, workers, server, backups, settings);
     parts.register(epochs::close);
 

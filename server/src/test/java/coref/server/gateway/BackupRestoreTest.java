@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -218,7 +219,7 @@ class BackupRestoreTest {
       bytes[bytes.length / 2] ^= 1;
       Files.write(file, bytes);
       assertThatThrownBy(() -> fresh.restore(target, null))
-          .hasMessageContaining(file.getFileName() + " is missing or damaged");
+          .hasMessageContaining(file.getFileName() + " is damaged");
       bytes[bytes.length / 2] ^= 1;
       Files.write(file, bytes);
     }
@@ -242,7 +243,8 @@ class BackupRestoreTest {
         BackupUploader uploader = new BackupUploader(segments, storage.log());
         BackupScheduler withoutEpochs =
             new BackupScheduler(
-                storage, new BackupSource(old.folder.toRealPath().toString(), "", uploader))) {
+                storage,
+                new BackupSource(old.folder.toRealPath().toString(), Set::of, "", uploader))) {
       byte[] line = GatewayFixture.mention("waiting", "Ada King").getBytes(UTF_8);
       Mention waiting = MentionJson.parse(line, 0, line.length);
       storage.log().appender().append(LogEntry.of(List.of(waiting)).get(0)).join();

@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -130,14 +131,16 @@ class BackupTargetsTest {
   }
 
   @Test
-  void aTargetThatHasVanishedIsReportedAndOnlyARequestBeginsItAnew() throws Exception {
+  void aTargetThatHasVanishedIsReportedAndIsBegunAnewOnlyOnceForgotten() throws Exception {
     service.backUp(target);
     Files.move(target, folder.resolve("unmounted"));
 
     service.client.erase("m1");
 
     GatewayFixture.await(() -> service.health().path("failing").asLong() == 1);
+    assertThatThrownBy(() -> service.backUp(target)).hasMessageContaining("--forget");
     assertThat(target).doesNotExist();
+    new BackupClient(service.client, line -> {}).forget(target.toString());
     service.backUp(target);
     assertThat(restoredMentions(null)).isEqualTo(99);
   }
@@ -145,8 +148,10 @@ class BackupTargetsTest {
   @Test
   void whatAFailedBackupHasLeftGoesAndSoDoesAnExpiredOne() throws Exception {
     service.backUp(target);
+    Path segment = filesOf("segments").get(0);
     Path leftover =
-        Files.writeString(filesOf("segments").get(0).resolveSibling(".half.tmp"), "half");
+        segment.resolveSibling(".%s.%s.tmp".formatted(segment.getFileName(), UUID.randomUUID()));
+    Files.writeString(leftover, "half");
     service.resolve(100, 10);
 
     service.backUp(Map.of("to", target.toString(), "keep_seconds", 0));

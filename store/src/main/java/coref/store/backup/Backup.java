@@ -1,6 +1,5 @@
 package coref.store.backup;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.store.BlobStore;
@@ -15,11 +14,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.GZIPInputStream;
@@ -29,7 +26,8 @@ import java.util.zip.GZIPOutputStream;
  * The files of one service's backup:
  *
  * <pre>
- * coref-backup.json   the format, and whose backup it is. It is written first, and only once
+ * coref-backup.json   the {@link BackupMarker}, which is written first
+ * catalog, catalogs/  the {@link BackupCatalog}, which is written last
  * points/             a {@link BackupPoint} for each completed backup
  * manifests/EPOCH     the snapshots that are kept whole
  * segments/, models/  what those name, byte for byte
@@ -37,99 +35,80 @@ import java.util.zip.GZIPOutputStream;
  * access/             the {@link AccessArchive}
  * </pre>
  *
- * @param owner names the service and its history
+ * @param owner begins with the name of the service and its history
  */
 public record Backup(String address, String owner, BackupTarget target) {
   public static final String MARKER = "coref-backup.json";
+  public static final String CATALOG = "catalog";
 
-  private static final int FORMAT = 1;
-  private static final String MANIFESTS = "manifests/";
-  private static final String MODELS = "models/";
+  static final String MANIFESTS = "manifests/";
+  static final String MODELS = "models/";
   static final String SEGMENTS = "segments/";
-
-  /** Each names files of later ones only, so that is the order in which to delete. */
-  static final List<String> EXPIRING_FOLDERS =
-      List.of(PointName.FOLDER, MANIFESTS, LogPiece.FOLDER, MODELS, SEGMENTS);
 
   static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
-  private record Marker(int format, String owner) {}
-
   /** The backup at this address, whoever has made it. */
   public static Backup open(String address) throws IOException {
-    BackupTarget target = BackupTarget.at(address);
-    Marker marker =
-        markerIn(target)
-            .orElseThrow(
-                () ->
-                    new BackupRefusedException(
-                        "There is no backup in %s: it has no %s.%s"
-                            .formatted(
-                                address,
-                                MARKER,
-                                address.startsWith(BackupTarget.S3)
-                                    ? ""
-                                    : " A folder has to be mounted at that path on every node of the service.")));
-    if (marker.format != FORMAT) {
+    try {
+      return find(address, BackupTarget.at(address));
+    } catch (DamagedFileException e) {
+      if (!e.isAbsent()) {
+        throw e;
+      }
+      String advice =
+          address.startsWith(BackupTarget.S3)
+              ? ""
+              : " A folder has to be mounted at that path on every node of the service.";
       throw new BackupRefusedException(
-          "The backup in %s was made by a newer version of coref.".formatted(address));
+          "There is no backup in %s: it has no %s.%s".formatted(address, MARKER, advice), e);
     }
-    return new Backup(address, marker.owner, target);
   }
 
-  /** The same, if it is this owner's. */
-  public static Backup openOwn(String address, String owner) throws IOException {
-    Backup backup = open(address);
-    if (!owner.equals(backup.owner)) {
-      throw new BackupRefusedException(
-          address
-              + " holds the backup of another service, or of the one that this was restored from. Name a new target. Nothing was changed.");
+  /** The catalog names the owner too. That is preferred, since the marker has no checksum. */
+  static Backup find(String address, BackupTarget target) throws IOException {
+    BackupMarker marker;
+    try {
+      marker = BackupMarker.read(target);
+    } catch (DamagedFileException e) {
+      return ofCatalogsOwner(address, target).orElseThrow(() -> e);
+    }
+    return ofCatalogsOwner(address, target).orElse(new Backup(address, marker.owner(), target));
+  }
+
+  private static Optional<Backup> ofCatalogsOwner(String address, BackupTarget target)
+      throws IOException {
+    try {
+      String owner = new CatalogFiles(new Backup(address, "", target)).parse(CATALOG).owner();
+      return Optional.of(new Backup(address, owner, target));
+    } catch (DamagedFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** The backup at this address, if it is this owner's. It usually reads only the marker. */
+  static Backup openOwn(String address, String owner) throws IOException {
+    Backup backup = new Backup(address, owner, BackupTarget.at(address));
+    if (!new BackupMarker(BackupMarker.FORMAT, owner).isIn(backup.target)
+        && !open(address).owner.equals(owner)) {
+      throw backup.ofAnotherService();
     }
     return backup;
   }
 
-  /** The same, but an empty target becomes this owner's. */
-  public static Backup claim(String address, String owner) throws IOException {
-    BackupTarget target = BackupTarget.at(address);
-    if (markerIn(target).isEmpty()) {
-      List<String> others = new ArrayList<>();
-      // An interrupted claim may have left a temporary file.
-      target.list("", (name, bytes) -> name.contains(MARKER) || !others.add(name));
-      if (!others.isEmpty()) {
-        throw new BackupRefusedException(
-            address
-                + " holds files that are no backup. Name a target that is new or empty. Nothing was changed.");
-      }
-      target.putFirst(MARKER, JSON.writeValueAsBytes(new Marker(FORMAT, owner)));
-    }
-    return openOwn(address, owner);
+  BackupRefusedException ofAnotherService() {
+    return new BackupRefusedException(
+        address
+            + " holds the backup of another service, or of the one that this was restored from. Name a new target. Nothing was changed.");
   }
 
-  private static Optional<Marker> markerIn(BackupTarget target) throws IOException {
-    try {
-      return Optional.ofNullable(JSON.readValue(target.read(MARKER), Marker.class));
-    } catch (NoSuchFileException e) {
-      return Optional.empty();
-    } catch (JsonProcessingException e) {
-      throw BackupRefusedException.damaged(MARKER, e);
-    }
+  /** What the backup holds now. */
+  public BackupCatalog catalog() throws IOException {
+    return isListedFormat() ? ListedCatalog.of(this) : new CatalogFiles(this).read();
   }
 
-  /** The completed backups, the oldest first. */
-  public List<PointName> points() throws IOException {
-    return names(PointName.FOLDER).stream()
-        .flatMap(file -> PointName.parse(file).stream())
-        .sorted(Comparator.comparingLong(PointName::number))
-        .toList();
-  }
-
-  /** Those of them whose snapshot is kept whole. The others are reached through the log. */
-  public List<PointName> wholeAmong(List<PointName> points) throws IOException {
-    Set<String> manifests = Set.copyOf(names(MANIFESTS));
-    return points.stream()
-        .filter(point -> manifests.contains(manifestFile(point.epoch())))
-        .toList();
+  boolean isListedFormat() throws IOException {
+    return new BackupMarker(BackupMarker.LISTED_FORMAT, owner).isIn(target);
   }
 
   List<String> names(String folder) throws IOException {
@@ -149,7 +128,7 @@ public record Backup(String address, String owner, BackupTarget target) {
     } catch (FormatVersions.FormatTooNewException e) {
       throw new BackupRefusedException("The backup cannot be read: " + e.getMessage() + ".", e);
     } catch (IOException e) {
-      throw BackupRefusedException.damaged(manifestFile(epoch), e);
+      throw DamagedFileException.corrupt(manifestFile(epoch), e);
     }
   }
 
@@ -157,7 +136,7 @@ public record Backup(String address, String owner, BackupTarget target) {
   public byte[] model(String modelAddress) throws IOException {
     byte[] bytes = read(modelFile(modelAddress));
     if (!BlobModelStore.isAt(modelAddress, bytes)) {
-      throw BackupRefusedException.damaged(modelFile(modelAddress), null);
+      throw DamagedFileException.corrupt(modelFile(modelAddress), null);
     }
     return bytes;
   }
@@ -167,15 +146,15 @@ public record Backup(String address, String owner, BackupTarget target) {
     try {
       var unused = model(modelAddress);
       return 0;
-    } catch (BackupRefusedException missing) {
+    } catch (DamagedFileException missing) {
       byte[] bytes = BlobModelStore.bytesOf(blobs, modelAddress);
       target.put(modelFile(modelAddress), bytes);
       return bytes.length;
     }
   }
 
-  /** Completes a backup, all of whose other files are stored. Returns how many bytes it wrote. */
-  public long commit(BackupPoint point, Manifest snapshot) throws IOException {
+  /** Stores a point and its manifest, for the next catalog to name. Returns their size. */
+  public long addPoint(BackupPoint point, Manifest snapshot) throws IOException {
     byte[] manifest = snapshot.toBytes();
     target.put(manifestFile(snapshot.epoch()), manifest);
     return manifest.length + putPacked(point.name().file(), JSON.writeValueAsBytes(point));
@@ -183,12 +162,17 @@ public record Backup(String address, String owner, BackupTarget target) {
 
   /** Compresses the bytes, with a checksum. Returns their size then. */
   long putPacked(String file, byte[] bytes) throws IOException {
+    byte[] packed = pack(bytes);
+    target.put(file, packed);
+    return packed.length;
+  }
+
+  static byte[] pack(byte[] bytes) throws IOException {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (OutputStream out = new GZIPOutputStream(packed)) {
       out.write(bytes);
     }
-    target.put(file, packed.toByteArray());
-    return packed.size();
+    return packed.toByteArray();
   }
 
   byte[] readPacked(String file) throws IOException {
@@ -196,11 +180,11 @@ public record Backup(String address, String owner, BackupTarget target) {
     try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(packed))) {
       return in.readAllBytes();
     } catch (IOException e) {
-      throw BackupRefusedException.damaged(file, e);
+      throw DamagedFileException.corrupt(file, e);
     }
   }
 
-  private byte[] read(String file) throws IOException {
+  byte[] read(String file) throws IOException {
     try (InputStream in = get(file)) {
       return in.readAllBytes();
     }
@@ -210,7 +194,7 @@ public record Backup(String address, String owner, BackupTarget target) {
     try {
       return target.get(file);
     } catch (NoSuchFileException e) {
-      throw BackupRefusedException.damaged(file, e);
+      throw DamagedFileException.absent(file, e);
     }
   }
 
@@ -219,7 +203,7 @@ public record Backup(String address, String owner, BackupTarget target) {
     try {
       copy(segment, OutputStream.nullOutputStream());
       return true;
-    } catch (BackupRefusedException damaged) {
+    } catch (DamagedFileException damaged) {
       return false;
     }
   }
@@ -229,7 +213,7 @@ public record Backup(String address, String owner, BackupTarget target) {
     try (CheckedInputStream in = new CheckedInputStream(get(segmentFile(segment)), new CRC32C())) {
       if (in.transferTo(out) != segment.bytes()
           || (int) in.getChecksum().getValue() != segment.checksum()) {
-        throw BackupRefusedException.damaged(segmentFile(segment), null);
+        throw DamagedFileException.corrupt(segmentFile(segment), null);
       }
     }
   }

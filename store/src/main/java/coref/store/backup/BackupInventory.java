@@ -10,24 +10,30 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.util.List;
 
-/** The segments that a backup has, in sixteen bytes for each. */
+/** The files that a target has, in sixteen bytes for each. */
 public final class BackupInventory {
   /** By the hash of the file's name. */
   private final Long2LongMap sizes = new Long2LongOpenHashMap();
 
   private BackupInventory() {}
 
+  public static BackupInventory empty() {
+    return new BackupInventory();
+  }
+
   /** Lists the target. That takes minutes for millions of files. */
   public static BackupInventory listed(Backup backup) throws IOException {
     BackupInventory inventory = new BackupInventory();
-    backup
-        .target()
-        .list(
-            Backup.SEGMENTS,
-            (name, bytes) -> {
-              inventory.sizes.put(hashOf(name), bytes);
-              return true;
-            });
+    for (String folder : List.of(Backup.SEGMENTS, Backup.MODELS, LogPiece.FOLDER)) {
+      backup
+          .target()
+          .list(
+              folder,
+              (name, bytes) -> {
+                inventory.sizes.put(hashOf(name), bytes);
+                return true;
+              });
+    }
     return inventory;
   }
 
@@ -47,5 +53,10 @@ public final class BackupInventory {
   /** Whether the segment's file is there, with the right length. */
   public boolean has(Segment segment) {
     return sizes.getOrDefault(hashOf(Backup.segmentFile(segment)), -1L) == segment.bytes();
+  }
+
+  boolean has(BackupFiles.NeededFile file) {
+    long bytes = sizes.getOrDefault(hashOf(file.name()), -1L);
+    return file.bytes() < 0 ? bytes > 0 : bytes == file.bytes();
   }
 }

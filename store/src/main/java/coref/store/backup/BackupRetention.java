@@ -3,6 +3,7 @@ package coref.store.backup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * Which points of a backup stay.
@@ -20,8 +21,10 @@ public record BackupRetention(List<PointName> points, List<PointName> whole) {
    * The period ends at the newest point, so nothing expires while backups fail.
    *
    * @param all the oldest first
+   * @param hasSnapshot whether the snapshot of an epoch is still there
    */
-  public static BackupRetention of(List<PointName> all, Duration period) {
+  public static BackupRetention of(
+      List<PointName> all, LongPredicate hasSnapshot, Duration period) {
     PointName newest = all.get(all.size() - 1);
     long lastTooOld = lastBefore(period, all);
     List<PointName> points = new ArrayList<>();
@@ -30,7 +33,8 @@ public record BackupRetention(List<PointName> points, List<PointName> whole) {
       if (point.purged() < newest.purged()) {
         continue;
       }
-      if (whole.isEmpty() || staysWhole(point, whole.get(whole.size() - 1), newest)) {
+      if (hasSnapshot.test(point.epoch())
+          && (whole.isEmpty() || staysWhole(point, whole.get(whole.size() - 1), newest))) {
         if (point.number() <= lastTooOld) {
           points.clear();
           whole.clear();

@@ -3,6 +3,7 @@ package coref.store.backup;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.store.backup.BackupCatalog.CommitId;
 import coref.store.snapshot.OperatorRequests;
 import coref.store.snapshot.Provenance;
 import java.io.IOException;
@@ -20,10 +21,17 @@ import java.util.function.UnaryOperator;
  * @param service drawn at random with the first request. Services that an old version has founded
  *     have nothing else to tell them apart
  * @param counter the last number that was given to a request or to a point
+ * @param written the last catalog of each recent writer, in any target, the oldest first
  */
-public record BackupState(long service, long counter, List<TargetState> targets) {
+public record BackupState(
+    long service, long counter, List<TargetState> targets, List<CommitId> written) {
+  private static final int MAX_WRITERS = 256;
   private static final ObjectMapper JSON =
       Backup.JSON.copy().setVisibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE);
+
+  public BackupState {
+    written = written == null ? List.of() : written;
+  }
 
   /** It may lag. */
   public static BackupState read(OperatorRequests store) throws IOException {
@@ -32,7 +40,7 @@ public record BackupState(long service, long counter, List<TargetState> targets)
 
   private static BackupState fromBytes(byte[] bytes) throws IOException {
     return bytes.length == 0
-        ? new BackupState(0, 0, List.of())
+        ? new BackupState(0, 0, List.of(), List.of())
         : JSON.readValue(bytes, BackupState.class);
   }
 
@@ -59,7 +67,7 @@ public record BackupState(long service, long counter, List<TargetState> targets)
 
   public BackupState withNextNumber() {
     return new BackupState(
-        counter == 0 ? new SecureRandom().nextLong() : service, counter + 1, targets);
+        counter == 0 ? new SecureRandom().nextLong() : service, counter + 1, targets, written);
   }
 
   /** In place of the one with the same address, if there is one. */
@@ -68,7 +76,7 @@ public record BackupState(long service, long counter, List<TargetState> targets)
         new ArrayList<>(without(it -> it.address().equals(target.address())).targets);
     all.add(target);
     all.sort(Comparator.comparing(TargetState::address));
-    return new BackupState(service, counter, all);
+    return new BackupState(service, counter, all, written);
   }
 
   /** A target that has been forgotten stays so. */
@@ -77,6 +85,21 @@ public record BackupState(long service, long counter, List<TargetState> targets)
   }
 
   public BackupState without(Predicate<TargetState> unwanted) {
-    return new BackupState(service, counter, targets.stream().filter(unwanted.negate()).toList());
+    return new BackupState(
+        service, counter, targets.stream().filter(unwanted.negate()).toList(), written);
+  }
+
+  /** Whether this service has written that catalog, and not a copy of the service. */
+  boolean hasWritten(CommitId catalog) {
+    return written.stream()
+        .anyMatch(it -> it.writer() == catalog.writer() && it.sequence() >= catalog.sequence());
+  }
+
+  BackupState withWritten(CommitId catalog) {
+    List<CommitId> all = new ArrayList<>(written);
+    all.removeIf(it -> it.writer() == catalog.writer());
+    all.add(catalog);
+    return new BackupState(
+        service, counter, targets, all.subList(Math.max(0, all.size() - MAX_WRITERS), all.size()));
   }
 }

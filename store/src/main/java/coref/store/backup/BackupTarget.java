@@ -30,7 +30,7 @@ public interface BackupTarget {
 
   void put(String name, byte[] bytes) throws IOException;
 
-  /** Makes the target if need be, and stores the file unless there is one of that name. */
+  /** Stores the file unless there is one of that name. Only the marker makes a missing target. */
   void putFirst(String name, byte[] bytes) throws IOException;
 
   /**

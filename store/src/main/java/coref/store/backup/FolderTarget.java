@@ -41,14 +41,20 @@ record FolderTarget(Path root) implements BackupTarget {
     write(name, out -> out.write(bytes));
   }
 
-  /** It never makes the root, which may be missing because its disk is not mounted. */
   private void write(String name, DurableFiles.Content content) throws IOException {
-    Path folder = root;
-    for (Path part : Path.of(name).getParent()) {
-      folder = createFolder(folder.resolve(part));
-    }
+    Path folder = createFolderOf(name);
     DurableFiles.writeAtomically(root.resolve(name), content, PRIVATE_FILE);
     DurableFiles.sync(folder);
+  }
+
+  /** It never makes the root, which may be missing because its disk is not mounted. */
+  private Path createFolderOf(String name) throws IOException {
+    Path file = Path.of(name);
+    Path folder = root;
+    for (int at = 0; at < file.getNameCount() - 1; at++) {
+      folder = createFolder(folder.resolve(file.getName(at)));
+    }
+    return folder;
   }
 
   private static Path createFolder(Path folder) throws IOException {
@@ -65,12 +71,17 @@ record FolderTarget(Path root) implements BackupTarget {
 
   @Override
   public void putFirst(String name, byte[] bytes) throws IOException {
-    DurableFiles.createFolder(root.getParent());
-    Path written = createFolder(root).resolve(name + "." + UUID.randomUUID());
+    if (name.equals(Backup.MARKER)) {
+      DurableFiles.createFolder(root.getParent());
+      createFolder(root);
+    }
+    Path folder = createFolderOf(name);
+    Path written =
+        folder.resolve("." + Path.of(name).getFileName() + "." + UUID.randomUUID() + ".tmp");
     try {
       DurableFiles.writeAtomically(written, out -> out.write(bytes), PRIVATE_FILE);
       linkOrMove(written, root.resolve(name));
-      DurableFiles.sync(root);
+      DurableFiles.sync(folder);
     } catch (FileAlreadyExistsException e) {
       // The first one stays.
     } finally {
@@ -106,6 +117,19 @@ record FolderTarget(Path root) implements BackupTarget {
         Integer.MAX_VALUE,
         new SimpleFileVisitor<>() {
           @Override
+          public FileVisitResult preVisitDirectory(Path below, BasicFileAttributes attributes) {
+            return isWanted(below) ? FileVisitResult.CONTINUE : FileVisitResult.SKIP_SUBTREE;
+          }
+
+          /** Somebody else's folder in one of the backup's may be huge, unreadable, or a loop. */
+          private boolean isWanted(Path below) {
+            String name = root.relativize(below).toString();
+            return folder.isEmpty()
+                || BackupFiles.isOwnFolder(name)
+                || BackupFiles.ownName(name).isPresent();
+          }
+
+          @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
             return visitor.visit(root.relativize(file).toString(), attributes.size())
                 ? FileVisitResult.CONTINUE
@@ -114,7 +138,9 @@ record FolderTarget(Path root) implements BackupTarget {
 
           @Override
           public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
-            if (e instanceof NoSuchFileException || file.endsWith(LOST_AND_FOUND)) {
+            if (e instanceof NoSuchFileException
+                || file.endsWith(LOST_AND_FOUND)
+                || !isWanted(file)) {
               return FileVisitResult.CONTINUE;
             }
             throw e;

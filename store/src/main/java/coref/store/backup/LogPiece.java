@@ -7,6 +7,7 @@ import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
@@ -35,7 +36,9 @@ public record LogPiece(long point, long stream, long first, long end, long menti
     implements Serializable {
   static final String FOLDER = "log/";
 
-  private static final Pattern FILE = Pattern.compile(FOLDER + "([0-9]{1,18})-.*");
+  static final Pattern FILE =
+      Pattern.compile(FOLDER + "([1-9][0-9]{0,17})(?:-(?:0|[1-9][0-9]*)){2}");
+
   private static final int MAX_ENTRIES = 256;
   private static final int TARGET_MENTIONS = 50_000;
 
@@ -105,7 +108,7 @@ public record LogPiece(long point, long stream, long first, long end, long menti
   /** Reads a file's entries, counted from its start. */
   static void read(Path file, long first, long end, Consumer<LogEntry> consumer)
       throws IOException {
-    try (DataInputStream in = open(file)) {
+    try (DataInputStream in = open(Files.newInputStream(file))) {
       for (long at = 0; at < end; at++) {
         int mentions = in.readInt();
         int length = in.readInt();
@@ -120,16 +123,27 @@ public record LogPiece(long point, long stream, long first, long end, long menti
 
   /** Fails unless this copy of the file has the piece's entries, and passes its checksum. */
   void requireIntact(Path copy) throws IOException {
-    try (InputStream in = open(copy)) {
+    requireIntact(Files.newInputStream(copy));
+  }
+
+  private void requireIntact(InputStream copy) throws IOException {
+    try (DataInputStream in = open(copy)) {
+      for (long at = first; at < end; at++) {
+        in.skipNBytes(Integer.BYTES);
+        in.skipNBytes(in.readInt());
+      }
       in.transferTo(OutputStream.nullOutputStream());
-      read(copy, end - first, end - first, entry -> {});
     } catch (ZstdIOException | EOFException e) {
-      throw BackupRefusedException.damaged(file(), e);
+      throw DamagedFileException.corrupt(file(), e);
     }
   }
 
-  private static DataInputStream open(Path file) throws IOException {
-    return new DataInputStream(
-        new BufferedInputStream(new ZstdInputStream(Files.newInputStream(file))));
+  /** The file is fetched first, so that a download which breaks off is not taken for damage. */
+  void requireIntactIn(Backup backup) throws IOException {
+    requireIntact(new ByteArrayInputStream(backup.read(file())));
+  }
+
+  private static DataInputStream open(InputStream file) throws IOException {
+    return new DataInputStream(new BufferedInputStream(new ZstdInputStream(file)));
   }
 }

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 public record PointName(long number, long takenAt, long epoch, long purged) {
   static final String FOLDER = "points/";
 
-  private static final Pattern FILE =
+  static final Pattern FILE =
       Pattern.compile(
           FOLDER + "([0-9]{1,18})-at-([0-9]{1,18})-epoch-([0-9]{1,18})-purged-([0-9]{1,18})");
 

@@ -1,6 +1,7 @@
 package coref.store.backup;
 
 import java.time.Duration;
+import java.util.Set;
 
 /**
  * What a service knows of one of its backups' targets. Times are milliseconds since 1970.
@@ -9,6 +10,7 @@ import java.time.Duration;
  * @param progress null unless a backup is under way
  * @param accessError why the users and the audit trail could not be brought up to date, or null
  * @param heldLog the service has all of its log since this epoch. Null if it holds none back
+ * @param lastCommit null until the service has accepted a catalog there
  */
 public record TargetState(
     String address,
@@ -17,7 +19,21 @@ public record TargetState(
     BackupContents contents,
     BackupProgress progress,
     String accessError,
-    BackupPoint.PublishedCut heldLog) {
+    BackupPoint.PublishedCut heldLog,
+    LastCommit lastCommit) {
+
+  /**
+   * The catalog that the target is known to have had last.
+   *
+   * @param folders the identities of some folders on which the service ran then
+   */
+  public record LastCommit(BackupCatalog.CommitId id, Set<Long> folders) {
+    private static final int MAX_FOLDERS = 16;
+
+    static LastCommit of(BackupCatalog.CommitId id, Set<Long> folders) {
+      return new LastCommit(id, Set.copyOf(folders.stream().sorted().limit(MAX_FOLDERS).toList()));
+    }
+  }
 
   /**
    * What an administrator last asked for.
@@ -89,6 +105,7 @@ public record TargetState(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -98,6 +115,10 @@ public record TargetState(
 
   public boolean isRequested() {
     return request.number > outcome.request;
+  }
+
+  public boolean isCheckRequested() {
+    return request.lastCheck > outcome.request;
   }
 
   /**
@@ -114,28 +135,45 @@ public record TargetState(
   }
 
   public TargetState with(BackupRequest other) {
-    return new TargetState(address, other, outcome, contents, progress, accessError, heldLog);
+    return new TargetState(
+        address, other, outcome, contents, progress, accessError, heldLog, lastCommit);
   }
 
   /** The attempt under way has ended. */
   public TargetState with(BackupOutcome other) {
     return new TargetState(
-        address, request, other, contents, null, accessError, hasBackup() ? heldLog : null);
+        address,
+        request,
+        other,
+        contents,
+        null,
+        accessError,
+        hasBackup() ? heldLog : null,
+        lastCommit);
   }
 
   public TargetState with(BackupContents other) {
-    return new TargetState(address, request, outcome, other, progress, accessError, heldLog);
+    return new TargetState(
+        address, request, outcome, other, progress, accessError, heldLog, lastCommit);
   }
 
   public TargetState with(BackupProgress other) {
-    return new TargetState(address, request, outcome, contents, other, accessError, heldLog);
+    return new TargetState(
+        address, request, outcome, contents, other, accessError, heldLog, lastCommit);
+  }
+
+  TargetState with(LastCommit other) {
+    return new TargetState(
+        address, request, outcome, contents, progress, accessError, heldLog, other);
   }
 
   public TargetState withAccessError(String error) {
-    return new TargetState(address, request, outcome, contents, progress, error, heldLog);
+    return new TargetState(
+        address, request, outcome, contents, progress, error, heldLog, lastCommit);
   }
 
   public TargetState holdingLog(BackupPoint.PublishedCut since) {
-    return new TargetState(address, request, outcome, contents, progress, accessError, since);
+    return new TargetState(
+        address, request, outcome, contents, progress, accessError, since, lastCommit);
   }
 }

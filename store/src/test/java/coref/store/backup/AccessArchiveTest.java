@@ -9,11 +9,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AccessArchiveTest {
   @TempDir Path folder;
+
+  private BackupWriter writerOf(LocalStorage storage) throws IOException {
+    String address = folder.resolve("backup").toString();
+    var unused =
+        BackupState.update(
+            storage.pointer().requests(), it -> it.with(TargetState.unused(address)));
+    return new BackupWriter(address, storage, "owner", Set::of, "issuer");
+  }
 
   private static List<String> recordsIn(Backup backup) throws IOException {
     AccessArchive archive = new AccessArchive(backup);
@@ -29,36 +38,41 @@ class AccessArchiveTest {
 
   @Test
   void aLongTrailIsKeptOnceInFewFilesAndAMissingFileIsNoticedAndWrittenAgain() throws IOException {
-    Backup backup = Backup.claim(folder.resolve("backup").toString(), "owner");
-    AccessArchive archive = new AccessArchive(backup);
     List<String> appended = new ArrayList<>();
     try (LocalStorage storage = LocalStorage.open(folder.resolve("data"), 1)) {
+      BackupWriter writer = writerOf(storage);
+      Backup backup = writer.open(true);
       for (int i = 0; i < 25; i++) {
-        archive.follow(storage, "issuer");
+        writer.followAccess();
         appended.add("entry " + i);
         storage.access().appendAudit(("entry " + i + " ".repeat(110_000)).getBytes(UTF_8));
       }
-      archive.follow(storage, "issuer");
+      writer.followAccess();
       assertThat(recordsIn(backup)).isEqualTo(appended);
       assertThat(backup.names("access/")).hasSize(3);
 
-      backup.target().delete(List.of(archive.ranges(0).get(1).file()));
+      backup.target().delete(List.of(backup.catalog().access().get(1).file()));
       assertThatThrownBy(() -> recordsIn(backup)).isInstanceOf(BackupRefusedException.class);
 
-      assertThat(archive.update(storage, "issuer", false)).isPositive();
+      assertThat(writer.updateAccess(backup, false).bytes()).isPositive();
       assertThat(recordsIn(backup)).isEqualTo(appended);
     }
   }
 
   @Test
   void anotherTrailDoesNotContinueItHoweverLongThatIs() throws IOException {
-    Backup backup = Backup.claim(folder.resolve("backup").toString(), "owner");
+    Backup backup;
     try (LocalStorage own = LocalStorage.open(folder.resolve("own"), 1);
         LocalStorage other = LocalStorage.open(folder.resolve("other"), 1)) {
       own.access().appendAudit("own".getBytes(UTF_8));
-      new AccessArchive(backup).follow(own, "issuer");
+      BackupWriter writer = writerOf(own);
+      backup = writer.open(true);
+      writer.followAccess();
       for (int i = 0; i < 3; i++) {
-        assertThatThrownBy(() -> new AccessArchive(backup).follow(other, "issuer"))
+        assertThatThrownBy(
+                () ->
+                    new AccessUpdate(backup, other, "issuer", true)
+                        .run(backup.catalog().access(), range -> true))
             .hasMessageContaining("old copy");
         other.access().appendAudit("other".getBytes(UTF_8));
       }

@@ -19,7 +19,9 @@ class BackupRetentionTest {
       PointName newest = new PointName(i, 12_345 + i * STEP, i, 0);
       BackupRetention next =
           BackupRetention.of(
-              Stream.concat(kept.points().stream(), Stream.of(newest)).toList(), week);
+              Stream.concat(kept.points().stream(), Stream.of(newest)).toList(),
+              epoch -> true,
+              week);
 
       assertThat(kept.whole().containsAll(next.whole().subList(0, next.whole().size() - 1)))
           .isTrue();
@@ -39,10 +41,24 @@ class BackupRetentionTest {
     PointName purged = new PointName(2, 2000, 2, 1);
     PointName plain = new PointName(2, 2000, 2, 0);
 
-    assertThat(BackupRetention.of(List.of(old, purged), Duration.ofDays(7)).points())
+    assertThat(BackupRetention.of(List.of(old, purged), epoch -> true, Duration.ofDays(7)).points())
         .containsExactly(purged);
-    assertThat(BackupRetention.of(List.of(old, plain), Duration.ZERO).points())
+    assertThat(BackupRetention.of(List.of(old, plain), epoch -> true, Duration.ZERO).points())
         .containsExactly(plain);
+  }
+
+  @Test
+  void aSnapshotStaysWhileALaterOneThatWasGivenUpIsReachedFromIt() {
+    List<PointName> all = new ArrayList<>();
+    for (long i = 0; i < 5; i++) {
+      all.add(new PointName(i, i * STEP, i, 0));
+    }
+
+    BackupRetention kept =
+        BackupRetention.of(all, epoch -> epoch != 2, Duration.ofMillis(2 * STEP));
+
+    assertThat(kept.points()).isEqualTo(all.subList(1, 5));
+    assertThat(kept.whole()).extracting(PointName::epoch).containsExactly(1L, 3L, 4L);
   }
 
   @Test
@@ -53,7 +69,7 @@ class BackupRetentionTest {
       for (long i = 0; i < 4; i++) {
         all.add(new PointName(i, now + Duration.ofDays(i + (i < 3 ? 0 : jump)).toMillis(), i, 0));
       }
-      assertThat(BackupRetention.of(all, Duration.ofDays(7)).whole()).isEqualTo(all);
+      assertThat(BackupRetention.of(all, epoch -> true, Duration.ofDays(7)).whole()).isEqualTo(all);
     }
   }
 }

@@ -24,11 +24,18 @@ import org.junit.jupiter.api.io.TempDir;
 class RestorePlanTest {
   @TempDir Path folder;
   private Backup backup;
+  private BackupCatalog catalog;
   private long previous;
 
   @BeforeEach
   void claim() throws IOException {
-    backup = Backup.claim(folder.toString(), "owner");
+    backup = new Backup(folder.toString(), "owner", new FolderTarget(folder));
+    catalog = ListedCatalog.of(backup);
+  }
+
+  private void commit(BackupCatalog changed) throws IOException {
+    catalog = changed.committedBy(1);
+    new CatalogFiles(backup).write(catalog);
   }
 
   private static Cut cut(long entries) {
@@ -37,10 +44,14 @@ class RestorePlanTest {
 
   /** It is taken just after the last of these epochs, when one more entry waits. */
   private void addPoint(boolean withLog, long... epochs) throws IOException {
+    addPointAfter(10, withLog, epochs);
+  }
+
+  private void addPointAfter(long millis, boolean withLog, long... epochs) throws IOException {
     long epoch = epochs[epochs.length - 1];
     BackupPoint point =
         new BackupPoint(
-            new PointName(epoch, 100 * epoch + 10, epoch, 0),
+            new PointName(epoch, 100 * epoch + millis, epoch, 0),
             new SnapshotClaim(epoch, 0, 0, 0, null),
             Arrays.stream(epochs)
                 .mapToObj(it -> new PublishedCut(it, 100 * it, cut(it), null))
@@ -50,10 +61,11 @@ class RestorePlanTest {
             0,
             null);
     var unused =
-        backup.commit(
+        backup.addPoint(
             point,
             new Manifest(
                 epoch, 0, cut(epoch), ResolutionState.EMPTY, List.of(List.of()), EpochReport.NONE));
+    commit(catalog.plus(point.name()));
     previous = epoch;
   }
 
@@ -70,16 +82,43 @@ class RestorePlanTest {
   }
 
   @Test
-  void eachTimeGetsTheLastSnapshotByThenAndWhatABackupByThenHeld() throws IOException {
+  void eachTimeGetsTheLastSnapshotByThenAndOnlyTheNewestGetsWhatWaited() throws IOException {
     addPoint(false, 1);
     addPoint(true, 2, 3, 4);
 
     assertThatThrownBy(() -> plan(99)).hasMessageContaining("goes back only to");
     assertThat(plan(100)).isEqualTo("1 []");
-    assertThat(plan(110)).isEqualTo("1 [1]");
+    assertThat(plan(110)).isEqualTo("1 []");
     assertThat(plan(399)).isEqualTo("1 [1, 2]");
     assertThat(plan(400)).isEqualTo("4 []");
     assertThat(plan(RestorePlan.NEWEST)).isEqualTo("4 [4]");
+  }
+
+  @Test
+  void aTimeAfterTheNewestBackupIsRefused() throws IOException {
+    addPoint(false, 1);
+
+    assertThat(plan(110)).isEqualTo("1 []");
+    assertThatThrownBy(() -> plan(111)).hasMessageMatching(".*only up to .*00.110Z.*");
+  }
+
+  @Test
+  void anEpochThatWasBeingPublishedAsABackupBeganIsNotLeftOut() throws IOException {
+    addPointAfter(120, false, 1);
+    assertThatThrownBy(() -> plan(200)).hasMessageMatching(".*00.100Z and .*00.220Z.*");
+
+    addPoint(true, 2, 3);
+    assertThat(List.of(plan(199), plan(200), plan(220))).containsExactly("1 []", "1 [1]", "1 [1]");
+  }
+
+  @Test
+  void aLogThatLeadsFromAnotherPointIsNotReplayed() throws IOException {
+    addPoint(false, 1);
+    addPoint(true, 2);
+    addPoint(true, 3, 4);
+    commit(catalog.minus(catalog.points().get(1)));
+
+    assertThatThrownBy(() -> plan(300)).hasMessageMatching(".*00.100Z and .*00.400Z.*");
   }
 
   @Test
@@ -87,7 +126,7 @@ class RestorePlanTest {
     addPoint(false, 1);
     addPoint(true, 2, 3);
     addPoint(true, 4, 5, 6);
-    backup.target().delete(List.of(Backup.manifestFile(3)));
+    commit(catalog.minusSnapshot(3));
 
     assertThat(plan(550)).isEqualTo("1 [1, 2, 3, 4]");
   }
@@ -101,6 +140,6 @@ class RestorePlanTest {
     assertThatThrownBy(() -> plan(250)).hasMessageMatching(".*00.100Z and .*00.400Z.*");
     assertThatThrownBy(() -> plan(650)).hasMessageMatching(".*00.500Z and .*00.800Z.*");
     assertThat(List.of(plan(100), plan(110), plan(400), plan(500), plan(800)))
-        .containsExactly("1 []", "1 [1]", "4 []", "4 [4]", "4 [4, 5, 6, 7]");
+        .containsExactly("1 []", "1 []", "4 []", "4 [4]", "4 [4, 5, 6, 7]");
   }
 }

@@ -1,0 +1,111 @@
+package coref.store.backup;
+
+import coref.store.backup.TargetState.BackupContents;
+import coref.store.backup.TargetState.LastCommit;
+import coref.store.snapshot.OperatorRequests;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.Collections;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Replaces a target's catalog, and keeps the service's record of which catalog that is. A commit is
+ * recorded before it is written, so the service recognizes one whose outcome it has not learned.
+ */
+final class CatalogWriter {
+  private final String address;
+  private final OperatorRequests requests;
+  private final Supplier<Set<Long>> folders;
+  private long writer = new SecureRandom().nextLong();
+
+  CatalogWriter(String address, OperatorRequests requests, Supplier<Set<Long>> folders) {
+    this.address = address;
+    this.requests = requests;
+    this.folders = folders;
+  }
+
+  /** Whether it is the one that the service has last written to this target. */
+  boolean isCurrent(BackupCatalog catalog) throws IOException {
+    return holds(state -> isCurrent(catalog, state));
+  }
+
+  private boolean isCurrent(BackupCatalog catalog, BackupState state) {
+    return state
+        .target(address)
+        .map(TargetState::lastCommit)
+        .map(LastCommit::id)
+        .filter(
+            last ->
+                last.equals(catalog.id())
+                    || (last.equals(catalog.parent()) && state.hasWritten(catalog.id())))
+        .isPresent();
+  }
+
+  /** Whether the service has written it at any time, to any target. */
+  boolean isOwn(BackupCatalog catalog) throws IOException {
+    return holds(state -> state.hasWritten(catalog.id()));
+  }
+
+  /** A read may lag, so only a write can show that it does not hold. */
+  private boolean holds(Predicate<BackupState> condition) throws IOException {
+    return condition.test(BackupState.read(requests))
+        || condition.test(BackupState.update(requests, state -> state));
+  }
+
+  /** A copy of the service knows the same catalog, until one of the two writes the next. */
+  void requireSameFolders(TargetState target) throws BackupRefusedException {
+    Set<Long> then = target.lastCommit() == null ? Set.of() : target.lastCommit().folders();
+    Set<Long> now = folders.get();
+    if (!then.isEmpty() && !now.isEmpty() && Collections.disjoint(then, now)) {
+      throw new BackupRefusedException(
+          "The service's folders were copied or moved since it last wrote to %s, so another service may still use that target. Name a new one. If the original is gone for good, run `coref backup --to %s --forget`, and back up again. Nothing was changed."
+              .formatted(address, address));
+    }
+  }
+
+  /**
+   * Records that the target has this catalog, and none of the backups that were recorded for it.
+   */
+  void adopt(BackupCatalog catalog) throws IOException {
+    // A copy of the target may have the sequence numbers that come next.
+    writer = new SecureRandom().nextLong();
+    BackupContents none =
+        BackupContents.NONE.withLastPoint(catalog.newest().map(PointName::number).orElse(0L));
+    var unused =
+        BackupState.update(
+            requests, state -> state.changing(address, it -> at(catalog, it.with(none))));
+  }
+
+  /** Records that this catalog describes the backups that were recorded for the target. */
+  void accept(BackupCatalog catalog) throws IOException {
+    var unused =
+        BackupState.update(requests, state -> state.changing(address, it -> at(catalog, it)));
+  }
+
+  /** Stores a changed catalog in place of the one whose id it still has. */
+  void commit(Backup backup, BackupCatalog changed) throws IOException {
+    BackupCatalog next = changed.committedBy(writer);
+    advance(changed, next);
+    new CatalogFiles(backup).write(next);
+    advance(next, next);
+  }
+
+  private void advance(BackupCatalog stored, BackupCatalog next) throws IOException {
+    BackupState result =
+        BackupState.update(
+            requests,
+            state ->
+                isCurrent(stored, state)
+                    ? state.withWritten(next.id()).changing(address, it -> at(stored, it))
+                    : state);
+    if (!isCurrent(stored, result)) {
+      throw new IOException("The target was forgotten meanwhile, or another distributor has it.");
+    }
+  }
+
+  private TargetState at(BackupCatalog catalog, TargetState target) {
+    return target.with(LastCommit.of(catalog.id(), folders.get()));
+  }
+}
