@@ -146,6 +146,52 @@ class BackupTargetsTest {
   }
 
   @Test
+  void otherPeoplesFilesStayWhateverTheyAreCalled() throws Exception {
+    service.backUp(target);
+    List<Path> others = new ArrayList<>();
+    for (String name :
+        List.of(
+            "log/2027-11-10",
+            "log/1-notes",
+            "manifests/2027",
+            "models/1-cafe",
+            "points/1",
+            "access/1-2",
+            "catalogs/1",
+            "segments/ab/notes")) {
+      Files.createDirectories(target.resolve(name).getParent());
+      others.add(Files.writeString(target.resolve(name), "mine"));
+    }
+    Files.createSymbolicLink(target.resolve("log/loop"), target);
+    service.resolve(100, 10);
+
+    service.backUp(Map.of("to", target.toString(), "keep_seconds", 0, "check", true));
+
+    assertThat(others).allMatch(Files::exists);
+    assertThat(restoredMentions(null)).isEqualTo(110);
+  }
+
+  @Test
+  void anEarlierSnapshotThatLacksAFileIsReportedAndOnlyACheckGivesItUp() throws Exception {
+    service.backUp(target);
+    String time = service.resolve(100, 10);
+    String manifest = "manifests/" + service.backUp(target).path("epoch");
+    service.resolve(110, 10);
+    List<Path> segments = filesOf("segments");
+    Files.delete(target.resolve(manifest));
+
+    assertThatThrownBy(() -> service.backUp(target))
+        .hasMessageContainingAll("The backup is whole", manifest + " is missing", "--check");
+    assertThat(segments).allMatch(Files::exists);
+    Map<String, ?> check = Map.of("to", target.toString(), "check", true);
+    assertThatThrownBy(() -> service.backUp(check)).hasMessageContaining(manifest + " is missing");
+
+    service.backUp(check);
+    assertThat(restoredMentions(time)).as("through the log").isEqualTo(110);
+    assertThat(restoredMentions(null)).isEqualTo(120);
+  }
+
+  @Test
   void whatAFailedBackupHasLeftGoesAndSoDoesAnExpiredOne() throws Exception {
     service.backUp(target);
     Path segment = filesOf("segments").get(0);

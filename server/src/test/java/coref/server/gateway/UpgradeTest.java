@@ -414,6 +414,10 @@ class UpgradeTest {
   }
 
   private ExportContents unpack(Path fixture) throws IOException {
+    return unpack(fixture, folder);
+  }
+
+  static ExportContents unpack(Path fixture, Path folder) throws IOException {
     try (ZipInputStream zip = new ZipInputStream(Files.newInputStream(fixture))) {
       for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
         if (!entry.isDirectory()) {
