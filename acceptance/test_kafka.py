@@ -59,6 +59,29 @@ def test_a_bad_record_stops_the_feed_unless_it_is_kept(
     assert "no longer has the records" in service.run(*ingest, expect=1).stderr
 
 
+def test_a_group_without_offsets_passes_deleted_records_only_on_request(
+    broker: Broker, service: Service, client: Client
+):
+    ingest = ["ingest", broker.create("trimmed"), "--group", "trimmed", "--source", "trimmed", "--wait"]
+    broker.produce("trimmed", [person("deleted")])
+    for deletion in broker.admin.delete_records([TopicPartition("trimmed", 0, 1)]).values():
+        deletion.result()
+    assert "the records 0 to 0 are deleted" in service.run(*ingest, expect=1).stderr
+
+    service.run(*ingest, "--from-oldest")
+    broker.produce("trimmed", [person("kept")])
+    service.run(*ingest)
+    assert ids_of(client, "trimmed") == ["trimmed:kept"]
+
+
+def test_the_newer_protocol_of_groups_works(broker: Broker, service: Service, client: Client, tmp_path: Path):
+    ingest = ["ingest", broker.create("newer", 2), "--group", "newer", "--source", "newer", "--wait"]
+    broker.produce("newer", [person("a")])
+    (tmp_path / "properties").write_text("group.protocol=consumer")
+    service.run(*ingest, "--kafka-properties", tmp_path / "properties")
+    assert ids_of(client, "newer") == ["newer:a"]
+
+
 def test_tls_and_sasl_are_set_in_a_file(broker: Broker, service: Service, client: Client, tmp_path: Path):
     broker.create("secure")
     broker.produce("secure", [json.dumps(json.loads(person("secure-1")), indent=2)])

@@ -9,6 +9,7 @@ import coref.store.DurableFiles;
 import coref.store.ScratchPath;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -103,7 +104,26 @@ public final class Destination {
     try (ScratchPath scratch = scratchFolder()) {
       Path file = scratch.path().resolve("output");
       AtomicOutputFile.writePrivate(file, content);
-      store.upload(file, name);
+      store.upload(file, name, true);
+    }
+  }
+
+  /**
+   * As {@link #writePrivate}, but throws FileAlreadyExistsException in place of replacing a file.
+   */
+  public void writeNew(DurableFiles.Content content) throws IOException {
+    if (store == null && Files.exists(path())) {
+      throw new FileAlreadyExistsException(name);
+    }
+    try (ScratchPath scratch = scratchFolder()) {
+      Path file = scratch.path().resolve("output");
+      AtomicOutputFile.writePrivate(file, content);
+      if (store == null) {
+        Files.move(file, path());
+        DurableFiles.sync(path().toAbsolutePath().getParent());
+      } else {
+        store.upload(file, name, false);
+      }
     }
   }
 
@@ -157,7 +177,7 @@ public final class Destination {
                 .toList()) {
           String within = path().relativize(file).toString();
           if (!within.startsWith(".")) {
-            store.upload(file, resolve(within).name);
+            store.upload(file, resolve(within).name, true);
           }
         }
       }

@@ -6,9 +6,11 @@ import coref.client.CorefClient;
 import coref.client.HeldSnapshot;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
+import coref.store.DurableFiles;
 import coref.store.ScratchPath;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,13 +88,23 @@ record TableExport(
             "coref.history",
             history());
     try (ScratchPath scratch = file.scratchFolder()) {
-      file.writePrivate(
+      DurableFiles.Content content =
           stream -> {
             try (ParquetOutput table = opener.open(stream, metadata)) {
               filler.fill(
                   new ChangeDownload(client, from, historyOfFrom, snapshot, scratch.path()), table);
             }
-          });
+          };
+      // In a folder each slice has a name of its own.
+      if (parts > 1 && file.equals(out)) {
+        file.writeNew(content);
+      } else {
+        file.writePrivate(content);
+      }
+    } catch (FileAlreadyExistsException e) {
+      throw new BadInputException(
+          file
+              + " exists, and a slice replaces no table. Name a new file, or a folder for all slices. Nothing was changed.");
     }
   }
 

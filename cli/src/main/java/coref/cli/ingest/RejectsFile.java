@@ -21,9 +21,11 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 
@@ -36,13 +38,17 @@ final class RejectsFile implements Rejects, Closeable {
   private static final String ENTRY_START = "{\"rejected_from\":";
   private static final int REMEMBERED_ENTRIES = 500_000;
 
+  private final Path path;
+  private final Object fileKey;
   private final FileChannel channel;
   private final OutputStream out;
   private final Set<UUID> newest = new LinkedHashSet<>();
   private long count;
   private boolean unsynced = true;
 
-  private RejectsFile(FileChannel channel) {
+  private RejectsFile(Path path, FileChannel channel) throws IOException {
+    this.path = path;
+    this.fileKey = fileKey();
     this.channel = channel;
     this.out = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
   }
@@ -53,13 +59,14 @@ final class RejectsFile implements Rejects, Closeable {
     }
     RejectsFile file =
         new RejectsFile(
+            path,
             FileChannel.open(
                 path,
                 Set.of(CREATE, READ, WRITE),
                 PosixFilePermissions.asFileAttribute(
                     PosixFilePermissions.fromString("rw-------"))));
     try {
-      file.recover(path);
+      file.recover();
       DurableFiles.sync(path.toRealPath().getParent());
       return file;
     } catch (IOException | RuntimeException e) {
@@ -69,7 +76,7 @@ final class RejectsFile implements Rejects, Closeable {
   }
 
   /** A last entry without its line break was never synced, so its line will be read again. */
-  private void recover(Path path) throws IOException {
+  private void recover() throws IOException {
     if (channel.tryLock() == null) {
       throw new BadInputException(path + ": another client writes to it; give each its own file");
     }
@@ -127,8 +134,16 @@ final class RejectsFile implements Rejects, Closeable {
     if (unsynced) {
       out.flush();
       channel.force(true);
+      if (!Files.exists(path) || !Objects.equals(fileKey, fileKey())) {
+        throw new IOException(
+            path + " was moved or deleted while rejects went to it. Run this command again.");
+      }
       unsynced = false;
     }
+  }
+
+  private Object fileKey() throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   @Override

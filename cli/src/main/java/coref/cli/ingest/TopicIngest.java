@@ -43,6 +43,15 @@ final class TopicIngest {
       description = "Returns once all that the topic holds now is acknowledged. --wait implies it.")
   boolean untilEnd;
 
+  // Lets a new group start on a topic whose first records are deleted. Off, since a group whose
+  // offsets have expired looks the same. See
+  // journal/bugs/connectors/kafka-expired-offsets-skip-records.md.
+  @Option(
+      names = "--from-oldest",
+      description =
+          "Starts a new group although Kafka has deleted the topic's first records. For its first run only.")
+  boolean fromOldest;
+
   TopicReader open(String address, Duration timeout) throws IOException {
     Properties settings = new Properties();
     settings.put("group.id", "coref");
@@ -54,7 +63,7 @@ final class TopicIngest {
     if (group != null) {
       settings.put("group.id", group);
     }
-    return TopicReader.open(address, settings, timeout);
+    return TopicReader.open(address, settings, timeout, fromOldest);
   }
 
   /**

@@ -3,18 +3,24 @@ package coref.feeds.kafka;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
@@ -31,6 +37,7 @@ public final class TopicReader implements AutoCloseable {
   private static final Pattern ADDRESS = Pattern.compile("kafka://([^/@]+)/([\\w.-]+)/?");
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+  private static final String MARK_PREFIX = "coref topic ";
 
   public interface RecordConsumer {
     /**
@@ -44,14 +51,29 @@ public final class TopicReader implements AutoCloseable {
   private final String address;
   private final Consumer<byte[], byte[]> consumer;
 
-  /** Where the partitions ended when this began. Empty ones are left out. */
+  private final TopicMetadata metadata;
+  private final Duration timeout;
+  private final boolean fromOldest;
+  private final long opened = System.nanoTime();
+
+  /** Where the partitions ended when this began. Those that never had a record are left out. */
   private final Map<TopicPartition, Long> ends = new HashMap<>();
 
-  private TopicReader(String address, Properties settings) {
+  /** What to commit for this member's partitions. */
+  private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+
+  /** Goes with each commit, since Kafka keeps a group's offsets by the topic's name alone. */
+  private String topicMark;
+
+  private TopicReader(
+      String address, String topic, Properties settings, Duration timeout, boolean fromOldest) {
     this.address = address;
+    this.timeout = timeout;
+    this.fromOldest = fromOldest;
     try {
       consumer =
           new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+      metadata = new TopicMetadata(topic, settings);
     } catch (KafkaException e) {
       StringBuilder message = new StringBuilder(address);
       for (Throwable cause = e; cause != null; cause = cause.getCause()) {
@@ -64,10 +86,12 @@ public final class TopicReader implements AutoCloseable {
   /**
    * @param address such as kafka://one:9092,two:9092/filings
    * @param own the user's settings of the client, with the group's id
-   * @param timeout how long a commit is tried while the brokers do not answer
+   * @param timeout how long a commit is tried while the brokers do not answer, and an open
+   *     transaction is waited for
+   * @param fromOldest whether a group without offsets may start although records have been deleted
    */
-  public static TopicReader open(String address, Properties own, Duration timeout)
-      throws IOException {
+  public static TopicReader open(
+      String address, Properties own, Duration timeout, boolean fromOldest) throws IOException {
     Matcher parts = ADDRESS.matcher(address);
     if (!parts.matches()) {
       throw new BadInputException(
@@ -75,11 +99,18 @@ public final class TopicReader implements AutoCloseable {
     }
     Properties settings = defaults(timeout);
     settings.putAll(own);
+    if (!settings.getProperty("group.protocol", "").equalsIgnoreCase("consumer")) {
+      // A killed member's partitions wait this long for another. The newer protocol has no such
+      // setting.
+      settings.putIfAbsent("session.timeout.ms", "10000");
+    }
     settings.put("bootstrap.servers", parts.group(1));
     // Either of these could pass over records that were never stored.
     settings.put("enable.auto.commit", "false");
     settings.put("auto.offset.reset", "none");
-    TopicReader reader = new TopicReader(address.substring(0, parts.end(2)), settings);
+    TopicReader reader =
+        new TopicReader(
+            address.substring(0, parts.end(2)), parts.group(2), settings, timeout, fromOldest);
     try {
       reader.subscribe(parts.group(2));
       return reader;
@@ -95,8 +126,6 @@ public final class TopicReader implements AutoCloseable {
     settings.put("allow.auto.create.topics", "false");
     settings.put("max.poll.records", "4000");
     settings.put("receive.buffer.bytes", "-1");
-    // A killed member's partitions wait this long for another.
-    settings.put("session.timeout.ms", "10000");
     // A service that is behind may refuse a request for many minutes.
     settings.put("max.poll.interval.ms", "3600000");
     long millis = Math.max(timeout.toMillis(), FIRST_CONTACT_TIMEOUT.toMillis());
@@ -120,9 +149,77 @@ public final class TopicReader implements AutoCloseable {
     if (partitions.isEmpty()) {
       throw new BadInputException(address + ": no such topic; check its name");
     }
-    ends.putAll(consumer.endOffsets(partitions));
-    consumer.beginningOffsets(partitions).forEach(ends::remove);
-    consumer.subscribe(List.of(topic));
+    topicMark = MARK_PREFIX + metadata.id();
+    startsOfUnread(Set.copyOf(partitions));
+    ends.putAll(metadata.ends(Set.copyOf(partitions)));
+    ends.values().removeIf(end -> end == 0);
+    consumer.subscribe(List.of(topic), new Assignments());
+  }
+
+  private final class Assignments implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      startsOfUnread(Set.copyOf(partitions))
+          .forEach(
+              (partition, start) -> {
+                consumer.seek(partition, start);
+                positions.put(partition, new OffsetAndMetadata(start, topicMark));
+              });
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+      partitions.forEach(positions::remove);
+    }
+  }
+
+  /**
+   * Where to begin in the partitions for which the group has no offset.
+   *
+   * @throws KafkaException if going on in any of the partitions could pass over records
+   */
+  private Map<TopicPartition, Long> startsOfUnread(Set<TopicPartition> partitions) {
+    // All three only grow, so in this order a running member causes no false alarm.
+    Map<TopicPartition, Long> starts = new HashMap<>(consumer.beginningOffsets(partitions));
+    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(partitions);
+    Map<TopicPartition, Long> newEnds = metadata.ends(partitions);
+    List<String> gaps = new ArrayList<>();
+    for (TopicPartition partition : partitions) {
+      gap(starts.get(partition), committed.get(partition), newEnds.get(partition))
+          .ifPresent(gap -> gaps.add("in partition " + partition.partition() + ", " + gap));
+    }
+    if (!gaps.isEmpty()) {
+      Collections.sort(gaps);
+      throw new KafkaException(lacksRecords(String.join("; ", gaps)));
+    }
+    starts.keySet().removeIf(partition -> committed.get(partition) != null);
+    return starts;
+  }
+
+  private Optional<String> gap(long start, OffsetAndMetadata committed, long end) {
+    if (committed == null) {
+      return start == 0 || fromOldest
+          ? Optional.empty()
+          : Optional.of(
+              "the records 0 to %d are deleted, and the group's offset may have expired (if the group is new, pass --from-oldest once)"
+                  .formatted(start - 1));
+    }
+    boolean ofOtherTopic =
+        committed.metadata().startsWith(MARK_PREFIX) && !committed.metadata().equals(topicMark);
+    if (ofOtherTopic || committed.offset() > end) {
+      return Optional.of(
+          "the offset %d is from before the topic was created again or cut back"
+              .formatted(committed.offset()));
+    }
+    return committed.offset() < start
+        ? Optional.of(
+            "the records %d to %d were deleted unread".formatted(committed.offset(), start - 1))
+        : Optional.empty();
+  }
+
+  private String lacksRecords(Object which) {
+    return "%s no longer has the records at which the group stands: %s. Send them from another source, and move the group on with kafka-consumer-groups --reset-offsets --to-earliest."
+        .formatted(address, which);
   }
 
   /** Gives the next records, and returns whether there were any. */
@@ -130,14 +227,9 @@ public final class TopicReader implements AutoCloseable {
     ConsumerRecords<byte[], byte[]> polled;
     try {
       polled = consumer.poll(POLL_TIMEOUT);
-    } catch (NoOffsetForPartitionException newToTheGroup) {
-      consumer.seekToBeginning(newToTheGroup.partitions());
-      return false;
+
     } catch (OffsetOutOfRangeException e) {
-      throw new IOException(
-          "%s no longer has the records at which the group stands, %s. Send them from another source, and move the group on with kafka-consumer-groups --reset-offsets."
-              .formatted(address, e.offsetOutOfRangePartitions()),
-          e);
+      throw new IOException(lacksRecords(e.offsetOutOfRangePartitions()), e);
     }
     for (TopicPartition partition : polled.partitions()) {
       String name = address + "/" + partition.partition();
@@ -145,13 +237,25 @@ public final class TopicReader implements AutoCloseable {
         records.accept(name, one.offset(), one.value());
       }
     }
+    polled
+        .nextOffsets()
+        .forEach(
+            (partition, next) ->
+                positions.put(
+                    partition,
+                    new OffsetAndMetadata(next.offset(), next.leaderEpoch(), topicMark)));
     return !polled.isEmpty();
   }
 
   /** Marks all that was polled as done. Call it only once all of that is durable elsewhere. */
   public void commit() {
+    if (!topicMark.equals(MARK_PREFIX + metadata.id())) {
+      throw new KafkaException(
+          address
+              + " was deleted and created again. Send what was unread of the old topic from another source, and run this command again for the new one.");
+    }
     try {
-      consumer.commitSync();
+      consumer.commitSync(Map.copyOf(positions));
     } catch (CommitFailedException | RebalanceInProgressException reassigned) {
       // The next commit covers the partitions that stay. The others' new owners read them again.
     }
@@ -160,11 +264,19 @@ public final class TopicReader implements AutoCloseable {
   /** Whether the group has committed all that the topic held when this reader was opened. */
   public boolean isGroupAtEnd() {
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(ends.keySet());
-    return ends.entrySet().stream()
-        .allMatch(
-            end ->
-                committed.get(end.getKey()) != null
-                    && committed.get(end.getKey()).offset() >= end.getValue());
+    Set<TopicPartition> behind = new HashSet<>(ends.keySet());
+    behind.removeIf(it -> committed.get(it) != null && committed.get(it).offset() >= ends.get(it));
+    if (!behind.isEmpty() && System.nanoTime() - opened > timeout.toNanos()) {
+      Map<TopicPartition, Long> readable = consumer.endOffsets(behind);
+      if (behind.stream()
+          .allMatch(
+              it -> committed.get(it) != null && committed.get(it).offset() >= readable.get(it))) {
+        throw new KafkaException(
+            "%s: a producer's open transaction holds back the rest of %s. Run this command again once it has ended."
+                .formatted(address, behind));
+      }
+    }
+    return behind.isEmpty();
   }
 
   /** About how many records wait in this member's partitions. */
@@ -176,6 +288,8 @@ public final class TopicReader implements AutoCloseable {
 
   @Override
   public void close() {
-    consumer.close();
+    try (metadata) {
+      consumer.close();
+    }
   }
 }

@@ -2,7 +2,9 @@ package coref.feeds.s3;
 
 import java.io.IOException;
 import java.io.InputStream;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.IoUtils;
 
@@ -56,19 +58,35 @@ final class S3FileStream extends InputStream {
 
   private InputStream requestRest() throws IOException {
     try {
-      return S3Store.client()
-          .getObject(
-              get ->
-                  get.bucket(file.bucket())
-                      .key(file.key())
-                      .ifMatch(file.eTag())
-                      .range("bytes=" + position + "-"));
+      ResponseInputStream<GetObjectResponse> rest =
+          S3Store.client()
+              .getObject(
+                  get ->
+                      get.bucket(file.bucket())
+                          .key(file.key())
+                          .ifMatch(file.eTag())
+                          .range("bytes=" + position + "-"));
+      if (!isRest(rest.response())) {
+        rest.abort();
+        throw new IOException(
+            file
+                + ": the store sends other bytes than it has listed. If it unpacks objects that have Content-Encoding: gzip, upload this one without that header. A proxy has to pass on the header Range");
+      }
+      return rest;
     } catch (SdkException e) {
       boolean replaced = e instanceof S3Exception refused && refused.statusCode() == 412;
       throw new IOException(
           file + ": " + (replaced ? "it has changed while it was read; try again" : e.getMessage()),
           e);
     }
+  }
+
+  private boolean isRest(GetObjectResponse answer) {
+    return answer.contentRange() == null
+        ? Long.valueOf(file.size() - position).equals(answer.contentLength())
+        : answer
+            .contentRange()
+            .equals("bytes " + position + "-" + (file.size() - 1) + "/" + file.size());
   }
 
   /** As for a local file. A reader of gzip asks this to learn whether another member follows. */

@@ -4,6 +4,7 @@ import coref.inference.batch.InputFile;
 import coref.inference.batch.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /** The inputs and results of commands, in S3. */
@@ -49,22 +51,27 @@ public final class S3Objects implements ObjectStore {
   }
 
   @Override
-  public void upload(Path file, String address) throws IOException {
+  public void upload(Path file, String address, boolean replace) throws IOException {
     Matcher parts = S3Store.parse(address);
     String bucket = parts.group(1);
     String key = parts.group(2);
+    String unless = replace ? null : "*";
     try {
       if (Files.size(file) <= MIN_PART_BYTES) {
-        S3Store.client().putObject(put -> put.bucket(bucket).key(key), file);
+        S3Store.client().putObject(put -> put.bucket(bucket).key(key).ifNoneMatch(unless), file);
       } else {
-        uploadInParts(file, bucket, key);
+        uploadInParts(file, bucket, key, unless);
       }
     } catch (SdkException e) {
+      if (e instanceof S3Exception refused && refused.statusCode() == 412) {
+        throw new FileAlreadyExistsException(address);
+      }
       throw new IOException(address + ": " + e.getMessage(), e);
     }
   }
 
-  private static void uploadInParts(Path file, String bucket, String key) throws IOException {
+  private static void uploadInParts(Path file, String bucket, String key, String unless)
+      throws IOException {
     S3Client s3 = S3Store.client();
     int partBytes = Math.toIntExact(Math.max(MIN_PART_BYTES, Files.size(file) / MAX_PARTS + 1));
     String upload =
@@ -93,7 +100,11 @@ public final class S3Objects implements ObjectStore {
       }
       s3.completeMultipartUpload(
           it ->
-              it.bucket(bucket).key(key).uploadId(upload).multipartUpload(all -> all.parts(sent)));
+              it.bucket(bucket)
+                  .key(key)
+                  .uploadId(upload)
+                  .ifNoneMatch(unless)
+                  .multipartUpload(all -> all.parts(sent)));
     } catch (IOException | SdkException e) {
       try {
         s3.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(upload));

@@ -3,13 +3,14 @@ package coref.feeds.s3;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -23,6 +24,12 @@ public final class S3Store {
   /** A folder that is a partition of a table, or Iceberg's "data", with the folder above it. */
   private static final Pattern WITHIN_TABLE = Pattern.compile("(?s)(|.*/)(?:data|[^/]+=[^/]*)/");
 
+  /** Longer than the client's own timeout for an answer, which is 30 s. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(45);
+
+  /** Each thread that reads an object keeps a connection, and must not wait for another's. */
+  private static final int MAX_CONNECTIONS = 4096;
+
   private static S3Client client;
 
   private S3Store() {}
@@ -34,7 +41,11 @@ public final class S3Store {
           System.getenv("AWS_ENDPOINT_URL") != null || System.getenv("AWS_ENDPOINT_URL_S3") != null;
       client =
           S3Client.builder()
-              .httpClientBuilder(UrlConnectionHttpClient.builder())
+              .httpClient(
+                  new AbortingHttpClient(
+                      Apache5HttpClient.builder().maxConnections(MAX_CONNECTIONS).build(),
+                      STALL_TIMEOUT))
+              .overrideConfiguration(all -> all.addExecutionInterceptor(new ResponseValidator()))
               .forcePathStyle(otherStore)
               // Some refuse a checksum that comes after a signed body, so it goes into a header.
               .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(!otherStore))

@@ -31,6 +31,10 @@ public interface ObjectStore {
   /** The first name below the folder that passes the test. It fails if there is no such bucket. */
   Optional<String> firstBelow(String folder, Predicate<String> test) throws IOException;
 
-  /** The object appears whole or not at all. */
-  void upload(Path file, String address) throws IOException;
+  /**
+   * The object appears whole or not at all.
+   *
+   * @param replace if false, an object at that address makes it throw FileAlreadyExistsException
+   */
+  void upload(Path file, String address, boolean replace) throws IOException;
 }
