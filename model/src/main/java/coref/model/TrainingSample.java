@@ -173,7 +173,7 @@ public final class TrainingSample {
         mention.id().length() <= MAX_ID
             ? mention.id()
             : mention.feed() + ":" + shortId(mention.id()),
-        mention.doc() == null ? null : shortId(mention.doc()),
+        mention.hasFiling() ? shortId(mention.doc()) : null,
         mention.type(),
         AttributeLimit.cut(mention.name(), MAX_NAME),
         AttributeLimit.apply(MentionAttributes.of(mention)),

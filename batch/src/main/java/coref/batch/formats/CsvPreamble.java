@@ -20,6 +20,8 @@ final class CsvPreamble {
   private static final int MAX_CHARS = 1 << 16;
   private static final Pattern HINT = Pattern.compile("(?i)\"?sep=([^\r\n])\"?[,;\t|]*\\s*");
 
+  private static final Pattern TAB_BETWEEN_NAMES = Pattern.compile("[^,;|\\s]\t[^,;|\\s]");
+
   private final BufferedReader text;
   private final CsvQuotes quotes;
   private final List<String> rows = new ArrayList<>();
@@ -60,7 +62,7 @@ final class CsvPreamble {
         continue;
       }
       row.append((char) c);
-      quoted ^= c == '"' && quotes != CsvQuotes.OFF;
+      quoted ^= togglesQuoting(row, row.length() - 1, quoted);
       if (!quoted && (c == '\n' || c == '\r')) {
         break;
       }
@@ -98,18 +100,26 @@ final class CsvPreamble {
     }
   }
 
-  /** The commonest outside quotes. */
+  /** A quote within a value, such as an inch mark, opens nothing. */
+  private boolean togglesQuoting(CharSequence row, int at, boolean quoted) {
+    return row.charAt(at) == '"'
+        && quotes != CsvQuotes.OFF
+        && (quoted || at == 0 || !Character.isLetterOrDigit(row.charAt(at - 1)));
+  }
+
+  /** The commonest outside quotes. But a tab between names is never part of one. */
   private char separatorOf(String row) {
     int[] counts = new int[SEPARATORS.length()];
     int best = 0;
     boolean quoted = false;
     for (int i = 0; i < row.length(); i++) {
-      quoted ^= row.charAt(i) == '"' && quotes != CsvQuotes.OFF;
+      quoted ^= togglesQuoting(row, i, quoted);
       int which = quoted ? -1 : SEPARATORS.indexOf(row.charAt(i));
       if (which >= 0 && ++counts[which] > counts[best]) {
         best = which;
       }
     }
-    return hinted == null ? SEPARATORS.charAt(best) : hinted;
+    boolean tabbed = counts[SEPARATORS.indexOf('\t')] > 0 && TAB_BETWEEN_NAMES.matcher(row).find();
+    return hinted != null ? hinted : tabbed ? '\t' : SEPARATORS.charAt(best);
   }
 }

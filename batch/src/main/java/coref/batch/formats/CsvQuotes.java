@@ -15,6 +15,7 @@ public enum CsvQuotes {
   /**
    * Whether a value that spans lines looks like several rows between two stray quotes, such as
    * ditto marks. Commas are common in real values, so with them the lines have to line up as well.
+   * Prose has a space after its commas, and a row has none.
    */
   static boolean swallowsRows(List<String> cells, int columns, char separator) {
     for (int column = 0; column < cells.size(); column++) {
@@ -32,7 +33,9 @@ public enum CsvQuotes {
         }
       } else if (count(lines[0], separator) == columns - 1 - column
           && count(lines[lines.length - 1], separator) == column
-          && (isBare(lines, separator) || holdsWholeRows(lines, columns, separator))) {
+          && (!cell.contains(separator + " ")
+              || isBare(lines, separator)
+              || holdsWholeRows(lines, columns, separator))) {
         return true;
       }
     }

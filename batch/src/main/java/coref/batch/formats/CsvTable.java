@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 final class CsvTable implements InputTable {
   private static final CsvFactory CSV =
       CsvFactory.builder()
+          .enable(CsvParser.Feature.TRIM_SPACES)
           .streamReadConstraints(
               StreamReadConstraints.builder().maxStringLength(LineReader.MAX_LINE_BYTES).build())
           .build();
@@ -28,6 +29,7 @@ final class CsvTable implements InputTable {
   private final char separator;
   private final CsvParser parser;
   private final List<String> columns;
+  private final RepeatedHeaders headers;
   private final long linesAboveHeader;
   private long number = 1;
   private long nextNumber;
@@ -61,6 +63,7 @@ final class CsvTable implements InputTable {
       throw new BadInputException("the file is empty; expected a header, then one mention a row");
     }
     columns = header.cells();
+    headers = new RepeatedHeaders(columns, isHeader);
   }
 
   static CsvParser parser(Reader text, char separator, CsvQuotes quotes) throws IOException {
@@ -88,8 +91,8 @@ final class CsvTable implements InputTable {
           throw new BadInputException(
               "a double quote begins a value that seems to swallow the next rows; pass --quotes off if quotes are part of the values, or --quotes on if the value does span lines");
         }
-        // Files that were joined end to end repeat their header.
-        if (!cells.stream().allMatch(String::isBlank) && !cells.equals(columns)) {
+        if (!cells.stream().allMatch(String::isBlank)
+            && (headers == null || !headers.isPartOfHeader(cells))) {
           return new InputRow(cells);
         }
       }
@@ -112,7 +115,9 @@ final class CsvTable implements InputTable {
   private List<String> cells() throws IOException {
     List<String> cells = new ArrayList<>();
     for (int chars = 0; parser.nextToken() == JsonToken.VALUE_STRING; ) {
-      cells.add(parser.getText());
+      // Each of several files that were joined end to end may begin with a byte order mark.
+      String cell = parser.getText();
+      cells.add(cells.isEmpty() && cell.startsWith("\uFEFF") ? cell.substring(1) : cell);
       chars += 1 + parser.getTextLength();
       if (chars > LineReader.MAX_LINE_BYTES) {
         throw new BadInputException("the row is over 1 MiB; look for a missing line break");

@@ -9,36 +9,43 @@ import coref.model.mentions.LineReader;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.commons.io.function.IOConsumer;
 
 /**
  * JSON objects as rows: one after another, or in an array. Writers leave out the fields that are
  * null, so the file is read once beforehand to find its columns.
  */
 final class JsonTable implements InputTable {
-  private static final int MAX_COLUMNS = 2000;
+  static final int MAX_COLUMNS = 2000;
   private final Map<String, Integer> columns = new LinkedHashMap<>();
-  private JsonObjects objects;
+  private final JsonObjects objects;
 
-  JsonTable(InputFile file, Charset encoding) throws IOException {
-    objects = new JsonObjects(file, encoding);
-    try {
-      findColumns();
-    } catch (IOException e) {
-      throw objects.explained(e);
-    } finally {
-      objects.close();
-    }
+  JsonTable(InputFile file, Charset encoding, Predicate<List<String>> isHeader) throws IOException {
+    scan(new JsonObjects(file, encoding), first -> JsonShape.requireRows(first, isHeader));
+    scan(new JsonObjects(file, encoding), this::findColumns);
     if (columns.isEmpty()) {
       throw new BadInputException("the file is empty; expected one mention on each line");
     }
     objects = new JsonObjects(file, encoding);
   }
 
-  private void findColumns() throws IOException {
+  private static void scan(JsonObjects objects, IOConsumer<JsonObjects> reader) throws IOException {
+    try {
+      reader.accept(objects);
+    } catch (IOException e) {
+      throw objects.explained(e);
+    } finally {
+      objects.close();
+    }
+  }
+
+  private void findColumns(JsonObjects objects) throws IOException {
     JsonParser json = objects.parser();
     while (objects.next()) {
       long start = json.currentLocation().getCharOffset();
@@ -74,6 +81,7 @@ final class JsonTable implements InputTable {
     String[] cells = new String[columns.size()];
     Arrays.fill(cells, "");
     Map<Integer, NestedCell> pairs = new HashMap<>();
+    BitSet lists = new BitSet();
     for (String key; (key = json.nextFieldName()) != null; ) {
       Integer column = columns.get(key);
       if (column == null) {
@@ -84,10 +92,22 @@ final class JsonTable implements InputTable {
         pairs.put(column, new NestedCell(true, () -> entries));
         cells[column] = String.join(" ", entries.values());
       } else {
+        lists.set(column, json.isExpectedStartArrayToken());
         cells[column] = JsonValues.text(json);
       }
     }
-    return new InputRow(Arrays.asList(cells), pairs);
+    List<String> asIds =
+        new LazyCells(
+            cells.length,
+            column -> {
+              if (lists.get(column) && cells[column].contains("; ")) {
+                throw new BadInputException("an id cannot be a list; give each row one");
+              }
+              return cells[column];
+            });
+    List<String> values = Arrays.asList(cells);
+    return new InputRow(
+        values, pairs, reading -> new InputRow(reading == Reading.ID ? asIds : values, pairs));
   }
 
   @Override

@@ -3,6 +3,8 @@ package coref.batch.formats;
 import coref.inference.batch.InputFile;
 import java.io.FilterInputStream;
 import java.io.IOException;
+import org.apache.commons.io.function.IOSupplier;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.parquet.io.DelegatingSeekableInputStream;
 import org.apache.parquet.io.SeekableInputStream;
 
@@ -29,33 +31,58 @@ record ParquetInput(InputFile file) implements org.apache.parquet.io.InputFile {
     };
   }
 
+  /** The file could not be read, which says nothing about its content. */
+  private static final class ReadFailure extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    ReadFailure(IOException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
+  /** Throws if the library failed because the disk or the store did, and not for damage. */
+  static void rethrowReadFailure(Exception failure) throws IOException {
+    ReadFailure cause = ExceptionUtils.throwableOfType(failure, ReadFailure.class);
+    if (cause != null) {
+      throw cause;
+    }
+  }
+
+  private static <T> T reading(IOSupplier<T> read) throws ReadFailure {
+    try {
+      return read.get();
+    } catch (IOException e) {
+      throw new ReadFailure(e);
+    }
+  }
+
   private static final class ReopeningStream extends FilterInputStream {
     private final InputFile file;
     private long position;
 
     ReopeningStream(InputFile file) throws IOException {
-      super(file.open(0));
+      super(reading(() -> file.open(0)));
       this.file = file;
     }
 
     void seek(long target) throws IOException {
       if (target != position) {
         in.close();
-        in = file.open(target);
+        in = reading(() -> file.open(target));
         position = target;
       }
     }
 
     @Override
     public int read() throws IOException {
-      int next = in.read();
+      int next = reading(in::read);
       position += next < 0 ? 0 : 1;
       return next;
     }
 
     @Override
     public int read(byte[] bytes, int from, int length) throws IOException {
-      int read = in.read(bytes, from, length);
+      int read = reading(() -> in.read(bytes, from, length));
       position += Math.max(read, 0);
       return read;
     }

@@ -8,7 +8,7 @@ import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.time.ZoneId;
-import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +22,7 @@ import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.RecordReader;
 import org.apache.parquet.schema.MessageType;
@@ -35,6 +36,11 @@ final class ParquetTable implements InputTable {
   private final MessageType schema;
   private final Map<Type, ZoneId> zones;
   private final Set<String> coded = new HashSet<>();
+  private final List<String> columns = new ArrayList<>();
+
+  /** Pandas keeps an index of evenly spaced numbers in the metadata, and not as a column. */
+  private final JsonNode index;
+
   private RecordReader<Group> rows;
   private long left;
   private long number;
@@ -49,6 +55,7 @@ final class ParquetTable implements InputTable {
                   .usePageChecksumVerification(true)
                   .build());
     } catch (IOException | RuntimeException e) {
+      ParquetInput.rethrowReadFailure(e);
       throw new BadInputException(NOT_PARQUET);
     }
     schema = file.getFileMetaData().getSchema();
@@ -57,7 +64,14 @@ final class ParquetTable implements InputTable {
       throw new BadInputException(NOT_PARQUET);
     }
     Map<String, String> metadata = file.getFileMetaData().getKeyValueMetaData();
-    JsonNode pandasColumns = pandasColumns(metadata.getOrDefault("pandas", "{}"));
+    JsonNode pandas = pandasMetadata(metadata.getOrDefault("pandas", "{}"));
+    JsonNode pandasColumns = pandas.path("columns");
+    index = pandas.path("index_columns").path(0);
+    schema.getFields().forEach(field -> columns.add(field.getName()));
+    if (isNamedRange(index, file.getRecordCount())
+        && !columns.contains(index.path("name").asText())) {
+      columns.add(index.path("name").asText());
+    }
     try {
       ArrowZones arrow = ArrowZones.of(metadata.get("ARROW:schema"), pandasColumns);
       zones = arrow.zones(schema);
@@ -75,9 +89,17 @@ final class ParquetTable implements InputTable {
     }
   }
 
-  private static JsonNode pandasColumns(String description) {
+  /** A program that has dropped rows since leaves a range that no longer fits them. */
+  private static boolean isNamedRange(JsonNode index, long rows) {
+    double length =
+        (index.path("stop").asLong() - index.path("start").asLong())
+            / index.path("step").asDouble();
+    return index.path("name").isTextual() && (long) Math.ceil(length) == rows;
+  }
+
+  private static JsonNode pandasMetadata(String description) {
     try {
-      return new ObjectMapper().readTree(description).path("columns");
+      return new ObjectMapper().readTree(description);
     } catch (JacksonException notFromPandas) {
       return MissingNode.getInstance(); // Then the columns are what the schema says.
     }
@@ -94,11 +116,11 @@ final class ParquetTable implements InputTable {
 
   @Override
   public List<String> columns() {
-    return schema.getFields().stream().map(Type::getName).toList();
+    return columns;
   }
 
   @Override
-  public InputRow next() {
+  public InputRow next() throws IOException {
     try {
       while (left == 0) {
         PageReadStore group = file.readNextRowGroup();
@@ -115,6 +137,11 @@ final class ParquetTable implements InputTable {
       number++;
       return row(rows.read(), Reading.VALUE);
     } catch (IOException | RuntimeException e) {
+      ParquetInput.rethrowReadFailure(e);
+      if (hasOldLz4()) {
+        throw new BadInputException(
+            "its compression is Parquet's older LZ4, on which writers disagree; write it with Snappy, zstd or LZ4_RAW");
+      }
       // The library has no one exception for a damaged file.
       throw new BadInputException("unreadable Parquet (" + e.getMessage() + "); write it again");
     } catch (OutOfMemoryError e) {
@@ -124,7 +151,12 @@ final class ParquetTable implements InputTable {
     }
   }
 
-  /** A cell is converted when it is read, so that an ignored column can hold anything. */
+  private boolean hasOldLz4() {
+    return file.getRowGroups().stream()
+        .flatMap(group -> group.getColumns().stream())
+        .anyMatch(column -> column.getCodec() == CompressionCodecName.LZ4);
+  }
+
   private InputRow row(Group values, Reading reading) {
     Map<Integer, NestedCell> pairs = new HashMap<>();
     for (int i = 0; i < schema.getFieldCount(); i++) {
@@ -138,18 +170,15 @@ final class ParquetTable implements InputTable {
                 () -> convert(column, reading, text -> text.pairs(values, column))));
       }
     }
+    long position = number - 1;
     List<String> cells =
-        new AbstractList<>() {
-          @Override
-          public String get(int column) {
-            return convert(column, reading, text -> text.of(values, column));
-          }
-
-          @Override
-          public int size() {
-            return schema.getFieldCount();
-          }
-        };
+        new LazyCells(
+            columns.size(),
+            column ->
+                column < schema.getFieldCount()
+                    ? convert(column, reading, text -> text.of(values, column))
+                    : Long.toString(
+                        index.path("start").asLong() + position * index.path("step").asLong()));
     return new InputRow(cells, pairs, other -> row(values, other));
   }
 

@@ -30,10 +30,12 @@ import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntervalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapKeyValueTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.VariantLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type;
 import org.joda.time.DateTimeZone;
@@ -56,6 +58,13 @@ record ParquetText(Map<Type, ZoneId> zones, Reading reading) {
   String of(Group parent, int field) {
     StringJoiner items = new StringJoiner("; ");
     Type type = parent.getType().getType(field);
+    if (reading == Reading.ID && parent.getFieldRepetitionCount(field) > 1) {
+      throw new BadInputException("an id cannot be a list");
+    }
+    if (type.getLogicalTypeAnnotation() instanceof VariantLogicalTypeAnnotation
+        || type.getLogicalTypeAnnotation() instanceof IntervalLogicalTypeAnnotation) {
+      throw new BadInputException("its type is " + type.getLogicalTypeAnnotation());
+    }
     for (int i = 0; i < parent.getFieldRepetitionCount(field); i++) {
       String item =
           type.isPrimitive()
@@ -165,7 +174,8 @@ record ParquetText(Map<Type, ZoneId> zones, Reading reading) {
 
   private String integer(long value, long mask, LogicalTypeAnnotation meaning, ZoneId zone) {
     if (meaning instanceof DateLogicalTypeAnnotation) {
-      return LocalDate.ofEpochDay(value).toString();
+      // Databases write "infinity" so.
+      return Math.abs(value) >= Integer.MAX_VALUE ? "" : LocalDate.ofEpochDay(value).toString();
     }
     if (meaning instanceof TimestampLogicalTypeAnnotation timestamp) {
       return time(Instant.EPOCH.plus(value, ChronoUnit.valueOf(timestamp.getUnit().name())), zone);

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coref.inference.batch.InputFile;
 import java.io.IOException;
 import java.net.URLDecoder;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,17 +69,9 @@ public final class PartitionedTable implements InputTable {
   private InputRow extended(InputRow row) {
     List<String> own = row.cells();
     List<String> cells =
-        new AbstractList<>() {
-          @Override
-          public String get(int column) {
-            return column < own.size() ? own.get(column) : values.get(column - own.size());
-          }
-
-          @Override
-          public int size() {
-            return own.size() + values.size();
-          }
-        };
+        new LazyCells(
+            own.size() + values.size(),
+            column -> column < own.size() ? own.get(column) : values.get(column - own.size()));
     return new InputRow(cells, row.pairs(), reading -> extended(row.reread().apply(reading)));
   }
 

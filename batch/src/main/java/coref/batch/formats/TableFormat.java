@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Reader;
 import java.io.StringWriter;
+import java.nio.charset.CharacterCodingException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.zip.ZipException;
 import org.apache.commons.io.IOUtils;
 
 /** The kinds of table. CSV stands for text with any of the usual separators. */
@@ -122,11 +125,11 @@ public enum TableFormat {
         : Optional.empty();
   }
 
-  private static String head(InputFile file) {
+  private static String head(InputFile file) throws IOException {
     StringWriter head = new StringWriter();
     try (Reader text = TextFile.open(file, ISO_8859_1).text()) {
       IOUtils.copyLarge(text, head, 0, HEAD_CHARS);
-    } catch (IOException | BadInputException e) {
+    } catch (CharacterCodingException | ZipException | EOFException | BadInputException e) {
       // Whatever reads the file meets the same fault, and can name its line.
     }
     return head.toString();

@@ -29,7 +29,7 @@ public record TableSyntax(TableFormat format, Charset encoding, CsvQuotes quotes
       case CSV -> CsvTable.open(TextFile.open(file, encoding), quotes, isHeader);
       case PARQUET -> new ParquetTable(file);
       case XLSX -> new WorkbookTable(file, sheet, isHeader);
-      case JSON -> new JsonTable(file, encoding);
+      case JSON -> new JsonTable(file, encoding, isHeader);
       case FTM -> new PartyTable(new JsonObjects(file, encoding), FollowTheMoney::read);
       case SENZING -> new PartyTable(new JsonObjects(file, encoding), SenzingRecords::read);
       case ZIP -> {

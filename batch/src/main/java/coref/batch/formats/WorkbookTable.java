@@ -1,14 +1,20 @@
 package coref.batch.formats;
 
+import coref.batch.workbooks.SheetStructure;
+import coref.batch.workbooks.WorkbookParts;
+import coref.batch.workbooks.WorkbookText;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.dhatim.fastexcel.reader.Cell;
 import org.dhatim.fastexcel.reader.ReadableWorkbook;
 import org.dhatim.fastexcel.reader.ReadingOptions;
 import org.dhatim.fastexcel.reader.Row;
@@ -23,14 +29,23 @@ final class WorkbookTable implements InputTable {
   private final WorkbookText text;
   private final Iterator<Row> rows;
   private final List<String> columns;
+  private final RepeatedHeaders headers;
+  private final SheetStructure structure;
   private final List<String> omissions = new ArrayList<>();
   private long number = 1;
 
   /** Without a name, it is the only visible sheet that has more than a few notes. */
   WorkbookTable(InputFile file, String sheetName, Predicate<List<String>> isHeader)
       throws IOException {
+    byte[] bytes;
     try (InputStream in = file.open(0)) {
-      workbook = new ReadableWorkbook(in, new ReadingOptions(true, true));
+      bytes = in.readAllBytes();
+    } catch (OutOfMemoryError e) {
+      throw explained(e);
+    }
+    try (WorkbookParts parts = new WorkbookParts(bytes)) {
+      workbook =
+          new ReadableWorkbook(new ByteArrayInputStream(bytes), new ReadingOptions(true, true));
       text = new WorkbookText(workbook.isDate1904());
       Sheet sheet = choose(sheetName, isHeader);
       int header;
@@ -41,6 +56,8 @@ final class WorkbookTable implements InputTable {
       rows = sheet.openStream().skip(header).iterator();
       Row row = rows.next();
       columns = cells(row);
+      headers = new RepeatedHeaders(columns, isHeader);
+      structure = new SheetStructure(parts, sheet.getId());
       omissions.addAll(HeaderSearch.omissions(row.getRowNum() - 1L));
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       throw explained(e);
@@ -116,8 +133,12 @@ final class WorkbookTable implements InputTable {
         }
         // Cells to the right of the header are columns without a name.
         cells = cells.subList(0, columns.size());
-        if (!cells.stream().allMatch(String::isBlank)) {
-          return new InputRow(cells);
+        List<Cell> merged = structure.cells(row, columns.size());
+        boolean empty =
+            cells.stream().allMatch(String::isBlank)
+                && merged.stream().noneMatch(cell -> cell != null && structure.lacksResult(cell));
+        if (!empty && !headers.isPartOfHeader(cells)) {
+          return row(merged, Reading.VALUE);
         }
       }
       return null;
@@ -126,10 +147,38 @@ final class WorkbookTable implements InputTable {
     }
   }
 
+  private InputRow row(List<Cell> cells, Reading reading) {
+    return new InputRow(
+        new LazyCells(cells.size(), column -> textOf(cells.get(column), reading)),
+        Map.of(),
+        other -> row(cells, other));
+  }
+
+  private String textOf(Cell cell, Reading reading) {
+    if (cell == null) {
+      return "";
+    }
+    if (structure.lacksResult(cell)) {
+      throw new BadInputException(
+          "the formula in %s has never been computed; open the workbook and save it, or --ignore the column"
+              .formatted(cell.getAddress()));
+    }
+    if (reading == Reading.ID && WorkbookText.isRounded(cell)) {
+      throw new BadInputException(
+          "the id in %s is a number of over 15 digits, which Excel rounds; store the column as text"
+              .formatted(cell.getAddress()));
+    }
+    return text.of(cell);
+  }
+
   /** The library has no one exception for a damaged file. */
   private static BadInputException explained(Throwable failure) {
     if (failure instanceof BadInputException bad) {
       return bad;
+    }
+    if ("Unknown cell type : d".equals(failure.getMessage())) {
+      return new BadInputException(
+          "this workbook stores its dates as ISO cells; save it as an ordinary Excel workbook, or as CSV");
     }
     return new BadInputException(
         failure instanceof OutOfMemoryError

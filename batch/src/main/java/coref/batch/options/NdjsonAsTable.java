@@ -8,9 +8,11 @@ import coref.model.mentions.BadInputException;
 import coref.model.mentions.FilingJson;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.zip.ZipException;
 
 /** Decides whether a file of NDJSON holds mentions as they are to be stored, or a table's rows. */
 final class NdjsonAsTable {
@@ -24,7 +26,8 @@ final class NdjsonAsTable {
    * @param hasOptions whether the user has given options for tables
    */
   static boolean applies(
-      InputFile file, MappingOptions mapping, boolean hasOptions, boolean hasOtherTables) {
+      InputFile file, MappingOptions mapping, boolean hasOptions, boolean hasOtherTables)
+      throws IOException {
     boolean partitioned = !PartitionedTable.partitionOf(file).isEmpty();
     if (hasOptions && !hasOtherTables) {
       return true;
@@ -44,7 +47,7 @@ final class NdjsonAsTable {
       }
       return (partitioned && first.attrs().isEmpty() && !first.extra().isEmpty())
           || mapping.concerns(file, new ColumnNames(List.copyOf(first.extra().keySet())));
-    } catch (BadInputException | IOException noMention) {
+    } catch (BadInputException | ZipException | EOFException noMention) {
       return true;
     }
   }

@@ -1,14 +1,14 @@
 package coref.feeds.s3;
 
-import java.net.SocketException;
-import org.apache.hc.core5.http.NoHttpResponseException;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.apache.hc.core5.http.NoHttpResponseException;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
 import software.amazon.awssdk.http.HttpExecuteRequest;
@@ -52,7 +52,7 @@ final class AbortingHttpClient implements SdkHttpClient {
 
   private final class WatchedRequest implements ExecutableHttpRequest {
     private final HttpExecuteRequest prepared;
-private volatile ExecutableHttpRequest request;
+    private volatile ExecutableHttpRequest request;
     private volatile long lastProgress = System.nanoTime();
     private volatile boolean stalled;
 
@@ -63,7 +63,7 @@ private volatile ExecutableHttpRequest request;
           .contentStreamProvider()
           .ifPresent(body -> watched.contentStreamProvider(() -> watch(body.newStream())));
       prepared = watched.build();
-request = client.prepareRequest(prepared);
+      request = client.prepareRequest(prepared);
     }
 
     private InputStream watch(InputStream upload) {
@@ -96,15 +96,19 @@ request = client.prepareRequest(prepared);
     }
 
     /** A pooled connection that the store has closed must not use up one of the SDK's few tries. */
-private HttpExecuteResponse callOnLiveConnection() throws IOException {
- try { return request.call(); } catch (NoHttpResponseException | SocketException e) {
-  if (stalled) { throw e; }
-  request = client.prepareRequest(prepared);
-  return request.call();
- }
-}
+    private HttpExecuteResponse callOnLiveConnection() throws IOException {
+      try {
+        return request.call();
+      } catch (NoHttpResponseException | SocketException e) {
+        if (stalled) {
+          throw e;
+        }
+        request = client.prepareRequest(prepared);
+        return request.call();
+      }
+    }
 
-private void abortIfStalled() {
+    private void abortIfStalled() {
       if (System.nanoTime() - lastProgress > timeout.toNanos()) {
         stalled = true;
         abort();

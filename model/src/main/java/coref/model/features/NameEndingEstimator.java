@@ -42,7 +42,7 @@ public final class NameEndingEstimator {
   private void add(Mention mention) {
     sampled++;
     for (String word : ParsedName.of(mention).words()) {
-      if (mention.doc() != null
+      if (mention.hasFiling()
           && word.length() >= SHARED_BEGINNING
           && word.chars().noneMatch(Character::isDigit)) {
         words.add(word);

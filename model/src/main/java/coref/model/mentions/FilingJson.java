@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import coref.model.text.MissingValues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -102,7 +103,7 @@ public final class FilingJson {
   private static String doc(String value) throws IOException {
     try (JsonParser json = MentionJson.parserAtStartOf(value == null ? "\"\"" : value)) {
       String doc = MentionJson.stringOrInteger(json, "doc");
-      if (doc.isBlank()) {
+      if (MissingValues.isMissing(doc)) {
         throw new BadInputException("\"doc\" is missing or empty; every filing needs one");
       }
       return doc;

@@ -2,6 +2,7 @@ package coref.model.mentions;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.model.text.MissingValues;
 import java.util.Locale;
 import java.util.Map;
 
@@ -161,5 +162,10 @@ public record Mention(
     Type type = (in.count() & 1) == 0 ? Type.PERSON : Type.COMPANY;
     in.signed();
     return new Mention(id, null, type, in.string(), Map.of(), null);
+  }
+
+  /** Whether {@code doc} names a filing, which a word such as NULL does not. */
+  public boolean hasFiling() {
+    return doc != null && !MissingValues.isMissing(doc);
   }
 }

@@ -181,7 +181,12 @@ public final class MentionJson {
 
   private static String string(JsonParser json, String field) throws IOException {
     if (json.currentToken() != JsonToken.VALUE_STRING) {
-      throw new BadInputException(quote(field) + " is not a string; put its value in quotes");
+      throw new BadInputException(
+          quote(field)
+              + " is not a string; "
+              + (json.currentToken().isStructStart()
+                  ? "give one value, and each mention an object of its own (in pandas, orient=\"records\")"
+                  : "put its value in quotes"));
     }
     return unicode(json.getText(), field);
   }

@@ -40,19 +40,15 @@ public final class DocumentIndex {
     return Sharding.key(Hashes.of(doc));
   }
 
-  public static boolean hasFiling(Mention mention) {
-    return mention.doc() != null && !mention.doc().isBlank();
-  }
-
   /** Reports that a mention's body has changed. Either is null if it had none, or has none. */
   void send(long handle, Mention before, Mention after) {
     if (before != null && after != null && Objects.equals(before.doc(), after.doc())) {
       return;
     }
-    if (before != null && hasFiling(before)) {
+    if (before != null && before.hasFiling()) {
       send(keyOf(before.doc()), new Posting(handle, -1));
     }
-    if (after != null && hasFiling(after)) {
+    if (after != null && after.hasFiling()) {
       long list = keyOf(after.doc());
       int earlier = added.addTo(list, 1);
       if (earlier <= share) {

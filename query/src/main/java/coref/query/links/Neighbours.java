@@ -49,11 +49,7 @@ record Neighbours(long entity, Map<Long, SortedSet<String>> filings, boolean sam
 
   private static CompletableFuture<Neighbours> of(EntitySample sample, ShardClient shards) {
     List<String> docs =
-        sample.mentions().stream()
-            .filter(DocumentIndex::hasFiling)
-            .map(Mention::doc)
-            .distinct()
-            .toList();
+        sample.mentions().stream().filter(Mention::hasFiling).map(Mention::doc).distinct().toList();
     Map<String, PostingsQuery.Answer> lists = new LinkedHashMap<>();
     return read(docs, MAX_OTHER_MENTIONS, lists, shards)
         .thenCompose(

@@ -1,0 +1,50 @@
+package coref.batch.formats;
+
+import coref.model.features.MentionAttributes;
+import coref.model.mentions.BadInputException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Finds the later headers in tables that were joined end to end. */
+final class RepeatedHeaders {
+  private final List<String> keys;
+  private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+  private final Predicate<List<String>> isHeader;
+
+  RepeatedHeaders(List<String> header, Predicate<List<String>> isHeader) {
+    this.keys = keysOf(header);
+    this.isHeader = isHeader;
+    header.forEach(name -> names.add(name.strip()));
+    names.addAll(keys);
+    names.remove("");
+  }
+
+  /**
+   * Whether the row repeats or underlines the header.
+   *
+   * @throws BadInputException if it is a header with other columns
+   */
+  boolean isPartOfHeader(List<String> row) {
+    if (row.stream().allMatch(cell -> cell.startsWith("--") && cell.matches("-+\\s*"))) {
+      return true;
+    }
+    if (row.stream().noneMatch(cell -> names.contains(cell.strip()))) {
+      return false;
+    }
+    List<String> own = keysOf(row);
+    if (own.equals(keys)) {
+      return true;
+    }
+    if (own.stream().distinct().filter(names::contains).count() > 1 && isHeader.test(row)) {
+      throw new BadInputException(
+          "this row is a second header, with other columns or another order; save each table in a file of its own");
+    }
+    return false;
+  }
+
+  private static List<String> keysOf(List<String> row) {
+    return row.stream().map(MentionAttributes::keyOf).toList();
+  }
+}

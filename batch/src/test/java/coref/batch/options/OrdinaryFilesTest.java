@@ -1,0 +1,201 @@
+package coref.batch.options;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.inference.batch.InputFile;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.commons.io.function.IOSupplier;
+import org.dhatim.fastexcel.Workbook;
+import org.dhatim.fastexcel.Worksheet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Files as other programs save them are read as their authors see them, or refused. */
+final class OrdinaryFilesTest {
+  private record StoredFile(String shortName, long size, IOSupplier<InputStream> content)
+      implements InputFile {
+    @Override
+    public boolean inFolder() {
+      return false;
+    }
+
+    @Override
+    public InputStream open(long position) throws IOException {
+      InputStream in = content.get();
+      in.skipNBytes(position);
+      return in;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "{'id':{'0':'a','1':'b'},'name':{'0':'Al','1':'Bo'}} | by columns",
+        "{'id':['a','b'],'name':['Al','Bo'],'city':'Ely'} | by columns",
+        "{'a':{'name':'Al','city':'Ely'},'b':{'name':'Bo','city':'Ely'}} | by keys",
+        "{'id':1,'name':'List','items':[{'id':2,'name':'Al'}]} | wrapped in the list \"items\"",
+        "{'result':{'rows':[{'id':2,'name':'Al'}]}} | wrapped in the list \"rows\"",
+        "[{'id':['a','b'],'name':'Al'}] | an id cannot be a list"
+      })
+  void aTableInOneObjectIsNoMention(String json, String cause) {
+    assertThatThrownBy(() -> read("t.json", json.replace('\'', '"')))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(cause);
+  }
+
+  @Test
+  void oneMentionMayHaveListsAndParts() throws IOException {
+    String json = "{'id':1,'name':{'first':'Al','last':'Lee'},'phone':[1,2],'alias':['A','B']}";
+    assertThat(read("t.json", json.replace('\'', '"')))
+        .extracting(Mention::name)
+        .containsExactly("Al Lee");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\uFEFF\"id\",\"name\"\na,Al\n\uFEFF\"id\",\"name\"\nb,Bo\n",
+        "id,name\na,Al\nID,Name\nb,Bo\n",
+        "id,name\na,Al\n\uFEFFb,Bo\n",
+        "id,name\n--,----\na,Al\nb,Bo\n",
+        "id, name\na, \"Al\"\nb, \"Bo\"\n",
+        "Disk 3.5\" export\nid,name\na,Al\nb,Bo\n",
+        "id\tname\tstreet, town, county, country\na\tAl\t\nb\tBo\tx\n"
+      })
+  void theseHoldTheSameTwoRows(String text) throws IOException {
+    assertThat(read("t.csv", text))
+        .extracting(it -> it.id() + " " + it.name())
+        .containsExactly("a Al", "b Bo");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "id,name,city/a,Al,Ely/id,city,name/b,Ely,Bo | second header",
+        "id,name,city/a,Al,Ely/id,name,phone/b,Bo,123 | second header",
+        "id,name,note/a,Al,\"left/b,Bo,11\" | swallow"
+      })
+  void rowsThatWouldBeMisreadAreRefused(String lines, String cause) {
+    assertThatThrownBy(() -> read("t.csv", lines.replace('/', '\n'))).hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "mmm yyyy | 1971-04",
+        "yyyy | 1971",
+        "dd.mm.yy | 1971-04-01",
+        "\\S\\C000000 | SC026024",
+        "\"NI\"0 | NI26024",
+        "0.00 | 26024"
+      })
+  void aNumberFollowsItsFormat(String format, String text) throws IOException {
+    byte[] book =
+        workbook(
+            sheet -> {
+              sheet.value(1, 2, 26_024);
+              sheet.style(1, 2).format(format).set();
+            });
+    assertThat(notes(book)).containsExactly(text, null, null);
+  }
+
+  @Test
+  void aMergedCellStandsInEachOfItsRowsAndEscapesAreUndoneOnce() throws IOException {
+    byte[] book =
+        workbook(
+            sheet -> {
+              sheet.value(1, 2, "a_x000D_b_x005F_x000D_");
+              sheet.range(1, 2, 2, 2).merge();
+            });
+    assertThat(notes(book)).containsExactly("a\rb_x000D_", "a\rb_x000D_", null);
+  }
+
+  @Test
+  void aFormulaWithoutAResultIsRefusedUnlessItIsIgnored() throws IOException {
+    byte[] book = workbook(sheet -> sheet.formula(1, 2, "B2"));
+    assertThatThrownBy(() -> notes(book)).hasMessageContaining("formula in C2");
+    assertThat(read("t.xlsx", book, "--ignore=note")).hasSize(3);
+  }
+
+  @Test
+  void aRoundedNumberIsNoId() throws IOException {
+    byte[] book = workbook(sheet -> sheet.value(1, 0, 1_234_567_890_123_456L));
+    assertThatThrownBy(() -> notes(book)).hasMessageContaining("over 15 digits");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t.parquet", "t.xlsx", "t.txt", "t.ndjson"})
+  void aFailureToReadIsNoFaultOfTheFile(String name) {
+    int[] opened = {0};
+    InputFile file =
+        new StoredFile(
+            name,
+            100,
+            () -> {
+              if (++opened[0] == 2) {
+                throw new IOException("slow down");
+              }
+              return new ByteArrayInputStream(new byte[100]);
+            });
+    assertThatThrownBy(() -> read(file))
+        .isNotInstanceOf(BadInputException.class)
+        .hasMessageContaining("slow down");
+  }
+
+  /** Three people, with an empty column "note". */
+  private static byte[] workbook(Consumer<Worksheet> change) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (Workbook workbook = new Workbook(bytes, "test", "1.0")) {
+      Worksheet sheet = workbook.newWorksheet("People");
+      sheet.value(0, 2, "note");
+      for (int row = 0; row <= 3; row++) {
+        sheet.value(row, 0, row == 0 ? "id" : "p" + row);
+        sheet.value(row, 1, row == 0 ? "name" : "Al");
+      }
+      change.accept(sheet);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static List<String> notes(byte[] workbook) throws IOException {
+    return read("t.xlsx", workbook).stream().map(it -> it.attrs().get("note")).toList();
+  }
+
+  private static List<Mention> read(String name, String text) throws IOException {
+    return read(name, text.getBytes(UTF_8));
+  }
+
+  private static List<Mention> read(String name, byte[] bytes, String... arguments)
+      throws IOException {
+    return read(
+        new StoredFile(name, bytes.length, () -> new ByteArrayInputStream(bytes)), arguments);
+  }
+
+  private static List<Mention> read(InputFile file, String... arguments) throws IOException {
+    List<String> all = new ArrayList<>(List.of(arguments));
+    all.add("--type=person");
+    InputOptions options =
+        CommandLine.populateCommand(new InputOptions(), all.toArray(String[]::new));
+    options.check(List.of(file));
+    List<Mention> mentions = new ArrayList<>();
+    options.asSource(List.of(file), note -> {}).read(0, 1, mentions::add);
+    return mentions;
+  }
+}
