@@ -140,6 +140,7 @@ final class ClusterView {
   private List<String> warnings(StorageHealth storage, Optional<NodeTls> tls) throws IOException {
     List<String> warnings =
         new ArrayList<>(ZoneWarnings.of(members(), placements.current(), storage.poorlySpread()));
+    warnings.addAll(storage.warnings());
     tls.flatMap(it -> it.expiryWarning(Instant.now())).ifPresent(warnings::add);
     Set<String> down = new TreeSet<>(DownServers.read(curator));
     if (!down.isEmpty()) {

@@ -16,7 +16,6 @@ import coref.replication.patches.BlobFiles;
 import coref.replication.replicas.BlobFile;
 import coref.replication.replicas.RemoteReplica;
 import coref.replication.replicas.ReplicaPlan;
-import coref.replication.replicas.store.ReplicaLeader;
 import coref.replication.replicas.transfer.ReplicaWriter;
 import coref.rpc.EventLoop;
 import coref.store.BlobStore;
@@ -131,9 +130,7 @@ class SegmentFaultsTest {
     return segment(retry(() -> blobs.putSegment(contents, checksum, epoch, 0, 0)).blob());
   }
 
-  /** Emptying a folder takes no time, so it first lets as much pass as replacing a disk needs. */
   private void checkBeforePublishing(Segment segment) throws Exception {
-    Thread.sleep(ReplicaLeader.SHORT_EPOCH.toMillis());
     fixture.replicaLeader.beforePublishing(snapshotOf(segment));
   }
 

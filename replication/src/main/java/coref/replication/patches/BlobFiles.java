@@ -62,7 +62,8 @@ public final class BlobFiles {
     List<Long> suspects = new ArrayList<>();
     for (String name : names("[0-9]+\\" + SUSPECT)) {
       suspects.add(Long.parseLong(name.replace(SUSPECT, "")));
-      Files.deleteIfExists(folder.resolve(name));
+      // A request that cannot be deleted is served again, and must not hold up the others.
+      var unused = folder.resolve(name).toFile().delete();
     }
     return suspects;
   }

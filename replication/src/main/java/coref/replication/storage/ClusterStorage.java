@@ -44,7 +44,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.apache.bookkeeper.net.BookieId;
 import org.apache.curator.framework.CuratorFramework;
 
 /** One process's handle on the cluster's storage. Thread-safe. */
@@ -192,6 +191,7 @@ public final class ClusterStorage implements Storage {
         .values()
         .removeIf(voter -> leader.isEmpty() || !voter.follows(leader.get().getValue().id()));
     leader.ifPresent(it -> voters.keySet().retainAll(it.getValue().ensemble().voters()));
+    Optional<ReplicaCensus> files = replicas.census(it -> up.contains(Bookies.id(it)));
     return new StorageHealth(
         leader.map(it -> it.getKey().toString()).orElse(null),
         voters.keySet().stream().map(NodeAddress::toString).sorted().toList(),
@@ -202,16 +202,12 @@ public final class ClusterStorage implements Storage {
             .map(NodeAddress::toString)
             .sorted()
             .toList(),
-        counts.underReplicated() + lostOnRunningNodes() + missingReplicas(up),
+        counts.underReplicated()
+            + lostOnRunningNodes()
+            + files.map(ReplicaCensus::shortOfCopies).orElse(1L),
         counts.poorlySpread(),
-        census.repairingNodes(up).stream().map(NodeAddress::toString).sorted().toList());
-  }
-
-  private long missingReplicas(Set<BookieId> up) throws IOException {
-    return replicas
-        .census(it -> up.contains(Bookies.id(it)))
-        .map(ReplicaCensus::shortOfCopies)
-        .orElse(1L);
+        census.repairingNodes(up).stream().map(NodeAddress::toString).sorted().toList(),
+        files.map(ReplicaCensus::warnings).orElse(List.of()));
   }
 
   private long lostOnRunningNodes() throws IOException {

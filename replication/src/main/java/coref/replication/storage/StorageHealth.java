@@ -1,5 +1,6 @@
 package coref.replication.storage;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import coref.coordination.zookeeper.TreeDigests;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
  * @param shortOfCopies how many ledgers have a copy on a bookie that is down, or are lost
  * @param poorlySpread how many ledgers have two copies in one zone, and none in another that is up
  * @param refilling those whose bookies have started, and may still lack entries
+ * @param warnings about the nodes' disks. The status lists them with its other warnings
  */
 public record StorageHealth(
     String zookeeperLeader,
@@ -23,7 +25,8 @@ public record StorageHealth(
     List<String> bookies,
     long shortOfCopies,
     long poorlySpread,
-    List<String> refilling) {
+    List<String> refilling,
+    @JsonIgnore List<String> warnings) {
 
   /** {@link TreeDigests}, in hexadecimal, since not every reader of JSON keeps 64 bits. */
   public record HexTreeDigests(String zxid, Map<String, String> digests) {
@@ -37,7 +40,14 @@ public record StorageHealth(
   /** Also counts shards that lack a serving copy: the next failure would be felt there too. */
   public StorageHealth plusUnderReplicated(long shards) {
     return new StorageHealth(
-        zookeeperLeader, voters, trees, bookies, shortOfCopies + shards, poorlySpread, refilling);
+        zookeeperLeader,
+        voters,
+        trees,
+        bookies,
+        shortOfCopies + shards,
+        poorlySpread,
+        refilling,
+        warnings);
   }
 
   public boolean fullyReplicated() {

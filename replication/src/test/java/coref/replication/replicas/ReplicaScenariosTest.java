@@ -13,6 +13,7 @@ import coref.replication.replicas.transfer.ReplicaWriter;
 import coref.replication.replicas.transfer.UnpublishedCopies;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
+import coref.store.DurableFiles;
 import coref.store.Storage;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
@@ -269,6 +270,63 @@ final class ReplicaScenariosTest {
     }
     assertThatThrownBy(() -> unpublishedCopies().complete(next, 1))
         .isInstanceOf(BlobStore.UnreadableBlobException.class);
+  }
+
+  @Test
+  void aNewFileThatWasDamagedBeforeThePublishIsNoCopy() throws IOException {
+    List<List<Segment>> next = List.of(List.of(cluster.writeSegment(cluster.leader, 2, 0, 9)));
+    file = BlobFile.of(next.get(0).get(0));
+    cluster.allowLosses();
+    Files.writeString(owners.get(0).pathOf(file.id()), "cut");
+    owners.get(1).restart();
+
+    unpublishedCopies().complete(next, 1);
+
+    assertThat(intactCopies()).hasSize(3);
+  }
+
+  @Test
+  void aFolderThatIsGoneCountsForNothing() throws IOException {
+    SimulatedNode owner = owners.get(0);
+    DurableFiles.deleteTree(owner.files);
+
+    assertThatThrownBy(owner.replica::reconcile).isInstanceOf(IOException.class);
+
+    assertThat(owner.replica.summary().planVersion()).isNegative();
+    assertThat(owner.replica.summary().problems()).singleElement().asString().contains("blobs");
+  }
+
+  @Test
+  void aFolderCountsOnlyAfterARecentPass() throws IOException {
+    SimulatedNode owner = owners.get(0);
+    cluster.now += SECONDS.toNanos(31);
+    cluster.round(cluster.leader);
+    assertThat(owner.replica.summary().planVersion()).isNegative();
+
+    cluster.reconcile(owner);
+    assertThat(owner.replica.summary().planVersion()).isEqualTo(cluster.tree.plan.version());
+    assertThat(owner.replica.summary().problems()).isEmpty();
+  }
+
+  @Test
+  void filesThatCannotBeDeletedAreReportedAndStopNeitherAStartNorARepair() throws IOException {
+    SimulatedNode owner = owners.get(0);
+    Path garbage = owner.pathOf(LedgerIds.blob(1, 77));
+    Path abandoned = owner.files.resolveSibling("incoming").resolve("5-a");
+    Files.createDirectories(garbage.resolve("obstacle"));
+    Files.createDirectories(abandoned.resolve("obstacle"));
+    owner.restart();
+    cluster.passes(cluster.leader, 3);
+
+    Files.writeString(owner.pathOf(file.id()), "cut");
+    cluster.passes(cluster.leader, 2);
+    assertThat(intactCopies()).isEqualTo(owners);
+    assertThat(owner.replica.summary().problems()).singleElement().asString().contains("delete 2");
+
+    Files.delete(garbage.resolve("obstacle"));
+    Files.delete(abandoned.resolve("obstacle"));
+    cluster.passes(cluster.leader, 2);
+    assertThat(owner.replica.summary().problems()).isEmpty();
   }
 
   private UnpublishedCopies unpublishedCopies() {

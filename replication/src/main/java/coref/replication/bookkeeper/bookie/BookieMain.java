@@ -75,7 +75,10 @@ public final class BookieMain {
             new Thread(new DiskPurger(node, ledgers, bookie, mark, replica), "purger"),
             new Thread(() -> service.run(mark::check), "replicas"));
     threads.forEach(Thread::start);
-    while (bookie.server().isRunning() && threads.stream().allMatch(Thread::isAlive)) {
+    BookieFolders folders = new BookieFolders(Bookies.folder(node));
+    while (bookie.server().isRunning()
+        && threads.stream().allMatch(Thread::isAlive)
+        && folders.areStillThere()) {
       Thread.sleep(CHECK_INTERVAL_MILLIS);
     }
     Runtime.getRuntime().halt(1);

@@ -8,7 +8,6 @@ import coref.replication.replicas.PlanStamp;
 import coref.replication.replicas.ReplicaNetwork;
 import coref.replication.replicas.ReplicaOrders;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -106,7 +105,7 @@ final class FolderReconciler {
   }
 
   /** The shards take turns, so that one with a silent owner does not hold up the others. */
-  private void handOver(PlanStamp stamp, List<ReplicaOrders.Surplus> surplus) throws IOException {
+  private void handOver(PlanStamp stamp, List<ReplicaOrders.Surplus> surplus) {
     long start = network.now();
     for (int left = surplus.size(); left > 0 && !network.hasPassed(SLICE, start); left--) {
       ReplicaOrders.Surplus shard = surplus.get(Math.floorMod(nextSurplus++, surplus.size()));
@@ -163,7 +162,7 @@ final class FolderReconciler {
       if (before == null || before.bytes != bytes) {
         now.put(file, new Growth(bytes, network.now()));
       } else if (network.hasPassed(ABANDONED, before.since)) {
-        Files.deleteIfExists(file);
+        folder.delete(file);
       } else {
         now.put(file, before);
       }

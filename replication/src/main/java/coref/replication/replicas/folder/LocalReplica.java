@@ -12,9 +12,12 @@ import coref.replication.replicas.ReplicaPeer;
 import coref.replication.replicas.ReplicaReport;
 import coref.store.lsm.SegmentCache;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +31,17 @@ public final class LocalReplica implements ReplicaPeer {
   /** The most ids of one kind in a report. The others follow when these have been dealt with. */
   private static final int MAX_REPORTED = 1 << 16;
 
+  /** How long a completed pass vouches for the folder. Several fit into this time. */
+  private static final Duration PASS_VALIDITY = Duration.ofSeconds(30);
+
+  /**
+   * The last pass that has ended.
+   *
+   * @param compared whether it had orders, and compared the whole folder with them
+   */
+  private record Pass(long endedAt, boolean compared, Optional<String> failure) {}
+
+  private final ReplicaNetwork network;
   private final ReplicaFolder folder;
   private final Path cache;
   private final StandingOrders orders;
@@ -39,6 +53,7 @@ public final class LocalReplica implements ReplicaPeer {
   /** The newest epoch when this process got its first orders, or -1 before that. */
   private final AtomicLong epochAtStart = new AtomicLong(-1);
 
+  private volatile Pass lastPass;
   private volatile boolean hasBeenWhole;
   private volatile boolean firstTermAllowed;
 
@@ -54,6 +69,8 @@ public final class LocalReplica implements ReplicaPeer {
       throws IOException {
     this.folder = folder;
     this.cache = cache;
+    this.network = network;
+    this.lastPass = new Pass(network.now(), false, Optional.empty());
     this.orders = new StandingOrders(new FollowedHistory(historyFile), folder);
     this.fetcher =
         new MissingFileFetcher(
@@ -65,7 +82,16 @@ public final class LocalReplica implements ReplicaPeer {
 
   /** One pass of the loop, for one thread only. Returns whether the next should follow at once. */
   public boolean reconcile() throws IOException {
-    boolean busy = reconciler.pass();
+    boolean hasOrders = orders.get().isPresent();
+    boolean busy;
+    try {
+      folder.takeCheckRequests().forEach(this::recheck);
+      busy = reconciler.pass();
+    } catch (IOException | UncheckedIOException e) {
+      lastPass = new Pass(network.now(), false, Optional.of(e.toString()));
+      throw e;
+    }
+    lastPass = new Pass(network.now(), hasOrders, Optional.empty());
     if (!hasBeenWhole) {
       FolderSummary now = summary();
       long needed = epochAtStart.get();
@@ -173,7 +199,7 @@ public final class LocalReplica implements ReplicaPeer {
   }
 
   /** Reads a copy that another process of this node has found damaged. */
-  public void recheck(long id) {
+  private void recheck(long id) {
     orders.get().flatMap(it -> it.wanted().get(id)).ifPresent(it -> folder.verify(it.file()));
   }
 
@@ -235,12 +261,19 @@ public final class LocalReplica implements ReplicaPeer {
     }
   }
 
-  /** A file of an older snapshot that nobody has is not counted, since no repair can help it. */
+  /**
+   * Copies count only after a recent pass that was completed, so a folder that is gone, fails or
+   * hangs has none. A file of an older snapshot that nobody has is not called lacking, since no
+   * repair can help it.
+   */
   @Override
   public FolderSummary summary() throws IOException {
+    Pass pass = lastPass;
+    boolean expired = network.hasPassed(PASS_VALIDITY, pass.endedAt);
+    List<String> problems = problems(pass, expired);
     Optional<StandingOrders.InForce> inForce = orders.get();
-    if (inForce.isEmpty()) {
-      return FolderSummary.UNKNOWN;
+    if (inForce.isEmpty() || !pass.compared || expired) {
+      return FolderSummary.unknown(problems);
     }
     ReplicaOrders last = inForce.get().orders();
     WantedFiles wanted = inForce.get().wanted();
@@ -249,6 +282,31 @@ public final class LocalReplica implements ReplicaPeer {
         last.stamp().version(),
         last.wanted().epoch(),
         unverified(wanted).filter(it -> it.current() || !fetcher.isGivenUp(it.id())).count(),
-        last.draining() ? unwanted(wanted).filter(id -> !spared.contains(id)).count() : 0);
+        last.draining()
+            ? unwanted(wanted)
+                .filter(id -> !spared.contains(id) && !folder.isUndeletable(id))
+                .count()
+            : 0,
+        problems);
+  }
+
+  private List<String> problems(Pass pass, boolean expired) {
+    List<String> problems = new ArrayList<>();
+    if (pass.failure.isPresent()) {
+      problems.add(
+          "Its files cannot be checked, and do not count as copies. Check its disk: "
+              + pass.failure.get());
+    } else if (expired) {
+      problems.add(
+          "The check of its files is taking over %d s. They do not count as copies until it ends."
+              .formatted(PASS_VALIDITY.toSeconds()));
+    }
+    List<Path> undeletable = folder.undeletable();
+    if (!undeletable.isEmpty()) {
+      problems.add(
+          "It cannot delete %d of its files, such as %s. Check its disk."
+              .formatted(undeletable.size(), undeletable.get(0)));
+    }
+    return problems;
   }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.primitives.Longs;
 import coref.dataflow.codec.Hashes;
 import coref.replication.bookkeeper.naming.LedgerIds;
+import coref.replication.patches.BlobFiles;
 import coref.replication.replicas.BlobFile;
 import coref.replication.replicas.CopyState;
 import coref.replication.replicas.ReplicaPeer;
@@ -24,6 +25,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -57,6 +60,8 @@ public final class ReplicaFolder {
   /** The {@link #versionOf} each file when it was last found intact. */
   private final Long2LongMap verified = Long2LongMaps.synchronize(new Long2LongOpenHashMap());
 
+  private final Set<Path> undeletable = ConcurrentHashMap.newKeySet();
+
   private final Object namesLock = new Object();
   private final AtomicLong namesChanged = new AtomicLong(1);
   private long namesSynced;
@@ -64,10 +69,11 @@ public final class ReplicaFolder {
 
   /** Files are written in {@code incoming}, and move to {@code files} when they are whole. */
   public ReplicaFolder(Path files, Path incoming, Disk disk) throws IOException {
-    DurableFiles.deleteTree(incoming);
+
     this.files = DurableFiles.createFolder(files);
     this.incoming = DurableFiles.createFolder(incoming);
     this.disk = disk;
+    listIncoming().forEach(this::delete);
   }
 
   Disk disk() {
@@ -83,6 +89,11 @@ public final class ReplicaFolder {
           .sorted()
           .toArray();
     }
+  }
+
+  /** The files that other processes of this node have found damaged since the last call. */
+  List<Long> takeCheckRequests() throws IOException {
+    return new BlobFiles(files).takeCheckRequests();
   }
 
   List<Path> listIncoming() throws IOException {
@@ -196,6 +207,7 @@ public final class ReplicaFolder {
       disk.sync(pathOf(file.id()));
       syncNames();
       verified.put(file.id(), version);
+      undeletable.remove(pathOf(file.id()));
     }
   }
 
@@ -237,9 +249,30 @@ public final class ReplicaFolder {
     return Hashes.of(contents, Hashes.of(Objects.hashCode(found.fileKey()), file.checksum())) | 1;
   }
 
-  void delete(long id) throws IOException {
-    Files.deleteIfExists(pathOf(id));
+  void delete(long id) {
+    delete(pathOf(id));
     verified.remove(id);
+  }
+
+  /** A failure is only noted, so that one bad file holds up no other work. */
+  void delete(Path file) {
+    try {
+      Files.deleteIfExists(file);
+    } catch (IOException e) {
+      if (undeletable.add(file)) {
+        LOG.warn("Could not delete a file: {}", e.toString());
+      }
+    }
+  }
+
+  /** The files that are still there though they were to be deleted. */
+  List<Path> undeletable() {
+    undeletable.removeIf(Files::notExists);
+    return undeletable.stream().sorted().toList();
+  }
+
+  boolean isUndeletable(long id) {
+    return undeletable.contains(pathOf(id));
   }
 
   private Path pathOf(long id) {

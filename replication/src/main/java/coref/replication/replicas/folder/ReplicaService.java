@@ -38,11 +38,9 @@ public final class ReplicaService {
   }
 
   private final LocalReplica replica;
-  private final BlobFiles checkRequests;
 
-  private ReplicaService(LocalReplica replica, BlobFiles checkRequests) {
+  private ReplicaService(LocalReplica replica) {
     this.replica = replica;
-    this.checkRequests = checkRequests;
   }
 
   /** The file that says how far the disk has followed the cluster. */
@@ -64,7 +62,7 @@ public final class ReplicaService {
     replica.refuseBefore(purgedEpoch);
     new RpcServer(loop, node, new ReplicaCallHandler(replica, node))
         .listen(node.address().socket(NodePort.REPLICAS));
-    return new ReplicaService(replica, new BlobFiles(files));
+    return new ReplicaService(replica);
   }
 
   public LocalReplica replica() {
@@ -92,7 +90,6 @@ public final class ReplicaService {
         tree.run();
         replica.allowFirstTerm();
       }
-      checkRequests.takeCheckRequests().forEach(replica::recheck);
       return replica.reconcile();
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Could not bring this node's files in order, and will try again: {}", e.toString());

@@ -62,14 +62,14 @@ final class StandingOrders {
   }
 
   /** What is garbage once is garbage for good, whatever orders have come since. */
-  synchronized void deleteGarbage(long id) throws IOException {
+  synchronized void deleteGarbage(long id) {
     if (!history.inDoubt()) {
       folder.delete(id);
     }
   }
 
   /** Under a later plan the node may own the file again, and may have vouched for it. */
-  synchronized void deleteSurplus(PlanStamp vouchedUnder, long id) throws IOException {
+  synchronized void deleteSurplus(PlanStamp vouchedUnder, long id) {
     if (!history.inDoubt() && history.stamp().equals(vouchedUnder)) {
       folder.delete(id);
     }

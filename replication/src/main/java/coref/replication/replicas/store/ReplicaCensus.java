@@ -25,9 +25,9 @@ public record ReplicaCensus(ReplicaPlan plan, Map<NodeAddress, FolderSummary> an
   }
 
   /**
-   * The files that owners lack. An owner that is silent, or has yet to hear of this plan, counts
-   * once for each of its shards, and a migration counts until it has ended: nobody may take the
-   * next node down on a guess.
+   * The files that owners lack. An owner that is silent, cannot check its folder, or has yet to
+   * hear of this plan, counts once for each of its shards, and a migration counts until it has
+   * ended: nobody may take the next node down on a guess.
    */
   public long shortOfCopies() {
     long unknown = plan.hasLedgers() ? 1 : 0;
@@ -35,6 +35,14 @@ public record ReplicaCensus(ReplicaPlan plan, Map<NodeAddress, FolderSummary> an
       unknown += REPLICATION_FACTOR - owners.stream().filter(this::followsThePlan).count();
     }
     return unknown + answers.values().stream().mapToLong(FolderSummary::lacking).sum();
+  }
+
+  /** What the nodes say of their disks, each with its address. */
+  public List<String> warnings() {
+    return answers.entrySet().stream()
+        .flatMap(
+            it -> it.getValue().problems().stream().map(problem -> it.getKey() + ": " + problem))
+        .toList();
   }
 
   private boolean followsThePlan(NodeAddress node) {

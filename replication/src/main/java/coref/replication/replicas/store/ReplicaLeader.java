@@ -40,9 +40,6 @@ public final class ReplicaLeader {
   /** A round calls every node, so a large cluster has fewer. */
   private static final long MILLIS_PER_NODE = 4;
 
-  /** No disk is replaced, and called whole again, in less time. */
-  public static final Duration SHORT_EPOCH = Duration.ofSeconds(5);
-
   private final ReplicaStore store;
   private final BlobRegistry registry;
   private final LedgerBlobs ledgerBlobs;
@@ -63,7 +60,6 @@ public final class ReplicaLeader {
   private long version;
 
   private boolean migrated;
-  private long lastPublishAt = System.nanoTime();
 
   /** Stores a first plan, so that tasks can write as soon as it returns. */
   ReplicaLeader(
@@ -120,11 +116,9 @@ public final class ReplicaLeader {
 
   /** Fails if a new file of the snapshot is lost, so that the epoch is built again. */
   public void beforePublishing(Manifest next) throws IOException {
-    if (System.nanoTime() - lastPublishAt > SHORT_EPOCH.toNanos()) {
-      new UnpublishedCopies(store.client().network(), store.self(), store.plan())
-          .complete(next.segments(), coordinator.published());
-    }
-    lastPublishAt = System.nanoTime();
+
+    new UnpublishedCopies(store.client().network(), store.self(), store.plan())
+        .complete(next.segments(), coordinator.published());
   }
 
   void stop() {

@@ -4,8 +4,10 @@ import static coref.config.NodeConfig.REPLICATION_FACTOR;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import coref.config.NodeAddress;
 import coref.replication.replicas.BlobFile;
+import coref.replication.replicas.CopyState;
 import coref.replication.replicas.ReplicaNetwork;
 import coref.replication.replicas.ReplicaPlan;
 import coref.store.BlobStore;
@@ -15,16 +17,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Counts the copies of an epoch's new files before it is published, and makes up for lost ones.
- * Until then no node is told of these files, so a disk that was replaced during a long epoch is
- * called whole without them.
+ * Until then no node is told of these files, so a disk that was replaced during the epoch is called
+ * whole without them.
  */
 public final class UnpublishedCopies {
   private static final Logger LOG = LoggerFactory.getLogger(UnpublishedCopies.class);
@@ -36,6 +41,9 @@ public final class UnpublishedCopies {
 
   /** Further third copies are left to the owners, who fetch them side by side after the publish. */
   private static final Duration TIME_FOR_THIRD_COPIES = Duration.ofSeconds(10);
+
+  /** A node's new files. One is unverified if it has changed, or the node has restarted. */
+  private record Holding(Set<Long> verified, List<BlobFile> unverified) {}
 
   private final ReplicaNetwork network;
   private final ReplicaPlan plan;
@@ -60,9 +68,11 @@ public final class UnpublishedCopies {
             .flatMap(List::stream)
             .filter(it -> BlobFile.isAfter(it.blob(), published))
             .toList();
-    ask(published, TIMEOUT);
+    Map<Long, BlobFile> files = new HashMap<>();
+    written.forEach(it -> files.put(it.blob(), BlobFile.of(it)));
+    ask(files, published, TIMEOUT);
     if (written.stream().anyMatch(it -> !holders.containsKey(it.blob()))) {
-      ask(published, LONG_TIMEOUT);
+      ask(files, published, LONG_TIMEOUT);
     }
 
     List<Segment> lacking =
@@ -82,15 +92,41 @@ public final class UnpublishedCopies {
     }
   }
 
-  private void ask(long published, Duration timeout) throws IOException {
+  private void ask(Map<Long, BlobFile> files, long published, Duration timeout) throws IOException {
     List<NodeAddress> asked =
         plan.nodes().stream()
             .filter(it -> it.live() && silent.contains(it.address()))
             .map(ReplicaPlan.PlannedNode::address)
             .toList();
-    var answers = network.askAll(asked, timeout, node -> network.at(node).listAfter(published));
-    answers.forEach((node, ids) -> ids.forEach(id -> holders.put(id, node)));
+    Map<NodeAddress, Holding> answers =
+        network.askAll(asked, timeout, node -> holdingOf(node, files, published));
+    answers.forEach((node, held) -> held.verified.forEach(id -> holders.put(id, node)));
     silent.removeAll(answers.keySet());
+    network
+        .askAll(
+            Maps.filterValues(answers, it -> !it.unverified.isEmpty()).keySet(),
+            LONG_TIMEOUT,
+            node -> intactAmong(answers.get(node).unverified, node))
+        .forEach((node, ids) -> ids.forEach(id -> holders.put(id, node)));
+  }
+
+  private Holding holdingOf(NodeAddress node, Map<Long, BlobFile> files, long published)
+      throws IOException {
+    List<BlobFile> held =
+        network.at(node).listAfter(published).stream()
+            .filter(files::containsKey)
+            .map(files::get)
+            .toList();
+    Set<Long> verified = Set.copyOf(network.at(node).verified(held));
+    return new Holding(verified, held.stream().filter(it -> !verified.contains(it.id())).toList());
+  }
+
+  private List<Long> intactAmong(List<BlobFile> files, NodeAddress node) throws IOException {
+    List<CopyState> states = network.at(node).inspect(files);
+    return IntStream.range(0, files.size())
+        .filter(i -> states.get(i) == CopyState.INTACT)
+        .mapToObj(i -> files.get(i).id())
+        .toList();
   }
 
   /** Beside a copy that was found, a silent owner counts: the status shows no full margin then. */
