@@ -30,39 +30,64 @@ import java.util.stream.Stream;
  */
 record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
   private static final int PREVIEWED_MENTIONS = 20;
+
+  /** A list may need the first mentions of each of its entities. */
+  private static final int PREVIEWED_BYTES = 64 << 10;
+
   private static final int SAMPLED_STRETCHES = 8;
 
   CompletableFuture<Optional<EntityListing>> read(long id) {
-    return read(id, new HashSet<>());
+    return members(id, new HashSet<>())
+        .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : page(found.get()).thenApply(Optional::of));
   }
 
-  /** A salvage may have brought back an old redirect that closes a circle. */
-  private CompletableFuture<Optional<EntityListing>> read(long id, Set<Long> passed) {
+  CompletableFuture<Optional<EntityPreview>> preview(long id) {
+    return members(id, new HashSet<>())
+        .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : completed(found.get().entity(), client).thenApply(Optional::of));
+  }
+
+  /** Follows redirects. A salvage may have brought back an old one that closes a circle. */
+  private CompletableFuture<Optional<EntityMembersQuery.Answer>> members(
+      long id, Set<Long> passed) {
     if (id == EntityIds.NONE || !passed.add(id)) {
       return completedFuture(Optional.empty());
     }
-    long from = cursor == null ? 0 : cursor.position();
     return client
-        .query(new EntityMembersQuery(id, from, limit))
+        .query(new EntityMembersQuery(id, from(), limit))
         .thenCompose(
-            members -> {
-              EntityPreview entity = members.entity();
-              if (entity == null) {
-                return read(members.successor(), passed);
-              }
-              if (cursor != null && (cursor.listing() != id || from >= entity.size())) {
-                throw PageCursor.refused();
-              }
-              return mentionsOf(members)
-                  .thenCombine(
-                      completed(entity, client),
-                      (mentions, named) -> {
-                        long end = from + mentions.size();
-                        PageCursor next =
-                            end < entity.size() ? new PageCursor(client.epoch(), id, end) : null;
-                        return Optional.of(
-                            new EntityListing(named, new ResultPage<>(mentions, next)));
-                      });
+            members ->
+                members.entity() == null
+                    ? members(members.successor(), passed)
+                    : completedFuture(Optional.of(members)));
+  }
+
+  private long from() {
+    return cursor == null ? 0 : cursor.position();
+  }
+
+  private CompletableFuture<EntityListing> page(EntityMembersQuery.Answer members) {
+    EntityPreview entity = members.entity();
+    long id = EntityIds.parse(entity.id());
+    if (cursor != null && (cursor.listing() != id || from() >= entity.size())) {
+      throw PageCursor.refused();
+    }
+    return handlesOf(members)
+        .thenCompose(this::mentions)
+        .thenCombine(
+            completed(entity, client),
+            (mentions, named) -> {
+              long end = from() + mentions.size();
+              PageCursor next =
+                  end < entity.size() ? new PageCursor(client.epoch(), id, end) : null;
+              return new EntityListing(named, new ResultPage<>(mentions, next));
             });
   }
 
@@ -77,10 +102,13 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
     return firstMentions(entity, client).thenApply(entity::completedBy);
   }
 
+  /** For their names and attributes: they lack their long texts. */
   static CompletableFuture<List<Mention>> firstMentions(EntityPreview entity, ShardClient client) {
+    EntityPageReader reader = new EntityPageReader(client, PREVIEWED_MENTIONS, null);
     return client
         .query(new EntityMembersQuery(EntityIds.parse(entity.id()), 0, PREVIEWED_MENTIONS))
-        .thenCompose(new EntityPageReader(client, PREVIEWED_MENTIONS, null)::mentionsOf);
+        .thenCompose(reader::handlesOf)
+        .thenCompose(handles -> reader.mentions(handles, /* whole= */ false, PREVIEWED_BYTES));
   }
 
   /**
@@ -88,6 +116,10 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
    * over it, since neighbours on a page are alike.
    */
   CompletableFuture<List<Mention>> sample(EntityPreview entity) {
+    return sampleHandles(entity).thenCompose(this::mentions);
+  }
+
+  CompletableFuture<long[]> sampleHandles(EntityPreview entity) {
     int stretches = entity.size() <= limit ? 1 : SAMPLED_STRETCHES;
     long id = EntityIds.parse(entity.id());
     return client
@@ -99,11 +131,7 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
                             id, i * (entity.size() / stretches), limit / stretches))
                 .toList())
         .thenCompose(all -> CompletableFutures.all(all.stream().map(this::handlesOf).toList()))
-        .thenCompose(all -> mentions(all.stream().flatMapToLong(LongStream::of).toArray()));
-  }
-
-  private CompletableFuture<List<Mention>> mentionsOf(EntityMembersQuery.Answer members) {
-    return handlesOf(members).thenCompose(this::mentions);
+        .thenApply(all -> all.stream().flatMapToLong(LongStream::of).toArray());
   }
 
   private CompletableFuture<long[]> handlesOf(EntityMembersQuery.Answer members) {
@@ -118,28 +146,33 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
 
   /** In the order of the handles. The list ends early if the mentions are very long. */
   CompletableFuture<List<Mention>> mentions(long[] handles) {
+    return mentions(handles, /* whole= */ true, ResultPage.BYTES);
+  }
+
+  private CompletableFuture<List<Mention>> mentions(long[] handles, boolean whole, int maxBytes) {
     return client
         .queryAll(
             LongStream.of(handles)
-                .mapToObj(handle -> new MentionByHandleQuery(handle, ResultPage.BYTES / limit))
+                .mapToObj(handle -> new MentionByHandleQuery(handle, maxBytes / limit, whole))
                 .toList())
-        .thenCompose(this::complete);
+        .thenCompose(answers -> complete(answers, whole, maxBytes));
   }
 
   /**
    * Ends the page at its limit in bytes, and fetches the mentions on it that were too large for the
    * first request.
    */
-  private CompletableFuture<List<Mention>> complete(List<MentionByHandleQuery.Answer> answers) {
+  private CompletableFuture<List<Mention>> complete(
+      List<MentionByHandleQuery.Answer> answers, boolean whole, int maxBytes) {
     List<Mention> mentions = new ArrayList<>();
     List<MentionByHandleQuery> lengthy = new ArrayList<>();
     long bytes = 0;
-    for (int i = 0; i < answers.size() && bytes < ResultPage.BYTES; i++) {
+    for (int i = 0; i < answers.size() && bytes < maxBytes; i++) {
       MentionByHandleQuery.Answer answer = answers.get(i);
       bytes += answer.bytes();
       mentions.add(answer.mention());
       if (answer.mention() == null) {
-        lengthy.add(new MentionByHandleQuery(answer.handle(), answer.bytes()));
+        lengthy.add(new MentionByHandleQuery(answer.handle(), answer.bytes(), whole));
       }
     }
     return client

@@ -11,13 +11,16 @@ import coref.query.index.EntityPreview;
 import coref.query.shard.ChangeLogQueries.Activity;
 import coref.query.shard.ChangeLogQueries.Move;
 import coref.query.shard.ChangeLogQueries.Moves;
+import coref.query.shard.ConfidenceQueries.MentionIdQuery;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Finds what given entities have gained and lost since an epoch. An entity that nothing happened to
@@ -28,6 +31,9 @@ public record Watchlist(SnapshotReader reader, long from) {
 
   /** The entities of one request share this. One that needs less leaves the rest to the others. */
   private static final int MAX_MENTIONS = 20_000;
+
+  /** So many entities are read at once, so that one request cannot fill the shards' queues. */
+  private static final int BATCH = 50;
 
   /**
    * An entity whose mentions differ.
@@ -46,14 +52,15 @@ public record Watchlist(SnapshotReader reader, long from) {
    */
   public record Result(List<Change> changed, List<Long> unknown) {}
 
+  private record Logged(long id, long entity, List<Move> moves, boolean truncated) {}
+
+  private record Sample(long id, EntityPreview entity, List<MentionIdQuery> mentions) {}
+
   public CompletableFuture<Result> read(List<Long> ids) {
     return reader
         .shards()
         .queryAll(ids.stream().map(id -> new Activity(id, span())).toList())
-        .thenCompose(
-            first ->
-                CompletableFutures.all(
-                    first.stream().map(it -> follow(it, new HashSet<>())).toList()))
+        .thenCompose(first -> forEach(first, it -> follow(it, new HashSet<>())))
         .thenCompose(
             found -> {
               List<Long> unknown =
@@ -66,6 +73,12 @@ public record Watchlist(SnapshotReader reader, long from) {
                   .thenApply(
                       all -> new Result(all.stream().flatMap(Optional::stream).toList(), unknown));
             });
+  }
+
+  private static <T, R> CompletableFuture<List<R>> forEach(
+      List<T> entities, Function<T, CompletableFuture<R>> read) {
+    return CompletableFutures.inBatches(
+        entities, BATCH, batch -> CompletableFutures.all(batch.stream().map(read).toList()));
   }
 
   private NetChanges.Span span() {
@@ -108,7 +121,7 @@ public record Watchlist(SnapshotReader reader, long from) {
         .queryAll(questions)
         .thenCompose(
             answers -> {
-              List<CompletableFuture<Optional<Change>>> changes = new ArrayList<>();
+              List<Logged> changes = new ArrayList<>();
               int first = 0;
               for (Activity.Answer entity : found) {
                 int logged = entity.prefixes().values().size();
@@ -116,10 +129,10 @@ public record Watchlist(SnapshotReader reader, long from) {
                 List<Move> moves =
                     answers.subList(first, end).stream().flatMap(List::stream).toList();
                 boolean truncated = logged > share || entity.prefixes().truncated();
-                changes.add(change(ids.get(changes.size()), entity.entity(), moves, truncated));
+                changes.add(new Logged(ids.get(changes.size()), entity.entity(), moves, truncated));
                 first = end;
               }
-              return CompletableFutures.all(changes);
+              return forEach(changes, it -> change(it.id, it.entity, it.moves, it.truncated));
             });
   }
 
@@ -143,28 +156,59 @@ public record Watchlist(SnapshotReader reader, long from) {
     List<Move> gained = moves.stream().filter(move -> move.entity() == entity).toList();
     List<Move> lost = moves.stream().filter(move -> move.was() == entity).toList();
     return reader
-        .entity(EntityIds.format(entity), 1, null)
-        .thenApply(now -> now.map(SnapshotReader.EntityListing::entity).orElse(null))
-        .thenApply(now -> Optional.of(new Change(id, now, gained, lost, truncated)));
+        .preview(EntityIds.format(entity))
+        .thenApply(now -> Optional.of(new Change(id, now.orElse(null), gained, lost, truncated)));
   }
 
   /** Since the empty epoch, each entity has gained all that it has. */
   private CompletableFuture<List<Optional<Change>>> everything(List<Long> ids) {
     int share = Math.min(EntityLog.MAX_MENTIONS, MAX_MENTIONS / Math.max(1, ids.size()));
-    return CompletableFutures.all(
-        ids.stream()
-            .map(
-                id ->
-                    reader
-                        .sample(EntityIds.format(id), share)
-                        .thenApply(found -> found.map(sample -> allGained(id, sample))))
-            .toList());
+    return CompletableFutures.inBatches(
+        ids,
+        BATCH,
+        batch ->
+            forEach(batch, id -> sample(id, share))
+                .thenCompose(
+                    found -> allGained(found.stream().flatMap(Optional::stream).toList())));
   }
 
-  private static Change allGained(long id, SnapshotReader.EntitySample sample) {
-    long entity = EntityIds.parse(sample.entity().id());
-    List<Move> gained =
-        sample.mentions().stream().map(it -> new Move(it.id(), EntityIds.NONE, entity)).toList();
-    return new Change(id, sample.entity(), gained, List.of(), sample.isPartial());
+  private CompletableFuture<Optional<Sample>> sample(long id, int most) {
+    return reader
+        .preview(EntityIds.format(id))
+        .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : reader
+                        .sampleHandles(found.get(), most)
+                        .thenApply(
+                            handles ->
+                                LongStream.of(handles).mapToObj(MentionIdQuery::new).toList())
+                        .thenApply(mentions -> Optional.of(new Sample(id, found.get(), mentions))));
+  }
+
+  /** It takes one request to each shard, which sends the mentions' ids and not their bodies. */
+  private CompletableFuture<List<Optional<Change>>> allGained(List<Sample> samples) {
+    return reader
+        .shards()
+        .queryAll(samples.stream().flatMap(it -> it.mentions.stream()).toList())
+        .thenApply(
+            mentions -> {
+              List<Optional<Change>> changes = new ArrayList<>();
+              int first = 0;
+              for (Sample sample : samples) {
+                int end = first + sample.mentions.size();
+                changes.add(Optional.of(allGained(sample, mentions.subList(first, end))));
+                first = end;
+              }
+              return changes;
+            });
+  }
+
+  private static Change allGained(Sample sample, List<String> mentions) {
+    long entity = EntityIds.parse(sample.entity.id());
+    List<Move> gained = mentions.stream().map(it -> new Move(it, EntityIds.NONE, entity)).toList();
+    return new Change(
+        sample.id, sample.entity, gained, List.of(), gained.size() < sample.entity.size());
   }
 }

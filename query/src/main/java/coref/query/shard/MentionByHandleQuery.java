@@ -5,12 +5,22 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** The mention with a handle that an entity lists, unless it has more bytes than are allowed. */
-public record MentionByHandleQuery(long key, int allowed)
+/**
+ * The mention with a handle that an entity lists, unless it has more bytes than are allowed.
+ *
+ * @param whole false to leave out its context and its private fields, such as its filing's text
+ */
+public record MentionByHandleQuery(long key, int allowed, boolean whole)
     implements ShardQuery<MentionByHandleQuery.Answer> {
   /** {@code mention} is null if it was too long. */
   public record Answer(long handle, int bytes, Mention mention) {}
+
+  public MentionByHandleQuery(long key, int allowed) {
+    this(key, allowed, true);
+  }
 
   @Override
   public Kind kind() {
@@ -19,17 +29,35 @@ public record MentionByHandleQuery(long key, int allowed)
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.fixed64(key).varint(allowed);
+    out.fixed64(key).varint(allowed).varint(whole ? 1 : 0);
   }
 
   static MentionByHandleQuery readFrom(ByteReader in) {
-    return new MentionByHandleQuery(in.fixed64(), in.count());
+    return new MentionByHandleQuery(in.fixed64(), in.count(), in.count() == 1);
   }
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
-    byte[] row = shard.rows().get(InferenceTables.MENTIONS, key);
+    byte[] stored = shard.rows().get(InferenceTables.MENTIONS, key);
+    byte[] row = whole ? stored : withoutTexts(ShardLookup.mentionOf(stored));
     out.varint(row.length).raw(row, 0, row.length <= allowed ? row.length : 0);
+  }
+
+  private static byte[] withoutTexts(Mention mention) {
+    Map<String, String> extra = new TreeMap<>(mention.extra());
+    extra.keySet().removeIf(field -> field.startsWith("_"));
+    ByteWriter out = new ByteWriter();
+    new Mention(
+            mention.id(),
+            mention.doc(),
+            mention.type(),
+            mention.name(),
+            mention.attrs(),
+            /* context= */ null,
+            mention.revision(),
+            extra)
+        .writeTo(out);
+    return out.toBytes();
   }
 
   @Override

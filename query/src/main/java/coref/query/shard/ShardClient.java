@@ -3,43 +3,82 @@ package coref.query.shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.query.CompletableFutures;
 import coref.query.transport.ShardTransport;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Puts questions to the shards of one epoch. */
+/**
+ * Puts questions to the shards of one epoch. If the transport has a meter, long answers are sent
+ * only once it has accepted their size, which costs a second request.
+ */
 public record ShardClient(long epoch, Sharding sharding, ShardTransport transport) {
+  /** What the shards together may send before the meter is asked, and more for each question. */
+  private static final int UNANNOUNCED_BYTES = 192 << 10;
+
+  private static final int UNANNOUNCED_BYTES_PER_QUESTION = 512;
+
+  /** A shard's answers, which are null if it has sent only their size. */
+  private record Reply(long bytes, ByteReader answers) {
+    static Reply of(byte[] sent) {
+      ByteReader in = new ByteReader(sent);
+      long withheld = in.varint();
+      return withheld == 0 ? new Reply(sent.length, in) : new Reply(withheld, null);
+    }
+  }
+
   public <A> CompletableFuture<A> query(ShardQuery<A> question) {
     return queryAll(List.of(question)).thenApply(answers -> answers.get(0));
   }
 
   /** One request to each shard concerned, all at once. The answers are in the questions' order. */
-  @SuppressWarnings("EnumOrdinal")
-  public // Requests are never stored.
-  <A> CompletableFuture<List<A>> queryAll(List<? extends ShardQuery<A>> questions) {
-    Int2ObjectMap<ByteWriter> requests = new Int2ObjectLinkedOpenHashMap<>();
+  public <A> CompletableFuture<List<A>> queryAll(List<? extends ShardQuery<A>> questions) {
+    Map<Integer, List<ShardQuery<A>>> byShard = new LinkedHashMap<>();
     for (ShardQuery<A> question : questions) {
-      ByteWriter out = requests.computeIfAbsent(shardOf(question), shard -> new ByteWriter());
-      question.writeTo(out.varint(question.kind().ordinal()));
+      byShard.computeIfAbsent(shardOf(question), shard -> new ArrayList<>()).add(question);
     }
-    Int2ObjectMap<CompletableFuture<ByteReader>> replies = new Int2ObjectLinkedOpenHashMap<>();
-    for (Int2ObjectMap.Entry<ByteWriter> request : requests.int2ObjectEntrySet()) {
-      int shard = request.getIntKey();
-      byte[] bytes = request.getValue().toBytes();
-      replies.put(shard, transport.send(epoch, shard, bytes).thenApply(ByteReader::new));
-    }
-    return CompletableFuture.allOf(replies.values().toArray(CompletableFuture[]::new))
+    Map<Integer, CompletableFuture<Reply>> replies = new HashMap<>();
+    byShard.forEach(
+        (shard, own) ->
+            replies.put(shard, send(shard, own, allowance(own.size(), byShard.size()))));
+    return CompletableFutures.all(List.copyOf(replies.values()))
+        .thenCompose(
+            first -> {
+              transport
+                  .meter()
+                  .ifPresent(it -> it.accept(first.stream().mapToLong(Reply::bytes).sum()));
+              replies.replaceAll(
+                  (shard, reply) ->
+                      reply.join().answers == null
+                          ? send(shard, byShard.get(shard), Integer.MAX_VALUE)
+                          : reply);
+              return CompletableFutures.all(List.copyOf(replies.values()));
+            })
         .thenApply(
             done -> {
               List<A> answers = new ArrayList<>(questions.size());
               for (ShardQuery<A> question : questions) {
-                answers.add(question.readAnswer(replies.get(shardOf(question)).join()));
+                answers.add(question.readAnswer(replies.get(shardOf(question)).join().answers));
               }
               return answers;
             });
+  }
+
+  private int allowance(int questions, int shards) {
+    return transport.meter().isEmpty()
+        ? Integer.MAX_VALUE
+        : UNANNOUNCED_BYTES / shards + UNANNOUNCED_BYTES_PER_QUESTION * questions;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // Requests are never stored.
+  private <A> CompletableFuture<Reply> send(int shard, List<ShardQuery<A>> questions, int allowed) {
+    ByteWriter out = new ByteWriter().varint(allowed);
+    questions.forEach(question -> question.writeTo(out.varint(question.kind().ordinal())));
+    return transport.send(epoch, shard, out.toBytes()).thenApply(Reply::of);
   }
 
   private int shardOf(ShardQuery<?> question) {

@@ -34,16 +34,11 @@ public record DoubtFinder(SnapshotReader reader, MentionScorer scorer, Executor 
 
   /** The findings of these entities, in their order. One whose row is very long has none. */
   CompletableFuture<List<Finding>> findings(List<Long> entities) {
-    List<Finding> all = new ArrayList<>();
-    CompletableFuture<?> done = completedFuture(null);
-    for (int from = 0; from < entities.size(); from += BATCH) {
-      List<Long> batch = entities.subList(from, Math.min(entities.size(), from + BATCH));
-      done =
-          done.thenCompose(
-                  before -> CompletableFutures.all(batch.stream().map(this::findings).toList()))
-              .thenAccept(found -> found.forEach(all::addAll));
-    }
-    return done.thenApply(last -> all);
+    return CompletableFutures.inBatches(
+            entities,
+            BATCH,
+            batch -> CompletableFutures.all(batch.stream().map(this::findings).toList()))
+        .thenApply(found -> found.stream().flatMap(List::stream).toList());
   }
 
   CompletableFuture<List<Finding>> findings(long entity) {

@@ -48,6 +48,7 @@ import coref.server.gateway.growth.SplitEndpoint;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.ConnectionLimiter;
 import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.GatewayMemory;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.http.Route;
@@ -73,6 +74,7 @@ public final class Gateway implements AutoCloseable {
   private final GatewayMetrics metrics = new GatewayMetrics();
   private final RequestBodyReceiver uploads;
   private final ConnectionLimiter connections;
+  private final GatewayMemory memory;
   private final SnapshotSelector epochs;
   private final UserCache users;
   private final AuditTrail audit;
@@ -90,7 +92,8 @@ public final class Gateway implements AutoCloseable {
   public Gateway(Deployment deployment, GatewayLimits limits) throws IOException {
     this.limits = limits;
     SnapshotReader.warmUp();
-    uploads = new RequestBodyReceiver(limits);
+    memory = new GatewayMemory(limits.memoryBytes());
+    uploads = new RequestBodyReceiver(limits, memory);
     connections = new ConnectionLimiter(limits);
     epochs = new SnapshotSelector(deployment.storage(), metrics);
     healthMetrics = new HealthMetrics(deployment, metrics);
@@ -243,6 +246,7 @@ public final class Gateway implements AutoCloseable {
             () -> epochs.lastSeen().provenance().restore() != null,
             audit,
             connections,
+            memory,
             metrics);
     HttpServerOptions options = options(listener);
     HttpServer server =
@@ -285,6 +289,7 @@ public final class Gateway implements AutoCloseable {
   private void sweep() {
     uploads.refuseOverdue();
     connections.closeIdle();
+    connections.closeStalled();
   }
 
   List<Route> routes() {

@@ -14,6 +14,7 @@ import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.Caller;
 import coref.server.gateway.http.ConnectionLimiter;
+import coref.server.gateway.http.GatewayMemory;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestTarget;
 import coref.server.gateway.http.ResponseSender;
@@ -49,6 +50,7 @@ final class Router {
   private final BooleanSupplier knowsOfRestore;
   private final AuditTrail audit;
   private final ConnectionLimiter connections;
+  private final GatewayMemory memory;
   private final GatewayMetrics metrics;
 
   Router(
@@ -57,6 +59,7 @@ final class Router {
       BooleanSupplier knowsOfRestore,
       AuditTrail audit,
       ConnectionLimiter connections,
+      GatewayMemory memory,
       GatewayMetrics metrics)
       throws IOException {
     this.routes = routes;
@@ -65,13 +68,14 @@ final class Router {
     this.knowsOfRestore = knowsOfRestore;
     this.audit = audit;
     this.connections = connections;
+    this.memory = memory;
     this.metrics = metrics;
   }
 
   void handle(HttpServerRequest http) {
     long began = System.nanoTime();
     connections.begin(http);
-    ResponseSender response = new ResponseSender(http, connections);
+    ResponseSender response = new ResponseSender(http, connections, memory);
     String path = NO_ROUTE;
     CompletableFuture<ApiResponse> reply;
     try {
@@ -98,7 +102,8 @@ final class Router {
                           target.parameters(),
                           response.finished(),
                           caller,
-                          standing),
+                          standing,
+                          response.chargeTo(caller, route)),
                       standing));
     } catch (RuntimeException e) {
       reply = failedFuture(e);
@@ -267,7 +272,7 @@ final class Router {
       problem =
           new ProblemException(400, "This is not an HTTP/1.1 request; percent-encode the URL.");
     }
-    new ResponseSender(http, connections)
+    new ResponseSender(http, connections, memory)
         .send(failedFuture(problem))
         .onComplete(sent -> http.connection().close());
   }

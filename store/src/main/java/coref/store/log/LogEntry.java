@@ -19,21 +19,38 @@ public record LogEntry(int mentions, byte[] bytes) {
   /** The mentions as batches, none much larger than {@value #TARGET_BYTES} bytes plus one line. */
   public static List<LogEntry> of(Iterable<Mention> mentions) {
     List<LogEntry> batches = new ArrayList<>();
-    ByteWriter out = new ByteWriter();
-    int count = 0;
-    for (Mention mention : mentions) {
+    Batcher batcher = new Batcher(batches::add);
+    mentions.forEach(batcher::add);
+    batcher.flush();
+    return batches;
+  }
+
+  /** Makes such batches of mentions that come one by one. */
+  public static final class Batcher {
+    private final Consumer<LogEntry> batches;
+    private final ByteWriter out = new ByteWriter();
+    private int count;
+
+    public Batcher(Consumer<LogEntry> batches) {
+      this.batches = batches;
+    }
+
+    public void add(Mention mention) {
       mention.writeTo(out);
       count++;
       if (out.size() >= TARGET_BYTES) {
-        batches.add(new LogEntry(count, out.toBytes()));
+        flush();
+      }
+    }
+
+    /** Hands over the mentions that are in no batch yet. */
+    public void flush() {
+      if (count > 0) {
+        batches.accept(new LogEntry(count, out.toBytes()));
         out.clear();
         count = 0;
       }
     }
-    if (count > 0) {
-      batches.add(new LogEntry(count, out.toBytes()));
-    }
-    return batches;
   }
 
   public static LogEntry of(DecisionEvent event) {

@@ -3,7 +3,9 @@ package coref.server.gateway.analysis;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.primitives.Bytes;
 import coref.client.ApiConstants;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.query.CompletableFutures;
 import coref.query.screening.Screener;
@@ -15,11 +17,11 @@ import coref.server.gateway.endpoints.ValidatedMentions;
 import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.GatewayMemory;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.snapshot.Manifest;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -39,15 +41,23 @@ public record MatchEndpoint(
   /** So many rows of a request are screened at once. Each waits its turn behind other requests. */
   private static final int CONCURRENT_ROWS = 4;
 
+  /** About what one match takes in the reply. */
+  private static final long MATCH_BYTES = 300;
+
   public CompletableFuture<ApiResponse> post(ApiRequest request) {
     int limit = request.limit(DEFAULT_MATCHES, Screener.MAX_MATCHES);
     return uploads
         .receiveSmall(request, ApiConstants.MAX_MATCH_BYTES)
-        .thenApplyAsync(MatchEndpoint::parse, scoring.executor())
-        .thenCompose(rows -> epochs.readLatest(snapshot -> answer(request, snapshot, rows, limit)));
+        .thenApplyAsync(body -> parse(body, request.memory()), scoring.executor())
+        .thenCompose(
+            rows ->
+                epochs.readLatest(
+                    snapshot ->
+                        scoring.admitList(
+                            rows.size(), () -> answer(request, snapshot, rows, limit))));
   }
 
-  private static List<Mention> parse(byte[] body) {
+  private static List<Mention> parse(byte[] body, GatewayMemory.Share memory) {
     List<Mention> rows = new ArrayList<>();
     try {
       ValidatedMentions.read(
@@ -61,6 +71,9 @@ public record MatchEndpoint(
                   "There are over %d rows; send them in several requests, as `coref match` does."
                       .formatted(MAX_ROWS));
             }
+            ByteWriter packed = new ByteWriter();
+            row.writeTo(packed);
+            memory.chargeBody(packed.size());
             rows.add(row);
           });
     } catch (IOException e) {
@@ -71,6 +84,7 @@ public record MatchEndpoint(
 
   private CompletableFuture<ApiResponse> answer(
       ApiRequest request, Manifest snapshot, List<Mention> rows, int limit) {
+    request.memory().prepay(MATCH_BYTES * limit * rows.size());
     List<CompletableFuture<byte[]>> lines = new ArrayList<>();
     for (Mention row : rows) {
       CompletableFuture<byte[]> turn =
@@ -79,15 +93,18 @@ public record MatchEndpoint(
               : lines.get(lines.size() - CONCURRENT_ROWS);
       lines.add(
           turn.thenCompose(earlier -> matches(request, snapshot, row, limit))
-              .thenApply(matches -> ApiJson.object(json -> write(row, matches, json))));
+              .thenApply(matches -> line(row, matches, request.memory())));
     }
     return CompletableFutures.all(lines)
         .thenApply(
-            all -> {
-              ByteArrayOutputStream body = new ByteArrayOutputStream();
-              all.forEach(body::writeBytes);
-              return ApiResponse.of("application/x-ndjson", body.toByteArray());
-            });
+            all ->
+                ApiResponse.of("application/x-ndjson", Bytes.concat(all.toArray(byte[][]::new))));
+  }
+
+  private static byte[] line(Mention row, List<Match> matches, GatewayMemory.Share memory) {
+    byte[] line = ApiJson.object(json -> write(row, matches, json));
+    memory.charge(line.length);
+    return line;
   }
 
   private CompletableFuture<List<Match>> matches(
@@ -97,7 +114,7 @@ public record MatchEndpoint(
     }
     return snapshot.resolution().mentions() == 0
         ? completedFuture(List.of())
-        : scoring.with(
+        : scoring.withRow(
             snapshot,
             scorer ->
                 new Screener(queries.reader(snapshot), scorer, scoring.executor())

@@ -52,12 +52,22 @@ public final class AdmissionQueue {
 
   /** The work is never begun if the result is a refusal. */
   public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> work) {
-    return acquire()
-        .thenCompose(
-            ours ->
-                completedFuture(work)
-                    .thenCompose(Supplier::get)
-                    .whenComplete((result, failure) -> release()));
+    return run(acquire(), work);
+  }
+
+  /** For a part of work that was admitted as a whole. It is not refused, and waits so long. */
+  public <T> CompletableFuture<T> submitAdmitted(
+      Duration maxWait, Supplier<CompletableFuture<T>> work) {
+    return run(enqueue(clock.getAsLong(), maxWait.toNanos()), work);
+  }
+
+  private <T> CompletableFuture<T> run(
+      CompletableFuture<Void> permit, Supplier<CompletableFuture<T>> work) {
+    return permit.thenCompose(
+        ours ->
+            completedFuture(work)
+                .thenCompose(Supplier::get)
+                .whenComplete((result, failure) -> release()));
   }
 
   private synchronized CompletableFuture<Void> acquire() {
@@ -70,11 +80,15 @@ public final class AdmissionQueue {
           ProblemException.unavailable(
               "This node is overloaded; try again shortly, or ask another."));
     }
+    return enqueue(now, timeout);
+  }
+
+  private synchronized CompletableFuture<Void> enqueue(long now, long maxWait) {
     if (free > 0 && queue.isEmpty()) {
       free--;
       return completedFuture(null);
     }
-    queue.add(new Waiter(now, new CompletableFuture<Void>().orTimeout(timeout, NANOSECONDS)));
+    queue.add(new Waiter(now, new CompletableFuture<Void>().orTimeout(maxWait, NANOSECONDS)));
     return queue.getLast().permit;
   }
 

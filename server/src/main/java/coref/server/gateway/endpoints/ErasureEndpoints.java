@@ -76,7 +76,7 @@ public final class ErasureEndpoints implements AutoCloseable {
         .thenCompose(
             snapshot ->
                 queries
-                    .reader(snapshot)
+                    .reader(snapshot, request)
                     .mention(id)
                     .thenCompose(
                         found ->

@@ -13,6 +13,7 @@ import coref.query.results.Conflict;
 import coref.query.results.PageCursor;
 import coref.query.results.ResolvedMention;
 import coref.query.results.ResultPage;
+import coref.query.transport.ShardTransport;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.AdmissionQueue;
 import coref.server.gateway.backend.Deployment;
@@ -47,6 +48,11 @@ public final class QueryEndpoints {
   private static final int DEFAULT_HITS = 10;
   private static final int CACHE_BYTES = 16 << 20;
   private static final String ATTRIBUTE = "attr.";
+
+  /**
+   * What a shard sends is decoded, written as JSON into a growing buffer, and copied from there.
+   */
+  private static final int COPIES_OF_A_READ = 4;
 
   /** Writes what was found as fields of the reply. */
   public interface ResultWriter<T> {
@@ -153,7 +159,7 @@ public final class QueryEndpoints {
     long epoch = snapshot.epoch();
     asked.incrementAndGet();
     return query
-        .apply(reader(snapshot))
+        .apply(reader(snapshot, request))
         .thenApply(
             found -> found.isPresent() ? reply(epoch, found.get(), writer) : notFound(epoch));
   }
@@ -162,6 +168,14 @@ public final class QueryEndpoints {
     return asked.get();
   }
 
+  /** A reader that charges all that it reads to the request. */
+  public SnapshotReader reader(Manifest snapshot, ApiRequest request) {
+    ShardTransport shards = reader(snapshot).shards().transport();
+    return new SnapshotReader(
+        snapshot, shards.meteredBy(bytes -> request.memory().charge(COPIES_OF_A_READ * bytes)));
+  }
+
+  /** For short rows, or for work of which only a few run at once. */
   public SnapshotReader reader(Manifest snapshot) {
     epochs.requireSearchable(snapshot);
     return new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));

@@ -94,24 +94,27 @@ public record ReconciliationEndpoint(
   private CompletableFuture<ApiResponse> answer(String batch) {
     Map<String, ReconciliationRow> rows = ReconciliationQueryParser.parse(batch);
     return epochs.readLatest(
-        snapshot -> {
-          Map<String, Object> results = new LinkedHashMap<>();
-          CompletableFuture<Void> done = completedFuture(null);
-          for (String key : rows.keySet()) {
-            done =
-                done.thenCompose(before -> candidates(rows.get(key), snapshot))
-                    .thenApply(found -> found.stream().map(ReconciliationEndpoint::result).toList())
-                    .thenAccept(found -> results.put(key, Map.of("result", found)));
-          }
-          return done.thenApply(all -> ApiResponse.of(ApiResponse.JSON, ApiJson.bytes(results)));
-        });
+        snapshot -> scoringExecutor.admitList(rows.size(), () -> answer(rows, snapshot)));
+  }
+
+  private CompletableFuture<ApiResponse> answer(
+      Map<String, ReconciliationRow> rows, Manifest snapshot) {
+    Map<String, Object> results = new LinkedHashMap<>();
+    CompletableFuture<Void> done = completedFuture(null);
+    for (String key : rows.keySet()) {
+      done =
+          done.thenCompose(before -> candidates(rows.get(key), snapshot))
+              .thenApply(found -> found.stream().map(ReconciliationEndpoint::result).toList())
+              .thenAccept(found -> results.put(key, Map.of("result", found)));
+    }
+    return done.thenApply(all -> ApiResponse.of(ApiResponse.JSON, ApiJson.bytes(results)));
   }
 
   private CompletableFuture<List<RankedMatch>> candidates(
       ReconciliationRow row, Manifest snapshot) {
     return snapshot.resolution().mentions() == 0
         ? completedFuture(List.of())
-        : scoringExecutor.with(
+        : scoringExecutor.withRow(
             snapshot, scorer -> new Reconciler(queries.reader(snapshot), scorer).candidates(row));
   }
 

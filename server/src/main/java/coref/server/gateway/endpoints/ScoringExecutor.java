@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Runs the queries that need the model. A very large entity's summary takes time and memory to
@@ -20,10 +21,16 @@ import java.util.function.Function;
 public final class ScoringExecutor implements AutoCloseable {
   private static final int MAX_CONCURRENT = 4;
 
+  private static final int MAX_LISTS = 8;
+  private static final int SHORT_LIST_ROWS = 20;
+  private static final Duration MAX_WAIT = Duration.ofSeconds(4);
+  private static final Duration MAX_WAIT_OF_A_ROW = Duration.ofMinutes(1);
+
   private final BlobStore blobs;
   private final QueryEndpoints queries;
-  private final AdmissionQueue admissionQueue =
-      new AdmissionQueue(MAX_CONCURRENT, Duration.ofSeconds(4));
+  private final AdmissionQueue admissionQueue = new AdmissionQueue(MAX_CONCURRENT, MAX_WAIT);
+  private final AdmissionQueue shortLists = new AdmissionQueue(MAX_LISTS, MAX_WAIT);
+  private final AdmissionQueue longLists = new AdmissionQueue(MAX_LISTS, MAX_WAIT);
   private final BoundedThreadPool pool =
       BoundedThreadPool.lowPriority("scorer", Math.min(BoundedThreadPool.CORES, MAX_CONCURRENT));
   private final EntitySummaryCache summaryCache = new EntitySummaryCache(pool::execute);
@@ -36,13 +43,31 @@ public final class ScoringExecutor implements AutoCloseable {
   /** The snapshot has to have a model, which it does once it has a mention. */
   public <T> CompletableFuture<T> with(
       Manifest snapshot, Function<MentionScorer, CompletableFuture<T>> work) {
+    return admissionQueue.submit(scoring(snapshot, work));
+  }
+
+  /**
+   * Admits a list as a whole, or refuses it before any work: a row that was refused later would
+   * waste all those before it. The work scores each row by {@link #withRow}.
+   */
+  public <T> CompletableFuture<T> admitList(int rows, Supplier<CompletableFuture<T>> work) {
+    return (rows > SHORT_LIST_ROWS ? longLists : shortLists).submit(work);
+  }
+
+  /** As {@link #with}, for a row of a list that was admitted. */
+  public <T> CompletableFuture<T> withRow(
+      Manifest snapshot, Function<MentionScorer, CompletableFuture<T>> work) {
+    return admissionQueue.submitAdmitted(MAX_WAIT_OF_A_ROW, scoring(snapshot, work));
+  }
+
+  private <T> Supplier<CompletableFuture<T>> scoring(
+      Manifest snapshot, Function<MentionScorer, CompletableFuture<T>> work) {
     SnapshotReader reader = queries.scoringReader(snapshot);
     String address = snapshot.resolution().model().address();
-    return admissionQueue.submit(
-        () ->
-            pool.call(() -> BlobModelStore.load(blobs, address))
-                .thenApply(model -> reader.scorer(model, summaryCache))
-                .thenCompose(work));
+    return () ->
+        pool.call(() -> BlobModelStore.load(blobs, address))
+            .thenApply(model -> reader.scorer(model, summaryCache))
+            .thenCompose(work);
   }
 
   /** For other work that is too long for an event loop. */

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * @param parameters those of the query, with the empty ones
  * @param finished completes once the reply is sent, or given up
  * @param caller null if the route needs no token
+ * @param memory to be charged with whatever the answer holds that grows with the data
  */
 public record ApiRequest(
     HttpServerRequest http,
@@ -22,7 +23,8 @@ public record ApiRequest(
     Map<String, String> parameters,
     Future<?> finished,
     Caller caller,
-    Standing standing) {
+    Standing standing,
+    GatewayMemory.Share memory) {
   /** A request can be old by the time that it takes effect. Both checks fail with the refusal. */
   public interface Standing {
     /** Whether the caller has the right now. */

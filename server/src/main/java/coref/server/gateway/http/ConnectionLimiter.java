@@ -3,12 +3,15 @@ package coref.server.gateway.http;
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,17 +31,27 @@ public final class ConnectionLimiter {
 
   private static final String STRANGERS = "";
 
+  /** A client that has taken nothing of its reply for so long counts as not reading. */
+  private static final Duration STALL_TIME = Duration.ofSeconds(5);
+
+  /** Such clients together may keep this part of the memory. */
+  private static final int STALLED_PART = 4;
+
+  private record PendingWrite(long since, long replyBytes) {}
+
   private final GatewayLimits limits;
   private final Map<HttpConnection, PacedRequestDecoder> open = new HashMap<>();
   private final Map<HttpConnection, Long> idleSince = new LinkedHashMap<>();
   private final Map<HttpConnection, HttpServerRequest> busy = new LinkedHashMap<>();
   private final Map<HttpConnection, String> lastCallers = new HashMap<>();
   private final MemoryShares input = new MemoryShares(MAX_INPUT_BYTES);
+  private final Map<HttpConnection, PendingWrite> writing = new LinkedHashMap<>();
   private final MemoryShares unread;
 
   public ConnectionLimiter(GatewayLimits limits) {
     this.limits = limits;
-    this.unread = new MemoryShares(limits.bytesInFlight());
+    this.unread =
+        new MemoryShares(Math.min(limits.bytesInFlight(), limits.memoryBytes() / STALLED_PART));
   }
 
   public void opened(HttpConnection connection, HttpServerOptions options) {
@@ -95,13 +108,24 @@ public final class ConnectionLimiter {
     return open.containsKey(request.connection());
   }
 
-  /** Counts the bytes against the connection until they have left. */
-  Future<Void> written(HttpConnection connection, long bytes, Future<Void> left) {
-    if (!left.isComplete()) {
-      unread.add(connection, bytes);
-      left.onComplete(done -> unread.add(connection, -bytes));
+  /** Watches the write of one slice of a reply that has so many bytes in all. */
+  Future<Void> watch(HttpConnection connection, long replyBytes, Future<Void> write) {
+    if (write.isComplete()) {
+      return write;
     }
-    return left;
+    writing.put(connection, new PendingWrite(System.nanoTime(), replyBytes));
+    return write.andThen(
+        done -> {
+          writing.remove(connection);
+          unread.set(connection, 0);
+        });
+  }
+
+  /** Closes connections that do not read their replies, if those hold too much memory. */
+  public void closeStalled() {
+    long now = System.nanoTime();
+    ImmutableMap.copyOf(Maps.filterValues(writing, it -> now - it.since > STALL_TIME.toNanos()))
+        .forEach((connection, write) -> unread.set(connection, write.replyBytes));
   }
 
   public void end(HttpServerRequest request) {
@@ -151,10 +175,6 @@ public final class ConnectionLimiter {
       this.limit = limit;
     }
 
-    void add(HttpConnection connection, long bytes) {
-      set(connection, shares.getOrDefault(connection, 0L) + bytes);
-    }
-
     void set(HttpConnection connection, long bytes) {
       if (!open.containsKey(connection)) {
         return;
@@ -162,7 +182,7 @@ public final class ConnectionLimiter {
       long growth = bytes - shares.getOrDefault(connection, 0L);
       shares.compute(connection, (same, before) -> bytes == 0 ? null : bytes);
       total += growth;
-      while (growth > 0 && total > limit && shares.size() > 1) {
+      while (growth > 0 && total > limit) {
         close(oldestOfGreediestCaller());
       }
     }

@@ -2,6 +2,7 @@ package coref.server.gateway.http;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.primitives.Longs;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -19,6 +20,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * Receives request bodies in bounded memory. A body is charged for the bytes that have come, not
@@ -33,18 +36,27 @@ public final class RequestBodyReceiver {
   /** What one caller's small bodies may hold. They wait whole, and cannot be evicted then. */
   private static final int SMALL_BYTES_PER_ACCOUNT = 8 << 20;
 
+  /** A small body is kept in its parsed form, which takes about so many times as much. */
+  private static final int PARSED_SIZE_FACTOR = 4;
+
+  /** What a body expands to is copied once more on its way to the log. */
+  private static final int EXPANSION_FACTOR = 2;
+
   private final GatewayLimits limits;
+  private final GatewayMemory budget;
   private final Set<Upload> arriving = new LinkedHashSet<>();
   private final Multiset<String> smallBytesByAccount = HashMultiset.create();
   private long held;
 
-  public RequestBodyReceiver(GatewayLimits limits) {
+  public RequestBodyReceiver(GatewayLimits limits, GatewayMemory budget) {
+    this.budget = budget;
     this.limits = limits;
   }
 
   /** Succeeds with the whole body, which the caller has to release. */
   public Future<Upload> receive(ApiRequest request) {
-    return receiveIfAllowed(request, new Upload(limits.requestBytes(), null));
+    return receiveIfAllowed(
+        request, new Upload(limits.requestBytes(), null, budget.open(request.caller())));
   }
 
   /**
@@ -52,7 +64,7 @@ public final class RequestBodyReceiver {
    * request is answered.
    */
   public CompletableFuture<byte[]> receiveSmall(ApiRequest request, int most) {
-    return receiveIfAllowed(request, new Upload(most, request.caller().account()))
+    return receiveIfAllowed(request, new Upload(most, request.caller().account(), request.memory()))
         .onSuccess(upload -> request.finished().onComplete(sent -> upload.release()))
         .map(Upload::drain)
         .toCompletionStage()
@@ -134,9 +146,11 @@ public final class RequestBodyReceiver {
     /** Null unless the body is a small one. */
     private final String account;
 
+    private final GatewayMemory.Share memory;
     private long bytes;
 
-    private Upload(long maxBytes, String account) {
+    private Upload(long maxBytes, String account, GatewayMemory.Share memory) {
+      this.memory = memory;
       this.account = account;
       this.maxBytes = maxBytes;
     }
@@ -161,6 +175,22 @@ public final class RequestBodyReceiver {
         refuse(tooManyBytes());
       }
       evictSlowUploads(this);
+      try {
+        memory.chargeBody((long) more.length() * (account == null ? 1 : PARSED_SIZE_FACTOR));
+      } catch (ProblemException refusal) {
+        refuse(refusal);
+      }
+    }
+
+    /**
+     * Is told of the bytes that are made of the body, on any one thread, and throws if they do not
+     * fit. Up to the body's own size they are free, since it is let go of as it is read.
+     */
+    public LongConsumer expansion() {
+      AtomicLong excess = new AtomicLong(-bytes);
+      return more ->
+          memory.chargeBody(
+              EXPANSION_FACTOR * Longs.constrainToRange(excess.addAndGet(more), 0, more));
     }
 
     private void complete() {
@@ -208,6 +238,7 @@ public final class RequestBodyReceiver {
     }
 
     public void release() {
+      memory.close();
       held -= bytes;
       smallBytesByAccount.remove(account, (int) bytes);
       bytes = 0;
