@@ -154,8 +154,8 @@ public final class ParquetOutput implements Closeable {
     if (mention.context() != null) {
       row.add("context", mention.context());
     }
-    if (mention.extra().containsKey(Mention.DATE)) {
-      row.add(Mention.DATE, JsonValues.text(mention.extra().get(Mention.DATE)));
+    if (mention.dateJson() != null) {
+      row.add(Mention.DATE, JsonValues.text(mention.dateJson()));
     }
     return withAttributes(row, MentionAttributes.of(mention));
   }

@@ -168,4 +168,22 @@ public record Mention(
   public boolean hasFiling() {
     return doc != null && !MissingValues.isMissing(doc);
   }
+
+  /** Whether a further field is the filing's date. A database may export "DATE". */
+  public static boolean isDateField(String field) {
+    return field.strip().equalsIgnoreCase(DATE);
+  }
+
+  /** The filing's date as JSON, or null. */
+  public String dateJson() {
+    String exact = extra.get(DATE);
+    return exact != null || extra.isEmpty()
+        ? exact
+        : extra.keySet().stream()
+            .filter(Mention::isDateField)
+            .sorted()
+            .findFirst()
+            .map(extra::get)
+            .orElse(null);
+  }
 }

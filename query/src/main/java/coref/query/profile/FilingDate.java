@@ -21,7 +21,7 @@ public final class FilingDate {
    * year of four digits.
    */
   public static String of(Mention mention) {
-    String json = mention.extra().get(Mention.DATE);
+    String json = mention.dateJson();
     if (json == null || json.length() > MAX_LENGTH) {
       return null;
     }

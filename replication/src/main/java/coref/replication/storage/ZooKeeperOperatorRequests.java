@@ -2,9 +2,7 @@ package coref.replication.storage;
 
 import com.google.common.primitives.Ints;
 import coref.coordination.zookeeper.ZooKeeperClients;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
-import coref.model.tuning.Tuning;
+import coref.model.tuning.TuningRequest;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
@@ -15,6 +13,7 @@ import org.apache.zookeeper.data.Stat;
 record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest)
     implements OperatorRequests {
   private static final String BACKUPS = "/coref/backups";
+  private static final int MAX_TUNING_TRIES = 20;
 
   @Override
   public DataLoss.SalvageConsent consent() throws IOException {
@@ -55,14 +54,22 @@ record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest
   }
 
   @Override
-  public void requestTuning(Tuning tuning) throws IOException {
+  public void requestTuning(TuningRequest request) throws IOException {
     latest.read();
-    znodes.writeDurably(EpochPointerState.TUNING, tuning.writeTo(new ByteWriter()).toBytes());
+    for (int tries = 0; tries < MAX_TUNING_TRIES; tries++) {
+      Optional<byte[]> stored = znodes.read(EpochPointerState.TUNING);
+      byte[] next =
+          stored.map(TuningRequest::fromBytes).map(request::after).orElse(request).toBytes();
+      if (znodes.replaceDurably(EpochPointerState.TUNING, stored.orElse(new byte[0]), next)) {
+        return;
+      }
+    }
+    throw new IOException("others keep changing the tuning; try again");
   }
 
   @Override
-  public Optional<Tuning> tuning() throws IOException {
-    return znodes.read(EpochPointerState.TUNING).map(bytes -> Tuning.read(new ByteReader(bytes)));
+  public Optional<TuningRequest> tuning() throws IOException {
+    return znodes.read(EpochPointerState.TUNING).map(TuningRequest::fromBytes);
   }
 
   @Override

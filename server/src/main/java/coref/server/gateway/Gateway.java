@@ -187,9 +187,7 @@ public final class Gateway implements AutoCloseable {
                 audited("retry_quarantine", operations::retryQuarantine)),
             Route.post("/v1/refit", ADMIN, audited("refit", operations::refit)),
             Route.post(
-                "/v1/split",
-                ADMIN,
-                audited("split", new SplitEndpoint(deployment, epochs, blocking)::split)),
+                "/v1/split", ADMIN, new SplitEndpoint(deployment, epochs, audit, blocking)::split),
             Route.get("/v1/base", ADMIN, base::state),
             Route.post("/v1/base/chunks", ADMIN, base::addChunk),
             Route.post("/v1/base/surveys", ADMIN, base::addSurvey),

@@ -2,9 +2,7 @@ package coref.store.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
-import coref.model.tuning.Tuning;
+import coref.model.tuning.TuningRequest;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.OperatorRequests;
@@ -23,7 +21,7 @@ final class LocalOperatorRequests implements OperatorRequests {
   private volatile long refitRequests;
   private volatile long retryRequests;
   private volatile int requestedShards;
-  private volatile Tuning tuning;
+  private volatile TuningRequest tuning;
   private volatile DataLoss.SalvageConsent consent = DataLoss.SalvageConsent.NONE;
 
   LocalOperatorRequests(Path folder, Supplier<Manifest> latest) throws IOException {
@@ -36,10 +34,10 @@ final class LocalOperatorRequests implements OperatorRequests {
     tuning = readTuning(tuningFile());
   }
 
-  private static Tuning readTuning(Path file) throws IOException {
+  private static TuningRequest readTuning(Path file) throws IOException {
     try {
       return MirroredFile.read(file)
-          .map(text -> Tuning.read(new ByteReader(HexFormat.of().parseHex(text.strip()))))
+          .map(text -> TuningRequest.fromBytes(HexFormat.of().parseHex(text.strip())))
           .orElse(null);
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new IOException(file + " is damaged. Restore the folder from a backup", e);
@@ -47,14 +45,14 @@ final class LocalOperatorRequests implements OperatorRequests {
   }
 
   @Override
-  public synchronized void requestTuning(Tuning wanted) throws IOException {
-    byte[] bytes = wanted.writeTo(new ByteWriter()).toBytes();
-    MirroredFile.write(tuningFile(), HexFormat.of().formatHex(bytes) + "\n");
+  public synchronized void requestTuning(TuningRequest request) throws IOException {
+    TuningRequest wanted = tuning == null ? request : request.after(tuning);
+    MirroredFile.write(tuningFile(), HexFormat.of().formatHex(wanted.toBytes()) + "\n");
     tuning = wanted;
   }
 
   @Override
-  public Optional<Tuning> tuning() {
+  public Optional<TuningRequest> tuning() {
     return Optional.ofNullable(tuning);
   }
 

@@ -1,6 +1,7 @@
 package coref.store.snapshot;
 
 import coref.model.tuning.Tuning;
+import coref.model.tuning.TuningRequest;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -24,16 +25,17 @@ public interface OperatorRequests {
   /** How many refits were ever asked for. A manifest says how many of them it has processed. */
   long refitRequests() throws IOException;
 
-  /** Says, durably, which tuning the model is to have. Any node may. */
-  void requestTuning(Tuning tuning) throws IOException;
+  /** Adds to the earlier requests for a tuning, durably and atomically. Any node may. */
+  void requestTuning(TuningRequest request) throws IOException;
 
-  /** The tuning that was last asked for, if any was. It may lag. */
-  Optional<Tuning> tuning() throws IOException;
+  /** Those requests as one, if there were any. It may lag. */
+  Optional<TuningRequest> tuning() throws IOException;
 
-  /** The same, or else the one that a restore has brought into the snapshot. */
+  /** The snapshot's own tuning, which a restore may have brought, as those requests change it. */
   default Optional<Tuning> tuningFor(Manifest snapshot) throws IOException {
-    return tuning()
-        .or(() -> Optional.ofNullable(snapshot.provenance().tuning()).map(Tuning::fromText));
+    Optional<Tuning> own =
+        Optional.ofNullable(snapshot.provenance().tuning()).map(Tuning::fromText);
+    return tuning().map(asked -> asked.applyTo(own.orElse(asked.values()))).or(() -> own);
   }
 
   /** Asks, durably, that all quarantined mentions are tried again. Any node may. */

@@ -8,6 +8,8 @@ import coref.store.log.Cut;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -80,6 +82,12 @@ public record Provenance(
           null,
           null,
           null);
+    }
+
+    /** Or -1, if the export's name does not begin with it. */
+    private long exportedEpoch() {
+      Matcher name = Pattern.compile("epoch (\\d{1,18}),").matcher(export);
+      return name.lookingAt() ? Long.parseLong(name.group(1)) : -1;
     }
 
     public RestoreInfo after(List<TrailRun> stored) {
@@ -283,9 +291,26 @@ public record Provenance(
   public boolean hasHistoryFrom(long epoch) {
     return restore == null
         || epoch >= restore.epoch
-        || restore.export.startsWith("epoch " + epoch + ",")
+        || restore.exportedEpoch() == epoch
         || restore.inherited.stream()
             .anyMatch(run -> run.first <= Math.max(1, epoch) && epoch <= run.last);
+  }
+
+  /** The epochs between two, without those. */
+  public record Gap(long after, long before) {}
+
+  /** The epochs that may have held what a restore or a salvage has since left out, or null. */
+  public Gap gap() {
+    if (salvage != null) {
+      return new Gap(0, salvage.epoch);
+    }
+    if (restore == null) {
+      return null;
+    }
+    long exported = restore.exportedEpoch();
+    return new Gap(
+        restore.inherited.stream().mapToLong(InheritedEpochs::last).reduce(exported, Math::max),
+        restore.epoch);
   }
 
   /** As {@link coref.inference.context.ModelStore#idSalt} has it. */

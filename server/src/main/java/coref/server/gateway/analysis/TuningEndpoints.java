@@ -12,6 +12,7 @@ import coref.model.tuning.Evidence;
 import coref.model.tuning.LearningEffect;
 import coref.model.tuning.Tuning;
 import coref.model.tuning.TuningChange;
+import coref.model.tuning.TuningRequest;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
@@ -71,7 +72,7 @@ public record TuningEndpoints(
                                 outcome ->
                                     preview
                                         ? completedFuture(reply(outcome))
-                                        : store(request, outcome))));
+                                        : store(request, change, outcome))));
   }
 
   private static Outcome apply(TuningChange change, Tuning old) {
@@ -94,7 +95,8 @@ public record TuningEndpoints(
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
 
-  private CompletableFuture<ApiResponse> store(ApiRequest request, Outcome outcome) {
+  private CompletableFuture<ApiResponse> store(
+      ApiRequest request, TuningChange change, Outcome outcome) {
     Tuning tuning = outcome.tuning;
     return audit
         .record(
@@ -107,7 +109,12 @@ public record TuningEndpoints(
                 blocking
                     .call(
                         () -> {
-                          requests().requestTuning(tuning);
+                          requests()
+                              .requestTuning(
+                                  new TuningRequest(
+                                      tuning,
+                                      change.strictness() != null,
+                                      change.answers() != null));
                           deployment.wake();
                           return reply(outcome).withStatus(202);
                         })
