@@ -11,7 +11,7 @@ from typing import Any
 import pandas as pd
 
 from . import cells, frames, jar
-from .records import Type
+from .records import Type, as_sent
 
 # Each file is read by one thread, and is named by the position of its first row.
 _ROWS_A_FILE = 25_000
@@ -79,7 +79,7 @@ def _write_mentions(
     with (folder / "0.ndjson").open("w", encoding="utf-8") as file:
         mentions = frames.mentions(frame, type=type, columns=columns, id_prefix="", number_rows=not ids)
         for position, mention in enumerate(mentions):
-            print(json.dumps(vars(mention) | {"id": str(position)}), file=file)
+            print(json.dumps(as_sent(mention) | {"id": str(position)}), file=file)
 
 
 def _write_columns(

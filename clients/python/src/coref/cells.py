@@ -29,6 +29,8 @@ def text(value: Any, in_id: bool = False) -> str:
         return "; ".join(filter(None, (text(dict(enumerate(pair)), in_id) for pair in value)))
     if pd.api.types.is_list_like(value):
         items = [text(item, in_id) for item in value]
+        if in_id and len(items) > 1:
+            raise ValueError(f"An id has to be one value; convert the column of {value!r}.")
         # A set has another order in each process.
         return "; ".join(filter(None, sorted(items) if isinstance(value, set | frozenset) else items))
     if pd.isna(value):

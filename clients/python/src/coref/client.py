@@ -1,15 +1,16 @@
 import json
 import os
 import ssl
+import tempfile
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import nullcontext
 from typing import Literal
 
 from .analysis import Analysis
 from .backups import Backups
-from .errors import Conflict, Refused
 from .feed import Feed
 from .following import Following, Moment, moment
-from .inputs import Input, Table, lines_of
+from .inputs import FILES, Input, Rows, Source, Table, lines_of
 from .reading import segment, streams_for
 from .records import (
     AuditEntry,
@@ -62,47 +63,34 @@ class Client(Analysis, Backups, Following, Review, Screening):
         # are numbered alike would replace each other's rows. Turn it on if an id means the same mention everywhere.
         # See journal/sources-and-loads.md.
         shared_ids: bool = False,
+        # Links the mentions that several sources have of one filing. Off, since two registers that both number their
+        # filings from 1 would link strangers. See journal/bugs/tables/filings-of-two-sources-merge.md.
+        shared_docs: bool = False,
         wait: bool = False,
         timeout: float | None = None,
     ) -> int:
         """Returns how many were acknowledged. With `wait`, only once a settled snapshot holds them all.
 
         It takes `Mention`s or dicts, what `frames.mentions` returns, a `File`, or a file's path. With `source`, ids
-        become `source:id`. A frame or a table without a column `revision` replaces the rows of earlier loads that it
-        changes. One whose ids mostly name other people already is `Refused`, unless you pass `shared_ids`.
-        With `wait`, it raises `Conflict` if one of them is in a new conflict.
+        become `source:id`, and so do those of filings unless you pass `shared_docs`. A frame or a table without a
+        column `revision` replaces the rows of earlier loads that it changes. Unless you pass `shared_ids`, a row that
+        plainly names somebody else becomes a conflict instead, and a table that mostly does is `Refused`.
+        With `wait`, it raises `Conflict` if one of them has lost a conflict, or displaced another mention in one.
         """
-        feed = Feed(self._transport)
-        with lines_of(mentions, source) as lines:
-            if isinstance(lines, Table):
-                feed.begin(lines, shared_ids, timeout)
-            return self._ingest_and_wait(feed, lines, timeout) if wait else feed.send(lines)
-
-    def _ingest_and_wait(self, feed: Feed, lines: Iterable[bytes], timeout: float | None) -> int:
-        before = self._get("/v1/snapshots/latest")["conflicts"]
-        sent: set[int] = set()
-
-        def noted() -> Iterator[bytes]:
-            for line in lines:
-                sent.add(_version_of(json.loads(line)))
-                yield line
-
-        acknowledged = feed.send(noted())
-        feed.wait(timeout)
-        conflicts = self._get("/v1/snapshots/latest")["conflicts"] - before
-        if conflicts > 0 and self._may_list_conflict(sent):
-            raise Conflict(
-                f"{conflicts} more mentions are left out, since a different one has the same id and revision."
-                " Send corrections with a higher revision, and other people with a source."
-            )
-        return acknowledged
-
-    def _may_list_conflict(self, sent: set[int]) -> bool:
-        """Other clients cause conflicts too, but a token that may not read cannot tell."""
-        try:
-            return any(_version_of(conflict) in sent for conflict in self._items("/v1/conflicts", "conflicts"))
-        except Refused:
-            return True
+        origin = Source(source, shared_docs)
+        is_file = isinstance(mentions, FILES)
+        with tempfile.SpooledTemporaryFile(8 << 20) if wait else nullcontext() as receipts:
+            # The reader of a file applies the source itself, since it makes the ids of numbered rows from it.
+            feed = Feed(self._transport, {} if is_file else origin.parameters(), receipts)
+            if is_file or isinstance(mentions, Rows):
+                feed.begin()
+            with lines_of(mentions, origin) as lines:
+                if isinstance(lines, Table):
+                    feed.check(lines, shared_ids, timeout)
+                acknowledged = feed.send(lines)
+                if wait:
+                    feed.wait(timeout)
+                return acknowledged
 
     def snapshot(self, epoch: int | None = None) -> Snapshot:
         return parse(Snapshot, self._get(f"/v1/snapshots/{'latest' if epoch is None else epoch}"))
@@ -251,7 +239,3 @@ class Client(Analysis, Backups, Following, Review, Screening):
     def erasures_pending(self) -> int:
         """How many acknowledged erasures may still have bytes on some disk."""
         return int(self._get("/v1/status")["erasures_pending"])
-
-
-def _version_of(mention: Json) -> int:
-    return hash(f"{mention.get('id')} {mention.get('revision') or 0}")

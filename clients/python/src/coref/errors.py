@@ -15,7 +15,7 @@ class Unavailable(CorefError):
 
 
 class Conflict(CorefError):
-    """All was stored, but of different mentions with one id and revision only one is resolved."""
+    """All was stored, but of different mentions with one id only one is resolved."""
 
 
 class BackupFailed(CorefError):

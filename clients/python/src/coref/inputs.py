@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from . import cells, jar
-from .records import Mention, Type
+from .records import Json, Mention, Type, as_sent
 
 
 class Rows(Iterator[Mention]):
@@ -56,6 +56,25 @@ class File:
 
 
 Input = Iterable[Mention | Mapping[str, Any]] | File | str | os.PathLike[str]
+FILES = (File, str, os.PathLike)
+
+
+@dataclass(frozen=True)
+class Source:
+    """Where mentions come from. The service or the reader of files puts it in front of their ids."""
+
+    name: str | None
+    shared_docs: bool
+
+    def __post_init__(self) -> None:
+        if self.shared_docs if self.name is None else not self.name.strip():
+            raise ValueError("The source is empty; give a name, such as crm.")
+
+    def parameters(self) -> Json:
+        return {"source": self.name, "shared_docs": "true" if self.shared_docs else None}
+
+    def options(self) -> list[str]:
+        return [f"--source={self.name}", *["--shared-docs"] * self.shared_docs] if self.name else []
 
 
 @dataclass(frozen=True)
@@ -71,26 +90,25 @@ class Table:
 
 
 @contextmanager
-def lines_of(given: Input, source: str | None) -> Iterator[Iterable[bytes]]:
-    """A table is converted whole before any of it is sent, and comes as a `Table`."""
-    if source is not None and not source.strip():
-        raise ValueError("The source is empty; give a name, such as crm.")
-    if isinstance(given, File | str | os.PathLike):
+def lines_of(given: Input, source: Source | None) -> Iterator[Iterable[bytes]]:
+    """A table is converted whole before any of it is sent, and comes as a `Table`. Only a file gets the source."""
+    if isinstance(given, FILES):
         with _converted(given if isinstance(given, File) else File(given), source) as lines:
             yield lines
     elif isinstance(given, Rows):
         with given.rewound_on_failure(), tempfile.TemporaryFile() as file:
-            file.writelines(_line(row, source) + b"\n" for row in given)
+            file.writelines(_line(row) + b"\n" for row in given)
             yield Table(file, given.has_revisions)
     else:
-        yield (_line(mention, source) for mention in given)
+        yield map(_line, given)
 
 
 @contextmanager
-def _converted(file: File, source: str | None) -> Iterator[Iterable[bytes]]:
+def _converted(file: File, source: Source | None) -> Iterator[Iterable[bytes]]:
     options = [f"--map={key}={v if isinstance(v, str) else '+'.join(v)}" for key, v in file.columns.items()]
     options += [f"--ignore={column}" for column in file.ignore]
-    options += [f"--{name}={value}" for name, value in (("type", file.type), ("source", source)) if value]
+    options += [f"--type={file.type}"] if file.type else []
+    options += source.options() if source else []
     with tempfile.TemporaryDirectory() as folder:
         path, out = os.path.abspath(file.path), Path(folder, "rows.ndjson")
         done = jar.run("ConvertCommand", [path, "--out", str(out), *options, *file.options])
@@ -103,17 +121,12 @@ def _converted(file: File, source: str | None) -> Iterator[Iterable[bytes]]:
             yield iter(table) if kind == "lines" else table
 
 
-def _line(mention: Mention | Mapping[str, Any], source: str | None) -> bytes:
-    given = vars(mention) if isinstance(mention, Mention) else mention
+def _line(mention: Mention | Mapping[str, Any]) -> bytes:
+    given = as_sent(mention) if isinstance(mention, Mention) else mention
     fields = {name: None if isinstance(v, float) and v != v else v for name, v in given.items()}
     attrs = fields.get("attrs")
     if isinstance(attrs, Mapping):
         fields["attrs"] = {key: _attribute(value) for key, value in attrs.items()}
-    if source is not None and "mentions" in fields and "name" not in map(str.lower, map(str, fields)):
-        raise ValueError("With a source, give a filing's mentions one by one, or give a file of filings.")
-    # A missing id stays so, and the service refuses it.
-    if source is not None and (id := cells.text(fields.get("id"), in_id=True)):
-        fields["id"] = f"{source}:{id}"
     return json.dumps(fields, ensure_ascii=False, default=_as_json).encode(errors="backslashreplace")
 
 

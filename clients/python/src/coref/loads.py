@@ -15,7 +15,7 @@ _SAMPLE_BYTES = 2 << 20
 _NAMES_OTHERS = 409
 
 
-def sample_of(lines: Iterable[bytes]) -> list[bytes]:
+def samples_of(lines: Iterable[bytes]) -> list[list[bytes]]:
     """As TableSample for the commands. Raises `ValueError` if different rows have one id and revision."""
     bodies: dict[tuple[str, int], int] = {}
     first: list[Json] = []
@@ -36,8 +36,15 @@ def sample_of(lines: Iterable[bytes]) -> list[bytes]:
             (first if index < _HALF_SAMPLE else others).append(row)
         elif (place := chance.randrange(index + 1 - _HALF_SAMPLE)) < _HALF_SAMPLE:
             others[place] = row
+    both = _within_limit(row for pair in zip_longest(first, others) for row in pair if row)
+    # In a long table the first rows must not outvote all the rest.
+    rest = _within_limit(others) if len(bodies) > 2 * _HALF_SAMPLE else []
+    return [sample for sample in (both, rest) if sample]
+
+
+def _within_limit(rows: Iterable[Json]) -> list[bytes]:
     sample, size = [], 0
-    for row in (row for pair in zip_longest(first, others) for row in pair if row):
+    for row in rows:
         line = json.dumps(row, ensure_ascii=False).encode(errors="backslashreplace")
         if size + len(line) < _SAMPLE_BYTES:
             sample.append(line)
@@ -45,10 +52,19 @@ def sample_of(lines: Iterable[bytes]) -> list[bytes]:
     return sample
 
 
-def begin(transport: Transport, sample: Sequence[bytes]) -> int:
-    """The number of a new load. Raises `Refused` if the sample's ids mostly name other people already."""
+def draw_number(transport: Transport) -> int:
+    return int(_post(transport, [], {})["load"])
+
+
+def check(transport: Transport, samples: Iterable[Sequence[bytes]], source: Json) -> None:
+    """Raises `Refused` if a sample's ids mostly name other people already."""
+    if erased := max(_post(transport, sample, source)["erased"] for sample in samples):
+        logging.getLogger("coref").warning("At least %d rows have erased ids, and stay erased", erased)
+
+
+def _post(transport: Transport, sample: Sequence[bytes], source: Json) -> Json:
     try:
-        answer = transport.send("POST", "/v1/loads", body=b"\n".join(sample)).confirm("load")
+        return transport.send("POST", "/v1/loads", source, b"\n".join(sample) + b"\n").confirm("load")
     except BadInput as refusal:
         # The service counts the lines of the sample, which the caller does not know.
         error = refusal.problem["errors"][0]
@@ -59,6 +75,3 @@ def begin(transport: Transport, sample: Sequence[bytes]) -> int:
             raise
         advice = "Pass a new `source` to keep both, or `shared_ids=True` if these rows are to replace those."
         raise Refused(f"{refusal}. {advice} Nothing was stored.", refusal.status, refusal.problem) from None
-    if answer["erased"]:
-        logging.getLogger("coref").warning("At least %d rows have erased ids, and stay erased", answer["erased"])
-    return int(answer["load"])

@@ -56,10 +56,6 @@ class Transport:
         self._tls = tls
         self._turn = random.randrange(len(urls))
 
-    def only_at(self, url: str) -> "Transport":
-        """Asks this node alone, and does not wait for it."""
-        return Transport([url], self._token, 0, self._tls)
-
     def send(self, method: str, path: str, query: Mapping[str, object] = {}, body: bytes | None = None) -> Answer:
         """Waits out a 429 for as long as it takes, and a 5xx or no answer for `retry_for` seconds."""
         given = {name: value for name, value in query.items() if value is not None}

@@ -23,10 +23,11 @@ import java.util.function.Consumer;
  */
 public final class CorefClient {
 
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
   /** Who acknowledged a request: the URL, and which run of the gateway behind it. */
   public record AcknowledgingGateway(URI url, String gateway) {}
+
+  /** {@code receipt} is null unless the request asked for one. */
+  record Acknowledgement(AcknowledgingGateway from, String receipt) {}
 
   /**
    * @param erased how many of the sample's ids are erased
@@ -94,46 +95,35 @@ public final class CorefClient {
     return get("/v1/snapshots/latest", "epoch");
   }
 
-  /** Waits until what any gateway has acknowledged so far can be read. */
-  public void awaitBacklog(EpochFailureMonitor failures) throws IOException, InterruptedException {
-    long certain = latest().path("epoch").asLong() + 2;
-    while (hasBacklog() && latest().path("epoch").asLong() < certain) {
-      failures.check();
-      Thread.sleep(POLL_INTERVAL.toMillis());
-    }
-  }
-
-  private boolean hasBacklog() throws IOException, InterruptedException {
-    return get("/v1/backlog?all=true", "waiting").path("waiting").asLong() > 0;
-  }
-
   /** Fails with a 409 if the sample's ids mostly name other people already. */
-  public Load beginLoad(TableSample sample) throws IOException, InterruptedException {
-    JsonNode answer = post("/v1/loads", sample.body());
+  public Load beginLoad(byte[] sample) throws IOException, InterruptedException {
+    JsonNode answer = post("/v1/loads", sample);
     return new Load(confirm(answer, "load").asLong(), answer.path("erased").asLong());
   }
 
   /** Returns once these lines of NDJSON are acknowledged. */
   public AcknowledgingGateway ingest(byte[] lines) throws IOException, InterruptedException {
-    return ingest(lines, 0);
+    return ingest(lines, List.of()).from();
   }
 
-  /** The same for the rows of a load, or of none (0). */
-  public AcknowledgingGateway ingest(byte[] lines, long load)
+  /** The same with parameters, each as NAME=VALUE. */
+  Acknowledgement ingest(byte[] lines, List<String> parameters)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .header("Content-Type", "application/x-ndjson")
             .POST(BodyPublishers.ofByteArray(lines));
-    String path = load == 0 ? "/v1/mentions" : "/v1/mentions?load=" + load;
+    String path = "/v1/mentions" + (parameters.isEmpty() ? "" : "?") + String.join("&", parameters);
     HttpResponse<byte[]> response = sender.send(path, request, ResponseReceiver.inMemory());
     String url = response.uri().toString();
     URI gateway = URI.create(url.substring(0, url.length() - path.length()));
-    if (!ClientJson.parse(response.body()).has("acknowledged")) {
+    JsonNode answer = ClientJson.parse(response.body());
+    if (!answer.has("acknowledged")) {
       throw new ErrorResponseException(gateway, response.statusCode(), MissingNode.getInstance());
     }
-    return new AcknowledgingGateway(
-        gateway, response.headers().firstValue("Coref-Gateway").orElse(""));
+    String run = response.headers().firstValue("Coref-Gateway").orElse("");
+    return new Acknowledgement(
+        new AcknowledgingGateway(gateway, run), answer.path("receipt").textValue());
   }
 
   /** Returns once the mention's erasure is acknowledged. */

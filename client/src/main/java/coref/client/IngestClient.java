@@ -13,20 +13,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.zip.ZipException;
 
 /** Sends files of mentions, and can then wait until a settled snapshot holds them. */
 public final class IngestClient {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
-  /** How long a settled system may stand still before it is asked for another epoch. */
-  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
-
   /** So few lines are checked at a time that their mentions seldom outlive a collection. */
   private static final int CHECKED_BYTES = 128 << 10;
 
@@ -69,31 +66,19 @@ public final class IngestClient {
     void accept(IngestBatch batch, List<Mention> mentions) throws IOException, InterruptedException;
   }
 
-  private enum Coverage {
-    HELD,
-    WAITING,
-    UNKNOWN
-  }
-
-  /** An acknowledged line, which changes nothing if it is sent again. */
-  private record Repeat(byte[] line, long load) {}
-
   private final CorefClient client;
   private final int parallel;
   private final int requestBytes;
   private final AtomicLong acknowledged = new AtomicLong();
-  private final Set<AcknowledgingGateway> acknowledgers = ConcurrentHashMap.newKeySet();
 
   /** Those that {@link #isWaitingAt} has to ask. A silent one is to hold it up only once. */
   private final Set<AcknowledgingGateway> perhapsWaiting = ConcurrentHashMap.newKeySet();
 
-  private volatile Repeat repeat;
+  /** If the service has lost nothing since it gave this one, it has lost no later request. */
+  private final AtomicReference<String> firstReceipt = new AtomicReference<>();
 
-  /** The number of the one load that all of this client's tables make, once it has begun. */
-  private long load;
-
-  /** The epoch of the last salvage before anything was sent, or 0. */
-  private volatile long salvagedBefore;
+  private TableLoad load;
+  private Receipts receipts;
 
   /** Keeps this many requests under way. */
   public IngestClient(CorefClient client, int parallel) {
@@ -105,6 +90,16 @@ public final class IngestClient {
     this.requestBytes = IngestBatch.bytesAmong(clients);
     this.client = client;
     this.parallel = parallel;
+  }
+
+  /** Names the load of the tables without revisions. Call it before any is sent. */
+  public void sendTablesAs(TableLoad tables) {
+    load = tables;
+  }
+
+  /** Asks for a receipt for every request. Call it before any is sent. */
+  public void keepReceiptsIn(Receipts kept) {
+    receipts = kept;
   }
 
   /** Throws {@link BadInputException} for a bad line. */
@@ -138,10 +133,17 @@ public final class IngestClient {
   }
 
   void send(BatchSource batches) throws IOException, InterruptedException {
-    if (repeat == null) {
-      salvagedBefore = lastSalvage();
-    }
+    long before = acknowledged.get();
     forEachBatch(batches, parallel, this::sendBatch);
+    if (acknowledged.get() > before) {
+      requireNotLost();
+    }
+  }
+
+  private void requireNotLost() throws IOException, InterruptedException {
+    if (firstReceipt.get() != null) {
+      Receipts.requireNotLost(firstReceipt.get(), client);
+    }
   }
 
   /** How many mentions have been acknowledged so far. Any thread may ask. */
@@ -206,19 +208,21 @@ public final class IngestClient {
     };
   }
 
-  private synchronized long load() throws IOException, InterruptedException {
-    if (load == 0) {
-      load = client.beginLoad(new TableSample()).number();
-    }
-    return load;
-  }
-
   private void sendBatch(IngestBatch batch) throws IOException, InterruptedException {
-    long number = batch.isReplacing() ? load() : 0;
+    List<String> parameters = new ArrayList<>();
+    if (batch.isReplacing()) {
+      parameters.add(load.parameters());
+    }
+    if (receipts != null || firstReceipt.get() == null) {
+      parameters.add("receipt=true");
+    }
     try {
-      AcknowledgingGateway acknowledger = client.ingest(batch.body(), number);
-      acknowledgers.add(acknowledger);
-      perhapsWaiting.add(acknowledger);
+      CorefClient.Acknowledgement answer = client.ingest(batch.body(), parameters);
+      perhapsWaiting.add(answer.from());
+      firstReceipt.compareAndSet(null, answer.receipt());
+      if (receipts != null) {
+        receipts.add(answer.receipt());
+      }
     } catch (ErrorResponseException e) {
       JsonNode error = e.problem().path("errors").path(0);
       if (error.isMissingNode()) {
@@ -226,7 +230,6 @@ public final class IngestClient {
       }
       throw batch.badLine(error.path("line").asInt() - 1, error.path("detail").asText());
     }
-    repeat = new Repeat(batch.lines().get(0), number);
     acknowledged.addAndGet(batch.lines().size());
   }
 
@@ -238,57 +241,21 @@ public final class IngestClient {
     return awaitSettled(new EpochFailureMonitor(client, Duration.ofMinutes(10)));
   }
 
-  /**
-   * Returns a settled snapshot that holds all that was sent.
-   *
-   * <p>Counting mentions would not tell, given repeats and other writers. Two epochs from now they
-   * are certainly held, but an idle system publishes no more, so the gateways that acknowledged
-   * them are asked as well. If one of those is gone, a repeated mention brings on another epoch.
-   */
+  /** Returns a settled snapshot that holds all that was sent, by an earlier run too. */
   public JsonNode awaitSettled(EpochFailureMonitor failures)
       throws IOException, InterruptedException {
-    JsonNode snapshot = client.latest();
-    long certain = epoch(snapshot) + 2;
-    long prompted = -1;
-    long seenAt = System.nanoTime();
-    while (true) {
-      long epoch = epoch(snapshot);
-      if (snapshot.path("settled").asBoolean()) {
-        Coverage coverage = epoch >= certain ? Coverage.HELD : coverage(epoch);
-        if (coverage == Coverage.HELD) {
-          requireNoSalvage();
-          return snapshot;
-        }
-        boolean still = System.nanoTime() - seenAt > STALL_TIMEOUT.toNanos();
-        if (prompted != epoch && (coverage == Coverage.UNKNOWN || still)) {
-          client.ingest(repeat.line(), repeat.load());
-          prompted = epoch;
-        }
-      }
-      failures.check();
-      Thread.sleep(POLL_INTERVAL.toMillis());
-      snapshot = client.latest();
-      seenAt = epoch(snapshot) == epoch ? seenAt : System.nanoTime();
-    }
+    JsonNode snapshot = Barrier.awaitSettled(client, failures);
+    requireNotLost();
+    return snapshot;
   }
 
-  private long lastSalvage() throws IOException, InterruptedException {
-    return epoch(client.get("/v1/salvage", "lost").path("lost").path("last_salvage"));
-  }
-
-  private void requireNoSalvage() throws IOException, InterruptedException {
-    long salvaged = lastSalvage();
-    if (repeat != null && salvaged != salvagedBefore) {
-      throw new IOException(
-          "The salvage at epoch %d may have given up mentions that were acknowledged. Send them again."
-              .formatted(salvaged));
-    }
-  }
-
-  /** Whether a gateway that has acknowledged mentions has some that this epoch lacks. */
+  /**
+   * Whether a gateway that has acknowledged mentions has some that this epoch lacks. It only paces
+   * a base.
+   */
   boolean isWaitingAt(long epoch) throws InterruptedException {
     for (AcknowledgingGateway acknowledger : perhapsWaiting) {
-      if (coverage(acknowledger, epoch) == Coverage.WAITING) {
+      if (isWaitingAt(epoch, acknowledger)) {
         return true;
       }
       perhapsWaiting.remove(acknowledger);
@@ -296,33 +263,14 @@ public final class IngestClient {
     return false;
   }
 
-  private Coverage coverage(long epoch) throws InterruptedException {
-    for (AcknowledgingGateway acknowledger : acknowledgers) {
-      Coverage own = coverage(acknowledger, epoch);
-      if (own != Coverage.HELD) {
-        return own;
-      }
-    }
-    return Coverage.HELD;
-  }
-
-  private Coverage coverage(AcknowledgingGateway acknowledger, long epoch)
+  private boolean isWaitingAt(long epoch, AcknowledgingGateway acknowledger)
       throws InterruptedException {
-    JsonNode backlog;
     try {
-      backlog = client.pinnedTo(acknowledger.url()).get("/v1/backlog");
+      JsonNode backlog = client.pinnedTo(acknowledger.url()).get("/v1/backlog");
+      return backlog.path("gateway").asText().equals(acknowledger.gateway())
+          && (backlog.path("epoch").asLong() != epoch || backlog.path("waiting").asLong() > 0);
     } catch (IOException gone) {
-      return Coverage.UNKNOWN;
+      return false;
     }
-    if (!backlog.path("gateway").asText().equals(acknowledger.gateway())) {
-      return Coverage.UNKNOWN;
-    }
-    return epoch(backlog) != epoch || backlog.path("waiting").asLong() > 0
-        ? Coverage.WAITING
-        : Coverage.HELD;
-  }
-
-  private static long epoch(JsonNode answer) {
-    return answer.path("epoch").asLong();
   }
 }

@@ -40,8 +40,18 @@ public final class TableSample {
             row.id(), null, row.type(), row.name(), row.attrs(), null, row.revision(), Map.of()));
   }
 
-  /** As NDJSON. Of wide rows there are fewer, taken from both halves in turn. */
-  byte[] body() {
+  /**
+   * The samples to have checked, as NDJSON. In a long table the first rows must not outvote all the
+   * rest, so that is checked by itself as well.
+   */
+  public List<byte[]> bodies() {
+    ByteArrayOutputStream ofRest = new ByteArrayOutputStream();
+    others.forEach(line -> append(line, ofRest));
+    return rest > HALF ? List.of(bothHalves(), ofRest.toByteArray()) : List.of(bothHalves());
+  }
+
+  /** Of wide rows there are fewer, taken from both halves in turn. */
+  private byte[] bothHalves() {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     for (int i = 0; i < first.size(); i++) {
       append(first.get(i), body);

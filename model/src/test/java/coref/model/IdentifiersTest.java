@@ -187,7 +187,7 @@ class IdentifiersTest {
 
   private static Mention fed(String feed, String name, String number, String address, int row) {
     Map<String, String> attrs = Map.of("identifier", number, "address", address);
-    return new Mention(name + row, null, Mention.Type.COMPANY, name, attrs, null).inSource(feed);
+    return new Mention(feed + ":" + name + row, null, Mention.Type.COMPANY, name, attrs, null);
   }
 
   /** With the same keys in each feed. The function gives the feed of a company's filing. */

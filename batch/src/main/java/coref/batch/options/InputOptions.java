@@ -16,6 +16,7 @@ import coref.inference.batch.InputFile;
 import coref.inference.stages.admission.MentionInput;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
+import coref.model.mentions.Source;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -77,8 +78,17 @@ public final class InputOptions implements Serializable {
       names = "--source",
       paramLabel = "NAME",
       description =
-          "Where the files come from. Ids become NAME:ID, and so differ from those of other sources.")
+          "Where the files come from. The ids of mentions and of filings become NAME:ID, and so differ from those of other sources.")
   String source;
+
+  // Links the mentions that several sources have of one filing. Off, since two registers that both
+  // number their filings from 1 would link strangers. Turn it on if the sources use one numbering
+  // of
+  // filings. See journal/bugs/tables/filings-of-two-sources-merge.md.
+  @Option(
+      names = "--shared-docs",
+      description = "With --source or --id-prefix, leaves the ids of filings as they are.")
+  boolean sharedDocs;
 
   // Lets tables repeat or revise each other, and saves one reading of them (not measured). Off,
   // since ids that overlap by mistake would become conflicts. Turn it on if all tables use one
@@ -86,7 +96,7 @@ public final class InputOptions implements Serializable {
   @Option(
       names = "--shared-ids",
       description =
-          "Vouches that an id means the same mention everywhere, and skips the checks of that.")
+          "Vouches that an id means the same mention everywhere: skips the checks of that, and lets a row replace one that names somebody else.")
   boolean sharedIds;
 
   // Gets the good rows of a flawed table in. Off, since no row may be left out unasked. Turn it on
@@ -162,7 +172,15 @@ public final class InputOptions implements Serializable {
     if (source != null && source.isBlank()) {
       throw new BadInputException("--source is empty; give a name, such as crm.");
     }
-    if (source != null && numbered && files.size() > 1) {
+    if (sharedDocs && source == null && !prefixed) {
+      throw new BadInputException("--shared-docs needs --source or --id-prefix; leave it out.");
+    }
+    requireOwnNumbering(files.size());
+  }
+
+  /** Refuses to give the same ids to the rows of so many files, which clients may divide. */
+  public void requireOwnNumbering(int files) {
+    if (source != null && numbered && files > 1) {
       throw new BadInputException("With --number-rows, --source names one table.");
     }
   }
@@ -319,7 +337,7 @@ public final class InputOptions implements Serializable {
 
   /** A mention of NDJSON, with the id that it has in the source. */
   public Mention inSource(Mention mention) {
-    return source == null ? mention : mention.inSource(source);
+    return source == null ? mention : new Source(source, sharedDocs).qualify(mention);
   }
 
   /** Gives each row of a table. */
@@ -351,7 +369,13 @@ public final class InputOptions implements Serializable {
   private TableSource table(InputFile file, Function<ColumnNames, ColumnMapping> columnMapping) {
     TableSyntax syntax =
         new TableSyntax(formatOf(file).orElseThrow(), encoding(file), quotes, sheetOf.last(file));
-    return new TableSource(file, source == null ? file.shortName() : source, syntax, columnMapping);
+    return new TableSource(
+        file,
+        new Source(
+            source == null ? file.shortName() : source,
+            sharedDocs || (source == null && !prefixed)),
+        syntax,
+        columnMapping);
   }
 
   private Charset encoding(InputFile file) {

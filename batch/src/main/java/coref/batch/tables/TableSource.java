@@ -5,6 +5,7 @@ import coref.batch.formats.PartitionedTable;
 import coref.batch.formats.TableSyntax;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
+import coref.model.mentions.Source;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +19,13 @@ import java.util.function.Function;
  */
 public record TableSource(
     InputFile file,
-    String idPrefix,
+    Source idPrefix,
     TableSyntax syntax,
     Function<ColumnNames, ColumnMapping> mapping) {
 
   public static TableSource of(InputFile file, TableSyntax syntax, ColumnMapping mapping) {
-    return new TableSource(file, file.shortName(), syntax, header -> mapping);
+    return new TableSource(
+        file, new Source(file.shortName(), /* sharesDocs= */ true), syntax, header -> mapping);
   }
 
   /** Reads no more than is needed to tell its columns. */

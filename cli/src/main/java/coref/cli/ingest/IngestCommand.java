@@ -9,12 +9,14 @@ import coref.batch.tables.NamedFile;
 import coref.cli.client.StatusCommand;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
+import coref.client.Barrier;
 import coref.client.BaseClient;
 import coref.client.CorefClient;
 import coref.client.EpochFailureMonitor;
 import coref.client.IngestClient;
 import coref.client.NumberedRowsCheck;
-import coref.client.backup.ListedConflicts;
+import coref.client.Receipts;
+import coref.client.TableLoad;
 import coref.feeds.kafka.TopicReader;
 import coref.feeds.s3.S3Store;
 import coref.inference.batch.InputFile;
@@ -52,6 +54,7 @@ public final class IngestCommand implements Callable<Integer> {
   private static final long MIN_BASE_BYTES = 64 << 20;
 
   private static final Set<String> FILE_OPTIONS = Set.of("--base", "--part", "--no-check");
+  private static final Set<String> SOURCE_OPTIONS = Set.of("--source", "--shared-docs");
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
@@ -131,30 +134,43 @@ public final class IngestCommand implements Callable<Integer> {
     int requests = parallel == null ? Math.max(4, 2 * service.urls.size() / parts()) : parallel;
     OptionChecks.check("--parallel", requests, 1, 4096);
     requireFittingOptions();
+    CorefClient client = service.client(TIMEOUT);
+    IngestClient ingestClient = new IngestClient(client, requests, parts());
+    try (TableLoad load = readsTopic() ? null : TableLoad.begin(client, input.sharesIds());
+        Receipts receipts = await ? new Receipts() : null) {
+      ingestClient.sendTablesAs(load);
+      ingestClient.keepReceiptsIn(receipts);
+      ingest(client, ingestClient);
+      if (await) {
+        receipts.requireAllResolved(client);
+      }
+    }
+    return 0;
+  }
+
+  private void ingest(CorefClient client, IngestClient ingestClient)
+      throws IOException, InterruptedException {
     if (!readsTopic()) {
       listFiles();
     }
-    CorefClient client = service.client(TIMEOUT);
-    IngestClient ingestClient = new IngestClient(client, requests, parts());
     PrintWriter out = spec.commandLine().getOut();
     try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
-      long conflicts;
       try (RejectsFile opened = openRejects()) {
         rejects = opened;
-        conflicts =
-            readsTopic()
-                ? sendTopic(client, ingestClient, progress)
-                : sendFiles(client, ingestClient, progress);
+        if (readsTopic()) {
+          sendTopic(client, ingestClient, progress);
+        } else {
+          sendFiles(client, ingestClient, progress);
+        }
       }
       out.println(ingestClient.acknowledged() + " mentions acknowledged.");
       if (rejects != null) {
         out.println(rejects.count() + " bad lines are in " + rejectsPath + ".");
       }
       if (await) {
-        awaitSettled(client, ingestClient, progress, conflicts);
+        awaitSettled(client, ingestClient, progress);
       }
     }
-    return 0;
   }
 
   private boolean readsTopic() {
@@ -169,7 +185,8 @@ public final class IngestCommand implements Callable<Integer> {
     for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
       String name = option.longestName();
       boolean forFiles =
-          FILE_OPTIONS.contains(name) || (isOptionOf("input", name) && !name.equals("--source"));
+          FILE_OPTIONS.contains(name)
+              || (isOptionOf("input", name) && !SOURCE_OPTIONS.contains(name));
       if (readsTopic() ? forFiles : isOptionOf("kafka", name)) {
         throw new BadInputException(
             "%s is not for %s; leave it out.".formatted(name, readsTopic() ? "a topic" : "files"));
@@ -200,6 +217,7 @@ public final class IngestCommand implements Callable<Integer> {
           .getErr()
           .printf("Part %d has %d of the %d files.%n", part.index, files.size(), all.size());
     }
+    input.requireOwnNumbering(all.size());
     if (!files.isEmpty()) {
       input.check(files);
     }
@@ -219,27 +237,22 @@ public final class IngestCommand implements Callable<Integer> {
     return RejectsFile.open(rejectsPath);
   }
 
-  /** Returns {@link #conflicts} as it was before the first mention was sent. */
-  private long sendFiles(CorefClient client, IngestClient ingestClient, ProgressReporter progress)
+  private void sendFiles(CorefClient client, IngestClient ingestClient, ProgressReporter progress)
       throws IOException, InterruptedException {
     try (BaseClient baseClient = baseClient(client, ingestClient)) {
       if (baseClient != null || checksLinesFirst() || checksIds()) {
         progress.setActivity("checking the files");
         check(client, ingestClient, baseClient, progress);
       }
-      long conflicts = conflicts(client);
       progress.setActivity(
           () -> ingestClient.acknowledged() == 0 ? baseStep : progressOf(ingestClient));
       send(client, ingestClient, baseClient);
-      return conflicts;
     }
   }
 
-  /** The same for a topic. */
-  private long sendTopic(CorefClient client, IngestClient ingestClient, ProgressReporter progress)
+  private void sendTopic(CorefClient client, IngestClient ingestClient, ProgressReporter progress)
       throws IOException, InterruptedException {
     kafka.untilEnd |= await;
-    long conflicts = conflicts(client);
     progress.setActivity("connecting to Kafka");
     try (TopicReader topic = kafka.open(names.get(0), service.retryTimeout(TIMEOUT))) {
       progress.setActivity(() -> progressOf(ingestClient));
@@ -250,11 +263,6 @@ public final class IngestCommand implements Callable<Integer> {
           ingestClient,
           lag -> position = ", " + lag + " records behind");
     }
-    return conflicts;
-  }
-
-  private long conflicts(CorefClient client) throws IOException, InterruptedException {
-    return await ? client.latest().path("conflicts").asLong() : 0;
   }
 
   private String progressOf(IngestClient ingestClient) {
@@ -265,10 +273,7 @@ public final class IngestCommand implements Callable<Integer> {
   }
 
   private void awaitSettled(
-      CorefClient client,
-      IngestClient ingestClient,
-      ProgressReporter progress,
-      long conflictsBefore)
+      CorefClient client, IngestClient ingestClient, ProgressReporter progress)
       throws IOException, InterruptedException {
     EpochFailureMonitor failures =
         new EpochFailureMonitor(client, Duration.ofSeconds(failureTimeout));
@@ -278,13 +283,6 @@ public final class IngestCommand implements Callable<Integer> {
                 failures.failure(), "waiting for a settled snapshot that holds them"));
     JsonNode settled = ingestClient.awaitSettled(failures);
     spec.commandLine().getOut().println(StatusCommand.describe(settled));
-    long conflicts = settled.path("conflicts").asLong() - conflictsBefore;
-    if (conflicts > 0 && mayBeOurs(client)) {
-      throw new IOException(
-          ("%d more mentions are left out, since a different one has the same id and revision;"
-                  + " /v1/conflicts lists them. Send corrections with a higher \"revision\", and other people with --source.")
-              .formatted(conflicts));
-    }
   }
 
   /** With --rejects no line can stop the others, so each is checked as it is sent. */
@@ -351,7 +349,8 @@ public final class IngestCommand implements Callable<Integer> {
         ids.requireDistinct();
         progress.setActivity(
             "waiting to compare the ids with all that was sent before (--shared-ids skips this)");
-        client.awaitBacklog(new EpochFailureMonitor(client, Duration.ofSeconds(failureTimeout)));
+        Barrier.awaitHeld(
+            client, new EpochFailureMonitor(client, Duration.ofSeconds(failureTimeout)));
         progress.setActivity("comparing the ids with those of the service");
         if (input.numbersRows()) {
           requireNewNames(client);
@@ -361,13 +360,6 @@ public final class IngestCommand implements Callable<Integer> {
     } catch (BadInputException e) {
       throw new BadInputException(e.getMessage() + ". Nothing was stored.");
     }
-  }
-
-  /** Other clients cause conflicts too. A topic, or an uncopied pipe, cannot be read again. */
-  private boolean mayBeOurs(CorefClient client) throws IOException, InterruptedException {
-    return readsTopic()
-        || files.stream().anyMatch(file -> file.size() == InputFile.UNKNOWN_SIZE)
-        || ListedConflicts.mayConcern(files, silentLines(client), client);
   }
 
   private boolean checksIds() {

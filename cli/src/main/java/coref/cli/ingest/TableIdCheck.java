@@ -63,7 +63,10 @@ final class TableIdCheck {
       throws IOException, InterruptedException {
     for (InputFile table : tables) {
       try {
-        long erased = client.beginLoad(sampleOf(table)).erased();
+        long erased = 0;
+        for (byte[] sample : sampleOf(table).bodies()) {
+          erased = Math.max(erased, client.beginLoad(sample).erased());
+        }
         if (erased > 0) {
           notes.accept(
               "%s: at least %d of its rows have erased ids, and stay erased"

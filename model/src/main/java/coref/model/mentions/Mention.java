@@ -17,6 +17,8 @@ import java.util.Map;
  *     kept and given back. {@code MentionAttributes} says which of them are evidence
  * @param load the number of the last load of a table that had this row, or 0. It orders the bodies
  *     of one revision within one service, and is in no JSON
+ * @param guarded whether that load may not replace a body that names another party. In no JSON
+ *     either
  */
 public record Mention(
     String id,
@@ -27,7 +29,8 @@ public record Mention(
     String context,
     long revision,
     Map<String, String> extra,
-    long load) {
+    long load,
+    boolean guarded) {
 
   /** The field of {@link #extra} that holds the date of the filing. It is no evidence. */
   public static final String DATE = "date";
@@ -61,7 +64,7 @@ public record Mention(
       String context,
       long revision,
       Map<String, String> extra) {
-    this(id, doc, type, name, attrs, context, revision, extra, 0);
+    this(id, doc, type, name, attrs, context, revision, extra, 0, false);
   }
 
   /** A first revision with no unknown fields. */
@@ -86,19 +89,23 @@ public record Mention(
     return new Mention(id, null, Type.PERSON, "", Map.of(), null);
   }
 
+  /** As a row of a load that replaces whatever its ids named; or with 0, of no load. */
   public Mention inLoad(long number) {
-    return number == load
+    return inLoad(number, /* isGuarded= */ false);
+  }
+
+  public Mention inLoad(long number, boolean isGuarded) {
+    return number == load && isGuarded == guarded
         ? this
-        : new Mention(id, doc, type, name, attrs, context, revision, extra, number);
+        : new Mention(id, doc, type, name, attrs, context, revision, extra, number, isGuarded);
   }
 
-  /** The same with the id {@code SOURCE:id}, which keeps it apart from those of other sources. */
-  public Mention inSource(String source) {
-    String prefixed = MentionJson.checkId(source + ":" + id);
-    return new Mention(prefixed, doc, type, name, attrs, context, revision, extra, load);
+  public Mention withIds(String otherId, String otherDoc) {
+    return new Mention(
+        otherId, otherDoc, type, name, attrs, context, revision, extra, load, guarded);
   }
 
-  /** What its id has before a colon, as {@link #inSource} puts it there. Or else "". */
+  /** What its id has before a colon, as a {@link Source} puts it there. Or else "". */
   public String feed() {
     int colon = id.indexOf(':');
     return colon < 0 || colon > MAX_FEED_LENGTH ? "" : id.substring(0, colon);
@@ -122,7 +129,7 @@ public record Mention(
   /** Writes the binary form, which is the same for equal mentions. The id comes first. */
   public void writeTo(ByteWriter out) {
     int optional = (doc == null ? 0 : 2) | (context == null ? 0 : 4) | (load == 0 ? 0 : 8);
-    out.string(id).varint(type.ordinal() | optional);
+    out.string(id).varint(type.ordinal() | optional | (guarded ? 16 : 0));
     out.signed(revision).string(name);
     if (doc != null) {
       out.string(doc);
@@ -148,7 +155,8 @@ public record Mention(
     Type type = (flags & 1) == 0 ? Type.PERSON : Type.COMPANY;
     Map<String, String> extra = Attributes.readFrom(in);
     long load = (flags & 8) == 0 ? 0 : in.varint();
-    return new Mention(id, doc, type, name, attrs, context, revision, extra, load);
+    return new Mention(
+        id, doc, type, name, attrs, context, revision, extra, load, (flags & 16) != 0);
   }
 
   /** The type in the binary form, without decoding the rest. */

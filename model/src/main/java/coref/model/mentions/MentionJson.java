@@ -133,7 +133,12 @@ public final class MentionJson {
         case "name" -> name = string(json, field);
         case "context" -> context = string(json, field);
         case "revision" -> revision = revision(json);
-        case "attrs" -> attrs = attrs(json);
+        case "attrs" -> {
+          attrs = attrs(json);
+          if (attrs.isEmpty()) {
+            extra.put(key, "{}"); // It is only layout, but a client may expect to get it back.
+          }
+        }
         default -> extra.put(unicode(field, "a field's name"), unicode(copy(json), field));
       }
     }
@@ -233,6 +238,7 @@ public final class MentionJson {
    */
   public static Mention withoutLayout(Mention mention) {
     Map<String, String> extra = new TreeMap<>(mention.extra());
+    extra.remove("attrs", "{}");
     extra.replaceAll(
         (field, value) -> {
           try (JsonParser json = parserAtStartOf(value)) {

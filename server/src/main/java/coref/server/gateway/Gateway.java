@@ -102,7 +102,7 @@ public final class Gateway implements AutoCloseable {
     audit = new AuditTrail(access, deployment::forwardLoggedRead);
     Tickets tickets = new Tickets(deployment, blocking);
     UserEndpoints userEndpoints = new UserEndpoints(users, uploads, tickets);
-    ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics);
+    ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics, audit);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     queries = new QueryEndpoints(deployment, epochs, metrics);
     decisions = new DecisionEndpoints(deployment, epochs, uploads, ingest, queries, audit);
@@ -158,6 +158,8 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/decisions", READ, decisions::list),
             Route.get("/v1/decisions/{id}", READ, decisions::get),
             Route.delete("/v1/decisions/{id}", DECIDE, decisions::revoke),
+            Route.get("/v1/barrier", ANY, ingest::barrier),
+            Route.post("/v1/receipts", INGEST, ingest::checkReceipts),
             Route.get("/v1/backlog", ANY, ingest::backlog),
             Route.get("/v1/snapshots/{epoch}", ANY, snapshots::describe),
             Route.get(

@@ -261,7 +261,8 @@ class BackupRestoreTest {
 
   private static void loadRow(BackupFixture service, String name) throws Exception {
     long load = service.client.post("/v1/loads", "").path("load").asLong();
-    service.client.ingest(GatewayFixture.mention("row", name).getBytes(UTF_8), load);
+    service.client.post(
+        "/v1/mentions?shared_ids=true&load=" + load, GatewayFixture.mention("row", name));
     service.settle();
   }
 

@@ -148,7 +148,7 @@ class ClientTest {
         file(GatewayFixture.mention("m", "Ada Lovelace").replace("}", ",\"revision\":1}")));
     FutureTask<JsonNode> waiting = new FutureTask<>(ingestClient::awaitSettled);
     new Thread(waiting).start();
-    GatewayFixture.await(() -> fixture.get("/metrics").response().body().contains("/v1/backlog"));
+    GatewayFixture.await(() -> fixture.get("/metrics").response().body().contains("/v1/barrier"));
     fixture.epochsHeld = false;
     assertThat(waiting.get(2, MINUTES).path("epoch").asLong()).isGreaterThan(before);
     assertThat(fixture.get("/v1/mentions/m").json().at("/mention/name").asText())

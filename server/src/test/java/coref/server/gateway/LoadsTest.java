@@ -2,21 +2,16 @@ package coref.server.gateway;
 
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.QueryEndpointsTest.problem;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.client.IngestClient.LineFormat;
-import coref.client.TableSample;
-import coref.client.backup.ListedConflicts;
+import coref.client.IngestClient;
 import coref.client.backup.RestoreClient;
-import coref.inference.batch.LocalFile;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
 import coref.store.export.ExportFile;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +55,7 @@ final class LoadsTest {
   @Test
   void aNumberThatWasNeverGivenIsRefused() throws Exception {
     try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
-      long load = fixture.client().beginLoad(new TableSample()).number();
+      long load = fixture.client().beginLoad(new byte[0]).number();
       fixture.restartGateway();
       String row = row("a", "Ann Lee", "York");
       for (String number : List.of("0", "-1", "x", "1000000")) {
@@ -136,23 +131,118 @@ final class LoadsTest {
   }
 
   @Test
-  void aConflictConcernsOnlyThoseWhoSentItsIdAndRevision() throws Exception {
-    try (GatewayFixture fixture =
-        new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT)) {
-      fixture.resolve(row("a", "Ann Lee", "York") + row("a", "Bo Day", "York"));
-      for (String id : List.of("a", "b")) {
-        Path file = Files.writeString(folder.resolve(id), row(id, "Ann Lee", "York"));
-        assertThat(
-                ListedConflicts.mayConcern(
-                    LocalFile.list(file), LineFormat.NDJSON, fixture.client()))
-            .isEqualTo(id.equals("a"));
+  void aReceiptTellsOfItsOwnConflictsOnlyAndAgainForARepeat() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      String winner = row("a", "Ann Lee", "York");
+      String loser = row("a", "Bo Day", "York");
+      fixture.resolve(loser);
+      String bystander = receipt(fixture, "", row("b", "Ann Lee", "York"));
+
+      assertThat(conflicts(fixture, receipt(fixture, "", winner))).as("it displaced one").isOne();
+      assertThat(conflicts(fixture, bystander)).isZero();
+      assertThat(conflicts(fixture, receipt(fixture, "", winner))).isZero();
+      assertThat(conflicts(fixture, receipt(fixture, "", loser))).isOne();
+      for (String bad : List.of("", "AAAA", "not a receipt")) {
+        problem(post(fixture, "/v1/receipts", bad, ADMIN), 400);
+      }
+      problem(fixture.get("/v1/barrier?barrier=AAAA"), 400);
+    }
+  }
+
+  @Test
+  void aLoadReplacesAStrangerOnlyWithSharedIds() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      load(fixture, row("a", "Bo Day", "York") + row("b", "Di Orr", "York"));
+      String rows = row("a", "Ann Lee", "Hull") + row("b", "Di Orr", "Hull");
+      for (boolean shared : List.of(false, false, true)) {
+        long load = fixture.client().beginLoad(new byte[0]).number();
+        String receipt = receipt(fixture, "&load=" + load + "&shared_ids=" + shared, rows);
+
+        assertThat(conflicts(fixture, receipt)).isEqualTo(shared ? 0 : 1);
+        assertThat(city(fixture, "a")).isEqualTo(shared ? "Hull" : "York");
+        assertThat(city(fixture, "b")).isEqualTo("Hull");
       }
     }
   }
 
+  @Test
+  void anotherServiceCallsBarriersAndReceiptsLost() throws Exception {
+    String receipt;
+    String barrier;
+    try (GatewayFixture old = new GatewayFixture(folder.resolve("old"), GatewayLimits.DEFAULT)) {
+      receipt = receipt(old, "", row("a", "Ann Lee", "York"));
+      barrier = old.client().get("/v1/barrier").path("barrier").asText();
+      assertThat(old.client().post("/v1/receipts", receipt).path("lost").asText())
+          .isEqualTo("false");
+    }
+    try (GatewayFixture next = new GatewayFixture(folder.resolve("new"), GatewayLimits.DEFAULT)) {
+      next.resolve(row("b", "Bo Day", "York"));
+      assertThat(next.client().post("/v1/receipts", receipt).path("lost").asBoolean()).isTrue();
+      assertThat(next.client().get("/v1/barrier?barrier=" + barrier).path("state").asText())
+          .isEqualTo("lost");
+    }
+  }
+
+  @Test
+  void aSourceQualifiesIdsAndFilingsHoweverTheyAreSent() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      String lines =
+          """
+          {"ID":1,"Type":"person","Name":"Ann Lee","Doc":"7"}
+          {"id":"2","type":"person","name":"Bo Day","doc":"NULL","attrs":{}}
+          {"id":"7","mentions":[{"type":"person","name":"Cy Fox"}]}
+          """;
+      fixture.client().post("/v1/mentions?source=crm", lines);
+      assertThat(conflicts(fixture, receipt(fixture, "&source=hr&shared_docs=true", lines)))
+          .isZero();
+      for (var doc :
+          Map.of("crm:1", "crm:7", "crm:7%231", "crm:7", "crm:2", "NULL", "hr:1", "7").entrySet()) {
+        assertThat(fixture.get("/v1/mentions/" + doc.getKey()).json().at("/mention/doc").asText())
+            .isEqualTo(doc.getValue());
+      }
+      assertThat(fixture.get("/v1/mentions/crm:2").json().at("/mention/attrs").isObject()).isTrue();
+      assertThat(
+              conflicts(
+                  fixture, receipt(fixture, "&source=crm", lines.replace(",\"attrs\":{}", ""))))
+          .isZero();
+    }
+  }
+
+  @Test
+  void aGuessByOneWhoMayNotReadIsInTheAuditTrail() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      fixture.resolve(row("a", "Ann Lee", "York"));
+      fixture.client().put("/v1/users/feed", Map.of("rights", List.of("ingest")));
+      String feed =
+          fixture.client().post("/v1/tokens", "{\"user\":\"feed\"}").path("token").asText();
+      for (String token : List.of(ADMIN, feed)) {
+        post(fixture, "/v1/loads", row("a", "Ann Lee", "Hull"), token);
+        post(fixture, "/v1/loads", row("unused", "Ann Lee", "Hull"), token);
+      }
+      assertThat(fixture.client().get("/v1/audit?action=compare_ids&about=a").path("entries"))
+          .hasSize(1);
+    }
+  }
+
+  private static String receipt(GatewayFixture fixture, String query, String rows)
+      throws Exception {
+    return post(fixture, "/v1/mentions?receipt=true" + query, rows, ADMIN)
+        .json()
+        .path("receipt")
+        .asText();
+  }
+
+  private static long conflicts(GatewayFixture fixture, String receipt) throws Exception {
+    new IngestClient(fixture.client(), 1).awaitSettled();
+    return post(fixture, "/v1/receipts?conflicts=true", receipt, ADMIN)
+        .json()
+        .get("conflicts")
+        .asLong();
+  }
+
   private static void load(GatewayFixture fixture, String rows) throws Exception {
-    long load = fixture.client().beginLoad(new TableSample()).number();
-    fixture.client().ingest(rows.getBytes(UTF_8), load);
+    long load = fixture.client().beginLoad(new byte[0]).number();
+    fixture.client().post("/v1/mentions?load=" + load, rows);
     fixture.resolve(row("other", "Cy Fox", "York"));
   }
 

@@ -4,8 +4,11 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.Source;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** One of the bodies that were sent under an id, with what ranks it among the others. */
 final class RankedBody {
@@ -13,11 +16,22 @@ final class RankedBody {
   static final Comparator<RankedBody> BY_VERSION =
       Comparator.comparingLong(RankedBody::revision).thenComparingLong(RankedBody::load);
 
-  static final Comparator<RankedBody> WINNER_FIRST =
+  private static final Comparator<RankedBody> WINNER_FIRST =
       Comparator.comparing(RankedBody::id)
           .thenComparing(BY_VERSION.reversed())
           .thenComparing(RankedBody::json, Arrays::compareUnsigned)
           .thenComparing(RankedBody::row, Arrays::compareUnsigned);
+
+  /**
+   * The order in which one pass takes the bodies of an id. Loads go as they began, so that each is
+   * compared with the row that it would replace, and then come the bodies of no load.
+   */
+  static final Comparator<RankedBody> ADMISSION_ORDER =
+      Comparator.comparing(RankedBody::id)
+          .thenComparing(Comparator.comparingLong(RankedBody::revision).reversed())
+          .thenComparing(body -> body.load() == 0)
+          .thenComparingLong(RankedBody::load)
+          .thenComparing(WINNER_FIRST);
 
   private final byte[] row;
   private final Mention mention;
@@ -62,14 +76,28 @@ final class RankedBody {
     return load() == 0 ? row : rowOf(mention.inLoad(0));
   }
 
-  /** The same bytes for all {@linkplain #repeats repeats}. */
-  byte[] canonicalRow() {
-    return rowOf(canonical);
+  /**
+   * The bytes by whose hash it may be filed. It is filed under the first from now on. The others
+   * are those of a filing without its source, and of a conflict in the record's format 4.
+   */
+  List<byte[]> contents() {
+    Stream<byte[]> laidOut =
+        mention.extra().equals(canonical.extra()) ? Stream.empty() : Stream.of(rowWithoutLoad());
+    return Stream.concat(Source.spellingsOf(canonical).stream().map(RankedBody::rowOf), laidOut)
+        .toList();
   }
 
-  /** Whether the two differ at most in their load and in the layout of their JSON. */
+  /**
+   * Whether the two differ at most in their load, in the layout of their JSON, and in whether the
+   * source's name stands in front of the filing.
+   */
   boolean repeats(RankedBody other) {
-    return canonical.equals(other.canonical);
+    return canonical.equals(other.canonical) || qualifies(other) || other.qualifies(this);
+  }
+
+  /** Whether this is the other one, with the source's name in front of its filing. */
+  boolean qualifies(RankedBody other) {
+    return Source.spellingsOf(canonical).indexOf(other.canonical) > 0;
   }
 
   boolean beats(RankedBody other) {

@@ -63,7 +63,6 @@ public record MatchEndpoint(
       ValidatedMentions.read(
           new ByteArrayInputStream(body),
           Long.MAX_VALUE,
-          null,
           row -> {
             if (rows.size() == MAX_ROWS) {
               throw new ProblemException(

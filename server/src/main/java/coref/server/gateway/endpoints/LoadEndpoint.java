@@ -10,18 +10,23 @@ import coref.model.mentions.Mention;
 import coref.query.SnapshotReader;
 import coref.query.results.MentionErasedException;
 import coref.server.BoundedThreadPool;
+import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
+import coref.server.gateway.http.Right;
+import coref.server.gateway.ingest.IdOverlap;
+import coref.server.gateway.ingest.RequestSource;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,39 +39,62 @@ final class LoadEndpoint implements AutoCloseable {
   private static final int MAX_SAMPLE_ROWS = 2000;
   private static final int MAX_SAMPLE_BYTES = 2 << 20;
   private static final int CONCURRENT_LOOKUPS = 64;
+  private static final int MAX_AUDITED_IDS = 20;
   private static final int TIMEOUT_SECONDS = 10;
 
   private final Deployment deployment;
   private final SnapshotSelector epochs;
   private final RequestBodyReceiver uploads;
+  private final AuditTrail audit;
   private final BoundedThreadPool samples = new BoundedThreadPool("samples", 2);
   private final BoundedThreadPool tickets = new BoundedThreadPool("load-tickets", 2);
 
   /** The highest ticket that this gateway has drawn. No load can have a number that is to come. */
   private final AtomicLong drawn = new AtomicLong();
 
-  LoadEndpoint(Deployment deployment, SnapshotSelector epochs, RequestBodyReceiver uploads) {
+  LoadEndpoint(
+      Deployment deployment,
+      SnapshotSelector epochs,
+      RequestBodyReceiver uploads,
+      AuditTrail audit) {
+    this.audit = audit;
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
   }
 
   CompletableFuture<ApiResponse> begin(ApiRequest request) {
-    String source = request.caller().source();
+    RequestSource source = RequestSource.of(request);
     return uploads
         .receiveSmall(request, MAX_SAMPLE_BYTES)
-        .thenCompose(body -> epochs.readLatest(snapshot -> begin(body, source, snapshot)));
+        .thenCompose(body -> epochs.readLatest(snapshot -> begin(request, body, source, snapshot)));
   }
 
-  private CompletableFuture<ApiResponse> begin(byte[] sample, String source, Manifest snapshot) {
-    epochs.requireSearchable(snapshot);
+  private CompletableFuture<ApiResponse> begin(
+      ApiRequest request, byte[] sample, RequestSource source, Manifest snapshot) {
     return samples
         .call(() -> compare(parse(sample, source), snapshot))
+        .thenCompose(overlap -> recordComparison(request, overlap).thenApply(stored -> overlap))
         .thenCompose(
             overlap ->
                 overlap.namesOthers()
                     ? completedFuture(new ProblemException(409, overlap.describe()).toReply())
                     : draw().thenApply(load -> reply(load, overlap)));
+  }
+
+  /** The answer lets a caller who may not read test a guess at a name, so that leaves a trace. */
+  private CompletableFuture<Void> recordComparison(ApiRequest request, IdOverlap overlap) {
+    List<String> ids = overlap.compared();
+    return ids.isEmpty() || request.caller().rights().contains(Right.READ)
+        ? completedFuture(null)
+        : audit.record(
+            request,
+            "compare_ids",
+            Map.of(
+                "count",
+                ids.size(),
+                "mentions",
+                ids.subList(0, Math.min(ids.size(), MAX_AUDITED_IDS))));
   }
 
   private static ApiResponse reply(long load, IdOverlap overlap) {
@@ -77,23 +105,25 @@ final class LoadEndpoint implements AutoCloseable {
         });
   }
 
-  private static List<Mention> parse(byte[] body, String source) throws IOException {
+  private static List<Mention> parse(byte[] body, RequestSource source) throws IOException {
     List<Mention> sample = new ArrayList<>();
     ValidatedMentions.read(
         new ByteArrayInputStream(body),
         Long.MAX_VALUE,
-        source,
         row -> {
           if (sample.size() == MAX_SAMPLE_ROWS) {
             throw new ProblemException(
                 413, "A sample has at most %d rows; send fewer.".formatted(MAX_SAMPLE_ROWS));
           }
-          sample.add(row);
+          sample.add(source.qualify(row));
         });
     return sample;
   }
 
   private IdOverlap compare(List<Mention> sample, Manifest snapshot) {
+    if (!sample.isEmpty()) {
+      epochs.requireSearchable(snapshot);
+    }
     SnapshotReader reader =
         new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));
     IdOverlap overlap = new IdOverlap(sample);

@@ -166,7 +166,7 @@ public final class OperationsEndpoints {
     return ApiResponse.object(
         json -> {
           json.writeObjectFieldStart("snapshot");
-          SnapshotEndpoints.writeFigures(snapshot, json);
+          ApiJson.writeFigures(snapshot, json);
           json.writeEndObject();
           json.writeObjectField("epochs", health);
           json.writeObjectField("lost", lost);

@@ -8,10 +8,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.inference.schema.ResolutionState;
 import coref.model.mentions.BadInputException;
+import coref.store.snapshot.Manifest;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.Map;
 
 /** Writes the API's JSON. A record's components become fields in snake case. */
@@ -74,5 +77,29 @@ public final class ApiJson {
 
   public static byte[] bytes(Map<String, ?> fields) {
     return object(json -> writeAll(fields, json));
+  }
+
+  public static void writeFigures(Manifest snapshot, JsonGenerator json) throws IOException {
+    ResolutionState resolution = snapshot.resolution();
+    json.writeNumberField("epoch", snapshot.epoch());
+    json.writeStringField("history", snapshot.provenance().historyId());
+    json.writeNumberField("mentions", resolution.mentions());
+    json.writeNumberField("entities", resolution.entities());
+    json.writeNumberField("score", resolution.score());
+    json.writeStringField(
+        "model", resolution.model() == null ? null : resolution.model().version());
+    json.writeBooleanField("settled", resolution.settled());
+    json.writeStringField("published_at", Instant.ofEpochMilli(snapshot.publishedAt()).toString());
+    json.writeNumberField("conflicts", resolution.conflicts());
+    json.writeNumberField("decisions", resolution.decisions());
+    json.writeNumberField("contradicted", resolution.contradicted());
+    json.writeNumberField("quarantined", resolution.quarantine().mentions());
+    json.writeBooleanField("refitting", resolution.refit() != null);
+    json.writeStringField(
+        "refit_given_up",
+        resolution.model() == null || resolution.refit() != null
+            ? null
+            : resolution.model().refitGivenUp());
+    json.writeNumberField("shards", snapshot.sharding().shards());
   }
 }

@@ -1,10 +1,12 @@
-package coref.server.gateway.endpoints;
+package coref.server.gateway.ingest;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import coref.model.corrections.PartyComparison;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import coref.query.names.SearchName;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,10 +15,11 @@ import java.util.Set;
  * Judges from a sample of a table's rows whether its ids name other people already, as when two
  * registers both number their rows from 1. See journal/sources-and-loads.md.
  *
- * <p>A row is about the stored mention's party if it has that name, or shares a word of the name or
- * an attribute's value that is rare in the sample. "Ltd" and a country are not rare.
+ * <p>A row is about the stored mention's party if an epoch would take it for a correction, if it
+ * has that name, or if it shares a word of the name or an attribute's value that is rare in the
+ * sample. "Ltd" and a country are not rare.
  */
-final class IdOverlap {
+public final class IdOverlap {
   /** A value is rare if at most one in so many rows has it. */
   private static final int RARE_ONE_IN = 50;
 
@@ -25,19 +28,21 @@ final class IdOverlap {
 
   private final Multiset<String> rowsByValue = HashMultiset.create();
   private final int maxRowsOfRareValue;
+  private final List<String> compared = new ArrayList<>();
   private int same;
   private int others;
   private int othersRevised;
   private int erased;
   private String example;
 
-  IdOverlap(List<Mention> sample) {
+  public IdOverlap(List<Mention> sample) {
     sample.forEach(row -> rowsByValue.addAll(valuesOf(row)));
     maxRowsOfRareValue = Math.max(1, sample.size() / RARE_ONE_IN);
   }
 
   /** Notes that the service holds this mention under the row's id. */
-  void addStored(Mention row, Mention stored) {
+  public void addStored(Mention row, Mention stored) {
+    compared.add(row.id());
     if (isSameParty(row, stored)) {
       same++;
       return;
@@ -46,12 +51,16 @@ final class IdOverlap {
     othersRevised += row.revision() == stored.revision() ? 0 : 1;
   }
 
-  void addErased(Mention row) {
+  public void addErased(Mention row) {
     erased++;
     example = example == null ? row.id() : example;
   }
 
-  int erased() {
+  public List<String> compared() {
+    return compared;
+  }
+
+  public int erased() {
     return erased;
   }
 
@@ -60,22 +69,22 @@ final class IdOverlap {
     return others + (same == 0 ? erased : 0);
   }
 
-  boolean namesOthers() {
+  public boolean namesOthers() {
     return suspects() > same && (others > othersRevised || suspects() >= MIN_EXCUSED_ROWS);
   }
 
   /** It tells nothing of the stored mentions, since the caller may lack the right to read. */
-  String describe() {
+  public String describe() {
     return "%d of the %d sampled ids that are in use name someone else already%s, such as \"%s\""
         .formatted(suspects(), same + others + erased, erased > 0 ? " or are erased" : "", example);
   }
 
   private boolean isSameParty(Mention row, Mention stored) {
-    if (row.name().equals(stored.name())) {
+    if (!PartyComparison.areStrangers(row, stored)) {
       return true;
     }
     Set<String> name = wordsOf(row);
-    if (!name.isEmpty() && name.equals(wordsOf(stored))) {
+    if (row.name().equals(stored.name()) || (!name.isEmpty() && name.equals(wordsOf(stored)))) {
       return true;
     }
     Set<String> shared = valuesOf(row);

@@ -1,0 +1,48 @@
+package coref.client;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/**
+ * The one load that all tables of a command make. Its number is drawn as the command begins, since
+ * the command that began later has to win. That is done in the background, so that bad input is
+ * reported at once even if the service is away.
+ */
+public final class TableLoad implements AutoCloseable {
+  private final FutureTask<Long> number;
+  private final boolean sharedIds;
+
+  private TableLoad(CorefClient client, boolean sharedIds) {
+    this.number = new FutureTask<>(() -> client.beginLoad(new byte[0]).number());
+    this.sharedIds = sharedIds;
+  }
+
+  /**
+   * @param sharedIds whether its rows replace even those that name other parties
+   */
+  public static TableLoad begin(CorefClient client, boolean sharedIds) {
+    TableLoad load = new TableLoad(client, sharedIds);
+    Thread drawing = new Thread(load.number, "load-number");
+    drawing.setDaemon(true);
+    drawing.start();
+    return load;
+  }
+
+  /** What a request of its rows has in its query. */
+  String parameters() throws IOException, InterruptedException {
+    try {
+      return "load=" + number.get() + (sharedIds ? "&shared_ids=true" : "");
+    } catch (ExecutionException e) {
+      Throwables.throwIfInstanceOf(e.getCause(), IOException.class);
+      Throwables.throwIfUnchecked(e.getCause());
+      throw new IOException(e.getCause());
+    }
+  }
+
+  @Override
+  public void close() {
+    number.cancel(true);
+  }
+}

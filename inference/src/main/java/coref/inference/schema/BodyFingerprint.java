@@ -1,0 +1,30 @@
+package coref.inference.schema;
+
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+
+/**
+ * A number for a body, which all of its repeats share. Its upper bits are those of the id's key, so
+ * it leads to the bucket that has the id's bodies.
+ */
+public final class BodyFingerprint {
+  private static final long BODY_BITS = (1L << 24) - 1;
+
+  private BodyFingerprint() {}
+
+  public static long of(Mention mention) {
+    ByteWriter body = new ByteWriter();
+    // A repeat may have its source's name in front of its filing.
+    String doc =
+        mention.doc() == null ? null : mention.doc().substring(mention.doc().lastIndexOf(':') + 1);
+    MentionJson.withoutLayout(mention.withIds(mention.id(), doc)).writeTo(body);
+    return idPart(ShardLookup.keyOf(mention.id())) | (Hashes.of(body.toBytes()) & BODY_BITS);
+  }
+
+  /** What a fingerprint has in common with its id's key. */
+  public static long idPart(long fingerprintOrKey) {
+    return fingerprintOrKey & ~BODY_BITS;
+  }
+}

@@ -1,0 +1,76 @@
+package coref.model.corrections;
+
+import coref.model.features.Nicknames;
+import coref.model.features.ParsedName;
+import coref.model.text.EditDistance;
+import coref.model.text.Romanization;
+import coref.model.text.WordNormalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** How much two names have in common, without regard to how rare their words are. Ascending. */
+enum NameOverlap {
+  NONE,
+  /** As relatives have, or companies of one trade. */
+  LATER_WORD,
+  /** As after a marriage. */
+  FIRST_WORD,
+  /** They differ only in spelling, in order, or by words that one of them leaves out. */
+  WHOLE;
+
+  private static final int MIN_LENGTH_FOR_TYPO = 3;
+  private static final int MIN_LENGTH_FOR_TWO_TYPOS = 7;
+
+  static NameOverlap of(ParsedName one, ParsedName other, boolean person) {
+    List<String> a = one.words();
+    List<String> b = other.words();
+    if (String.join("", a).equals(String.join("", b))) {
+      return WHOLE;
+    }
+    if (a.stream().noneMatch(x -> x.length() > 1 && b.stream().anyMatch(y -> areAlike(x, y)))) {
+      return NONE;
+    }
+    boolean first = areAlike(a.get(0), b.get(0));
+    if (covers(a, b)
+        || covers(b, a)
+        || (person && first && areAlike(one.surname(true), other.surname(true)))) {
+      return WHOLE;
+    }
+    return first ? FIRST_WORD : LATER_WORD;
+  }
+
+  /** Whether each word of the part has a word of its own in the name. */
+  private static boolean covers(List<String> name, List<String> part) {
+    List<String> unpaired = new ArrayList<>(name);
+    for (String word : part) {
+      Optional<String> match =
+          unpaired.stream()
+              .filter(it -> areAlike(word, it))
+              .findFirst()
+              .or(() -> unpaired.stream().filter(it -> isInitial(word, it)).findFirst());
+      if (match.isEmpty()) {
+        return false;
+      }
+      unpaired.remove(match.get());
+    }
+    return true;
+  }
+
+  private static boolean isInitial(String a, String b) {
+    return Math.min(a.length(), b.length()) == 1
+        && a.charAt(0) == b.charAt(0)
+        && !WordNormalizer.isDigit(a.charAt(0));
+  }
+
+  private static boolean areAlike(String a, String b) {
+    if (a.equals(b) || (WordNormalizer.hasDigit(a) && WordNormalizer.hasDigit(b))) {
+      return a.equals(b);
+    }
+    int length = Math.min(a.length(), b.length());
+    int typos = length >= MIN_LENGTH_FOR_TWO_TYPOS ? 2 : length >= MIN_LENGTH_FOR_TYPO ? 1 : 0;
+    return EditDistance.between(a, b, typos) <= typos
+        || Nicknames.related(a, b)
+        || Romanization.fold(a).equals(Romanization.fold(b));
+  }
+}

@@ -1,0 +1,170 @@
+package coref.model.corrections;
+
+import coref.model.features.AttributeKeys;
+import coref.model.features.AttributeValues;
+import coref.model.features.DateParser;
+import coref.model.features.Features;
+import coref.model.features.IdentifierParser;
+import coref.model.features.MentionAttributes;
+import coref.model.features.ParsedName;
+import coref.model.features.ReadingRules;
+import coref.model.mentions.Mention;
+import coref.model.text.EditDistance;
+import coref.model.text.MissingValues;
+import coref.model.text.WordNormalizer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Tells a corrected row from one that gives the same id to another person or company.
+ *
+ * <p>Agreements and disagreements have fixed weights, and a negative sum means another party. It
+ * uses no fitted model: a first load has none, and a replayed log must be judged as it was the
+ * first time. The error rates are in journal/strangers-under-one-id.md.
+ */
+public final class PartyComparison {
+  /** A household or an office shares these, and a move changes them all, so they count once. */
+  private static final Set<String> CONTACT_KEYS = Set.of("address", "postcode", "phone", "email");
+
+  /** Admission has no quarantine, so the work on any mention has to be small. */
+  private static final int MAX_CHARS = 500;
+
+  private static final int MAX_ATTRIBUTES = 200;
+
+  /** A shorter number may be that of the row. */
+  private static final int MIN_CODE_LENGTH = 6;
+
+  private final Mention mention;
+  private final Features features;
+
+  private PartyComparison(Mention whole, Mention.Type type) {
+    Map<String, String> attrs = new TreeMap<>();
+    MentionAttributes.of(whole).entrySet().stream()
+        .filter(attr -> !MissingValues.isMissing(attr.getValue()))
+        .limit(MAX_ATTRIBUTES)
+        .forEach(
+            attr ->
+                attrs.merge(
+                    keyOf(attr.getKey(), type), cut(attr.getValue()), (a, b) -> cut(a + ";" + b)));
+    mention = new Mention(whole.id(), null, type, cut(whole.name()), attrs, null);
+    features = Features.withoutFields(mention, ReadingRules.USUAL);
+  }
+
+  private static String keyOf(String given, Mention.Type type) {
+    return AttributeKeys.namesIdentifier(given, type == Mention.Type.PERSON)
+        ? "identifier"
+        : AttributeKeys.canonical(given);
+  }
+
+  private static String cut(String text) {
+    return text.substring(0, Math.min(text.length(), MAX_CHARS));
+  }
+
+  /** Whether two bodies of one id plainly name different parties. Their order does not matter. */
+  public static boolean areStrangers(Mention one, Mention other) {
+    Mention.Type type = one.type() == other.type() ? one.type() : Mention.Type.PERSON;
+    PartyComparison a = new PartyComparison(one, type);
+    PartyComparison b = new PartyComparison(other, type);
+    return a.name(b) + a.identifier(b) + a.birthDate(b) + a.otherAttributes(b) < 0;
+  }
+
+  private int name(PartyComparison other) {
+    if (features.name().isMissing() || other.features.name().isMissing()) {
+      return mention.name().equals(other.mention.name()) ? 1 : 0;
+    }
+    boolean person = mention.type() == Mention.Type.PERSON;
+    NameOverlap best =
+        names()
+            .flatMap(mine -> other.names().map(theirs -> NameOverlap.of(mine, theirs, person)))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    return switch (best) {
+      case WHOLE -> 4;
+      case FIRST_WORD -> 0;
+      case LATER_WORD -> person ? -3 : -2;
+      case NONE -> person ? -5 : -2;
+    };
+  }
+
+  private Stream<ParsedName> names() {
+    return Stream.concat(Stream.of(features.name()), features.otherNames().stream());
+  }
+
+  private int identifier(PartyComparison other) {
+    List<String> mine = identifiers();
+    List<String> theirs = other.identifiers();
+    if (mine.isEmpty() || theirs.isEmpty()) {
+      return sharedKeys(other).anyMatch(key -> holdsCode(key) && agrees(key, other)) ? 3 : 0;
+    }
+    if (mine.stream().anyMatch(theirs::contains)) {
+      return 6;
+    }
+    // Consecutive numbers differ by as little as a typo does.
+    return mine.stream().anyMatch(a -> theirs.stream().anyMatch(b -> isTypo(a, b))) ? -1 : -3;
+  }
+
+  private List<String> identifiers() {
+    String id = WordNormalizer.allJoined(mention.id());
+    return Stream.ofNullable(features.identifier())
+        .flatMap(codes -> Stream.of(codes.split(";", -1)))
+        .map(IdentifierParser::withoutKind)
+        .filter(code -> code.length() >= MIN_CODE_LENGTH || !id.endsWith(code))
+        .toList();
+  }
+
+  /** Whether the value looks like an identifier, though its key is not known as one. */
+  private boolean holdsCode(String key) {
+    String value = mention.attrs().get(key);
+    String date = DateParser.digits(value);
+    return AttributeKeys.mayIdentify(key)
+        && value.indexOf('.') < 0
+        && value.chars().filter(Character::isDigit).count() >= MIN_CODE_LENGTH
+        && IdentifierParser.code(value) != null
+        && (date == null || !DateParser.isPossible(date));
+  }
+
+  private int birthDate(PartyComparison other) {
+    String mine = features.birthDate();
+    String theirs = other.features.birthDate();
+    if (mine == null || theirs == null) {
+      return 0;
+    }
+    if (mine.startsWith(theirs) || theirs.startsWith(mine)) {
+      boolean whole = Math.min(mine.length(), theirs.length()) == "yyyymmdd".length();
+      return whole ? 4 : mine.equals(theirs) ? 2 : 1;
+    }
+    return isTypo(mine, theirs) ? 0 : -4;
+  }
+
+  private static boolean isTypo(String a, String b) {
+    return EditDistance.between(a, b, 1) == 1;
+  }
+
+  /** Values such as a city or a status are common, so only their disagreement counts. */
+  private int otherAttributes(PartyComparison other) {
+    List<String> contacts = sharedKeys(other).filter(CONTACT_KEYS::contains).toList();
+    if (!contacts.isEmpty()) {
+      List<String> agreeing = contacts.stream().filter(key -> agrees(key, other)).toList();
+      return agreeing.isEmpty() ? -1 : agreeing.equals(List.of("postcode")) ? 1 : 2;
+    }
+    List<String> rest = sharedKeys(other).filter(key -> !key.equals("birth_date")).toList();
+    long differing = rest.stream().filter(key -> !agrees(key, other)).count();
+    return differing > 0 && 2 * differing >= rest.size() ? -1 : 0;
+  }
+
+  private Stream<String> sharedKeys(PartyComparison other) {
+    return mention.attrs().keySet().stream().filter(other.mention.attrs()::containsKey);
+  }
+
+  private boolean agrees(String key, PartyComparison other) {
+    return normalForm(key).equals(other.normalForm(key));
+  }
+
+  private String normalForm(String key) {
+    return AttributeValues.normalForm(AttributeKeys.identity(key), mention.attrs().get(key));
+  }
+}

@@ -1,0 +1,67 @@
+package coref.model.corrections;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.mentions.Mention;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class PartyComparisonTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          PERSON  | Jonh Smiht                        | John Smith
+          PERSON  | SMITH, Robert A.                  | Dr Bob Smith
+          PERSON  | J. Smith/city=York                | John Smith/city=Hull
+          PERSON  | Иван Петров                       | Ivan Petrov
+          PERSON  | Ann Lee                           | Ann Marsh
+          PERSON  | Ann Lee/dob=1971-04-09/zip=LS1    | Ann Marsh/dob=1971-04-09/zip=YO2
+          PERSON  | Ann Lee/address=1 Mill St/city=A  | Ann Lee/address=9 High Rd/city=B
+          PERSON  | Ann Lee/dob=1971-04-09            | Ann Lee/dob=1984-11-23
+          PERSON  | Ann Lee/ssn=078-05-1121           | Tom Orr/ssn=078051121
+          PERSON  | Unknown                           | Ann Lee
+          COMPANY | Quill Ltd/city=York               | Quill Holdings Limited/city=Hull
+          COMPANY | Quill Ltd/company_number=04471123 | Nib plc/company_number=04471123
+          COMPANY | Quill Ltd/number=SC447112/city=A  | Nib plc/number=SC447112/city=B
+          COMPANY | Quill Ltd/address=1 Mill St       | Nib plc/address=1 Mill Street
+          """)
+  void aCorrectionIsNoStranger(Mention.Type type, String before, String after) {
+    assertThat(PartyComparison.areStrangers(row(type, before), row(type, after))).isFalse();
+    assertThat(PartyComparison.areStrangers(row(type, after), row(type, before))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          PERSON  | Ann Lee/city=York/country=GB      | Tom Orr/city=York/country=GB
+          PERSON  | Mr John Smith/address=1 Mill St   | Mr John Brown/address=9 High Rd
+          PERSON  | John Smith/address=1 Mill St      | Mary Smith/address=1 Mill St
+          PERSON  | John Smith/dob=1950-01-02/zip=LS1 | John Smith/dob=1984-11-23/zip=YO2
+          PERSON  | Ann Lee/dob=1971-04-09            | Tom Orr/dob=1971-04-09
+          PERSON  | Ann Lee/identifier=4812           | Tom Orr/identifier=4812
+          PERSON  | Ann Lee/batch=77120045            | Tom Orr/batch=77120045
+          COMPANY | Quill Holdings Ltd                | Nib Holdings Ltd
+          COMPANY | The Quill Company                 | The Nib Company
+          COMPANY | Quill Ltd/imported=2027-01-07     | Nib Ltd/imported=2027-01-07
+          COMPANY | Quill Ltd/crn=04471123/street=1 A | Nib Ltd/crn=09920417/street=1 A
+          """)
+  void whatStrangersOftenShareDoesNotMakeThemOne(Mention.Type type, String one, String other) {
+    assertThat(PartyComparison.areStrangers(row(type, one), row(type, other))).isTrue();
+    assertThat(PartyComparison.areStrangers(row(type, other), row(type, one))).isTrue();
+  }
+
+  private static Mention row(Mention.Type type, String text) {
+    String[] parts = text.split("[/=]", -1);
+    Map<String, String> attrs = new HashMap<>();
+    for (int i = 1; i < parts.length; i += 2) {
+      attrs.put(parts[i], parts[i + 1]);
+    }
+    return new Mention("crm:4812", null, type, parts[0], attrs, null);
+  }
+}

@@ -1,0 +1,68 @@
+package coref.server.gateway.endpoints;
+
+import coref.inference.schema.BodyFingerprint;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.model.mentions.Revisions;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.ingest.ReceiptEndpoint;
+import coref.server.gateway.ingest.RequestSource;
+import coref.store.snapshot.Manifest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.function.LongConsumer;
+
+/** What the parameters of one request of mentions ask for. */
+final class IngestRequest {
+  /** With the copies that are made as it is encoded and sent. */
+  private static final long RECEIPT_BYTES_PER_MENTION = 48;
+
+  private final RequestSource source;
+  private final long load;
+  private final boolean sharedIds;
+  private final boolean wantsReceipt;
+  private volatile String receipt;
+
+  IngestRequest(ApiRequest request) {
+    source = RequestSource.of(request);
+    load = LoadEndpoint.numberIn(request);
+    sharedIds = request.flag("shared_ids");
+    wantsReceipt = request.flag("receipt");
+    if (sharedIds && load == 0) {
+      throw new BadInputException("\"shared_ids\" needs a \"load\". Nothing was stored.");
+    }
+  }
+
+  /** 0 if it names none. */
+  long load() {
+    return load;
+  }
+
+  ValidatedMentions parse(InputStream body, Manifest newest, LongConsumer memory)
+      throws IOException {
+    long maxRevision = Revisions.max(newest.epoch(), newest.provenance().restoredRevision());
+    LongList fingerprints = new LongArrayList();
+    ValidatedMentions mentions =
+        ValidatedMentions.parse(body, maxRevision, given -> prepare(given, fingerprints), memory);
+    if (wantsReceipt) {
+      memory.accept(RECEIPT_BYTES_PER_MENTION * fingerprints.size());
+      receipt = ReceiptEndpoint.issue(newest, fingerprints);
+    }
+    return mentions;
+  }
+
+  private Mention prepare(Mention given, LongList fingerprints) {
+    Mention mention = source.qualify(given);
+    if (wantsReceipt) {
+      fingerprints.add(BodyFingerprint.of(mention));
+    }
+    return mention.inLoad(load, load > 0 && !sharedIds);
+  }
+
+  /** That of the parsed body, or null if none was asked for. */
+  String receipt() {
+    return receipt;
+  }
+}

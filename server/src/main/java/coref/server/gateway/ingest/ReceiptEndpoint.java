@@ -1,0 +1,142 @@
+package coref.server.gateway.ingest;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.dataflow.codec.Hashes;
+import coref.model.mentions.BadInputException;
+import coref.query.SnapshotReader;
+import coref.query.shard.ConflictsOfBodiesQuery;
+import coref.query.shard.ConflictsOfBodiesQuery.Found;
+import coref.server.BoundedThreadPool;
+import coref.server.gateway.backend.Deployment;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.RequestBodyReceiver;
+import coref.store.snapshot.Manifest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.LongBuffer;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells a sender what has become of acknowledged mentions. A receipt has the snapshot's {@link
+ * Lineage} and a checksum of its counts from before the request, and a fingerprint of each mention.
+ */
+public final class ReceiptEndpoint implements AutoCloseable {
+  /** The receipt of the largest request fits. */
+  private static final int MAX_BYTES = 16 << 20;
+
+  private static final int LOOKUPS_AT_ONCE = 10_000;
+  private static final int TIMEOUT_SECONDS = 20;
+
+  private final Deployment deployment;
+  private final SnapshotSelector epochs;
+  private final RequestBodyReceiver uploads;
+  private final BoundedThreadPool checks = new BoundedThreadPool("receipts", 2);
+
+  public ReceiptEndpoint(
+      Deployment deployment, SnapshotSelector epochs, RequestBodyReceiver uploads) {
+    this.deployment = deployment;
+    this.epochs = epochs;
+    this.uploads = uploads;
+  }
+
+  public static String issue(Manifest before, LongList fingerprints) {
+    LongBuffer values = LongBuffer.allocate(1 + fingerprints.size());
+    values.put(counts(before)).put(fingerprints.toLongArray());
+    return new Lineage.Token(Lineage.of(before), values.flip()).encode();
+  }
+
+  public CompletableFuture<ApiResponse> check(ApiRequest request) {
+    boolean withConflicts = request.flag("conflicts");
+    return uploads
+        .receiveSmall(request, MAX_BYTES)
+        .thenCompose(
+            body ->
+                epochs.readLatest(
+                    snapshot -> checks.call(() -> check(body, snapshot, withConflicts))));
+  }
+
+  private ApiResponse check(byte[] body, Manifest snapshot, boolean withConflicts) {
+    List<Lineage.Token> receipts =
+        new String(body, US_ASCII)
+            .lines()
+            .filter(line -> !line.isBlank())
+            .map(line -> Lineage.Token.decode(line.strip(), "receipt"))
+            .toList();
+    if (receipts.isEmpty()) {
+      throw new BadInputException("The body is empty; send one receipt on each line.");
+    }
+    boolean lost = !receipts.stream().allMatch(receipt -> receipt.lineage().leadsTo(snapshot));
+    Found found = withConflicts && !lost ? conflicts(receipts, snapshot) : null;
+    return ApiResponse.object(
+        json -> {
+          json.writeNumberField("epoch", snapshot.epoch());
+          json.writeBooleanField("lost", lost);
+          if (found != null) {
+            json.writeNumberField("conflicts", found.conflicts());
+            json.writeStringField("example", found.conflicts() == 0 ? null : found.example());
+          }
+        });
+  }
+
+  /** It changes when a conflict is added, even if an erasure takes another away. */
+  private static long counts(Manifest snapshot) {
+    return Hashes.of(snapshot.resolution().conflicts(), snapshot.erasures().applied());
+  }
+
+  /** Those that the mentions have lost; or if there are none, those that they have newly won. */
+  private Found conflicts(List<Lineage.Token> receipts, Manifest snapshot) {
+    LongList fingerprints = new LongArrayList();
+    for (Lineage.Token receipt : receipts) {
+      for (int i = 1; i < receipt.values().limit(); i++) {
+        fingerprints.add(receipt.values().get(i) & Long.MAX_VALUE);
+      }
+    }
+    Found lost = find(fingerprints, /* asWinner= */ false, snapshot);
+    if (lost.conflicts() > 0) {
+      return lost;
+    }
+    Found won = find(fingerprints, /* asWinner= */ true, snapshot);
+    if (won.conflicts() == 0) {
+      return won;
+    }
+    Lineage.Token first =
+        receipts.stream().min(Comparator.comparingLong(it -> it.lineage().epoch())).orElseThrow();
+    Optional<Manifest> before = epochs.retained(first.lineage().epoch()).join();
+    if (before.isEmpty()) {
+      return counts(snapshot) == first.values().get(0) ? Found.NONE : won;
+    }
+    long old = find(fingerprints, /* asWinner= */ true, before.get()).conflicts();
+    return new Found(Math.max(0, won.conflicts() - old), won.example());
+  }
+
+  private Found find(LongList fingerprints, boolean asWinner, Manifest snapshot) {
+    if (snapshot.resolution().conflicts() == 0) {
+      return Found.NONE;
+    }
+    SnapshotReader reader =
+        new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ true));
+    Found found = Found.NONE;
+    for (int from = 0; from < fingerprints.size(); from += LOOKUPS_AT_ONCE) {
+      LongList some =
+          fingerprints.subList(from, Math.min(fingerprints.size(), from + LOOKUPS_AT_ONCE));
+      found =
+          found.plus(
+              ConflictsOfBodiesQuery.find(some, asWinner, reader.shards())
+                  .orTimeout(TIMEOUT_SECONDS, SECONDS)
+                  .join());
+    }
+    return found;
+  }
+
+  @Override
+  public void close() {
+    checks.close();
+  }
+}

@@ -1,0 +1,43 @@
+package coref.server.gateway.ingest;
+
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.LineReader;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import coref.model.mentions.Source;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ProblemException;
+
+/**
+ * Gives the mentions of a request the ids under which they are stored.
+ *
+ * @param named the source that the request names, or null
+ * @param allowed the only source whose ids the caller may send, or null
+ */
+public record RequestSource(Source named, String allowed) {
+  public static RequestSource of(ApiRequest request) {
+    String name = request.parameter("source");
+    boolean sharesDocs = request.flag("shared_docs");
+    if (name == null ? sharesDocs : name.isBlank()) {
+      throw new BadInputException(
+          "\"source\" is missing or empty; give a name, such as crm. Nothing was stored.");
+    }
+    return new RequestSource(
+        name == null ? null : new Source(name, sharesDocs), request.caller().source());
+  }
+
+  public Mention qualify(Mention given) {
+    Mention mention = named == null ? given : named.qualify(given);
+    // An export has to be readable again.
+    if (named != null && MentionJson.toBytes(mention).length > LineReader.MAX_LINE_BYTES) {
+      throw LineReader.tooLong(LineReader.MAX_LINE_BYTES);
+    }
+    if (allowed != null && !mention.id().startsWith(allowed + ":")) {
+      throw new ProblemException(
+          403,
+          "This token may send only ids that begin with \"%s:\", and \"%s\" does not; pass --source %s. Nothing was stored."
+              .formatted(allowed, mention.id(), allowed));
+    }
+    return mention;
+  }
+}
