@@ -14,7 +14,7 @@ The alternatives were reasoned about, and not built.
 **The backup runs beside the epochs,** in the shard servers. As a stage it would hold up every epoch for as long as the target is slow. Its pin is in the distributor's memory.
 A pin in the manifest would cost two epochs for each backup, and a successor does better to begin from the newest snapshot, with the files that are there.
 
-**A target has one owner, and points are only added.** The owner is a random number, the history, and for `serve` its folder. So no rule has to compare two backups and guess which is better.
+**A target has one owner, and points are only added.** The owner is a random number, the history, and for `serve` its folder. So no rule has to compare two backups and guess which is better. That proved too little: see [the catalog](backup-catalog.md).
 
 **The users and the trail belong to no point,** and follow within seconds. The trail has every erasure and revocation already, so a restore to any time reads them there. Waiting for the target in each erasure would close the last seconds, but then a bucket could stop erasures.
 

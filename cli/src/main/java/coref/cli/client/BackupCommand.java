@@ -47,12 +47,12 @@ public final class BackupCommand implements Callable<Integer> {
   String keep;
 
   // Finds and replaces files that were damaged in the target. Off, since it reads as many bytes as
-  // a
-  // restore does. Turn it on now and then for a target that has no checksums of its own. See
+  // the target holds. Turn it on now and then for a target that has no checksums of its own. See
   // journal/backups.md.
   @Option(
       names = "--check",
-      description = "Reads the newest backup's files again, and replaces the damaged ones.")
+      description =
+          "Reads the files of all kept backups. It replaces a damaged one, or else gives up the earlier backups that need it.")
   boolean check;
 
   @Option(names = "--list", description = "Lists the service's targets, and makes no backup.")

@@ -33,6 +33,7 @@ public final class NodeRegistration implements AutoCloseable {
   private volatile boolean withdrawn;
   private volatile boolean serverDown;
   private boolean reportedDown;
+  private byte[] folderIdentity;
   private long registeredSession;
   private int connectedChecks;
   private volatile int disconnectedChecks;
@@ -49,6 +50,7 @@ public final class NodeRegistration implements AutoCloseable {
 
   /** Returns once peers have been asked for the voters, so that no child starts on stale ones. */
   public void start() throws IOException {
+    folderIdentity = NodeFolders.znodeDataOf(node);
     discovery.askPeers();
     var unused = thread.scheduleWithFixedDelay(this::check, 0, CHECK_INTERVAL_MILLIS, MILLISECONDS);
   }
@@ -169,7 +171,10 @@ public final class NodeRegistration implements AutoCloseable {
       var live = curator.checkExists().forPath(MembershipCache.LIVE + znode);
       if (live == null || live.getEphemeralOwner() != session) {
         curator.delete().quietly().forPath(MembershipCache.LIVE + znode);
-        curator.create().withMode(CreateMode.EPHEMERAL).forPath(MembershipCache.LIVE + znode);
+        curator
+            .create()
+            .withMode(CreateMode.EPHEMERAL)
+            .forPath(MembershipCache.LIVE + znode, folderIdentity);
       }
       ZooKeeperClients.ensure(curator, MembershipCache.MEMBERS + znode);
       LostNodes.removeIf(

@@ -1,21 +1,18 @@
 package coref.distributor.backup;
 
+import coref.store.FolderIdentity;
 import coref.store.backup.UploadTask;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * The service, as a backup needs it beside its storage.
  *
  * @param location tells the service from a copy of its folder. Empty for a cluster
- * @param folders gives the {@linkplain coref.store.FolderIdentity identities} of the folders on
- *     which it runs now
  * @param issuer the fingerprint of its secret
  */
 public record BackupSource(
-    String location, Supplier<Set<Long>> folders, String issuer, Uploaders uploaders) {
+    String location, FolderIdentity.Source folders, String issuer, Uploaders uploaders) {
   /** The processes that copy files. */
   public interface Uploaders {
     /** The nodes to ask for the files of this key, best first. */

@@ -9,6 +9,7 @@ import coref.coordination.process.StallMeter;
 import coref.coordination.process.ThreadPriority;
 import coref.coordination.zookeeper.ClusterMembers;
 import coref.coordination.zookeeper.MembershipCache;
+import coref.coordination.zookeeper.NodeFolders;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.distributor.EpochLoop;
 import coref.distributor.backup.BackupSource;
@@ -29,7 +30,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.curator.framework.CuratorFramework;
@@ -115,7 +115,7 @@ final class DistributorTerm {
     epochs.makeBackupsOf(
         new BackupSource(
             "",
-            Set::of,
+            new NodeFolders(node, curator, members),
             DerivedTokens.fingerprint(node.secret().adminToken()),
             new ShardUploaders(standby.servers(), placementController::current, members::get)));
   }

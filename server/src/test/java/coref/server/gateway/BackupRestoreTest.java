@@ -14,6 +14,7 @@ import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.server.shards.BackupUploader;
 import coref.store.DurableFiles;
+import coref.store.FolderIdentity;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupState;
 import coref.store.export.ExportFile;
@@ -244,7 +245,11 @@ class BackupRestoreTest {
         BackupScheduler withoutEpochs =
             new BackupScheduler(
                 storage,
-                new BackupSource(old.folder.toRealPath().toString(), Set::of, "", uploader))) {
+                new BackupSource(
+                    old.folder.toRealPath().toString(),
+                    () -> Set.of(FolderIdentity.of(old.folder, old.folder.resolve("epochs"))),
+                    "",
+                    uploader))) {
       byte[] line = GatewayFixture.mention("waiting", "Ada King").getBytes(UTF_8);
       Mention waiting = MentionJson.parse(line, 0, line.length);
       storage.log().appender().append(LogEntry.of(List.of(waiting)).get(0)).join();

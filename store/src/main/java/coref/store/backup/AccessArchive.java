@@ -19,18 +19,18 @@ import java.util.regex.Pattern;
  * that is at least as new. The last file is replaced by a longer one until it is full.
  */
 public final class AccessArchive {
-  static final String FOLDER = "access/";
+  public static final String FOLDER = "access/";
   static final Pattern FILE = Pattern.compile(FOLDER + "([0-9]{12,18})-([0-9]{12,18})");
 
   /** The numbers of one file's records. */
   public record RecordRange(long first, long end) {
-    static Optional<RecordRange> parse(String file) {
+    public static Optional<RecordRange> parse(String file) {
       return Optional.of(FILE.matcher(file))
           .filter(Matcher::matches)
           .map(it -> new RecordRange(Long.parseLong(it.group(1)), Long.parseLong(it.group(2))));
     }
 
-    String file() {
+    public String file() {
       return String.format(Locale.ROOT, "%s%012d-%012d", FOLDER, first, end);
     }
   }
@@ -74,7 +74,7 @@ public final class AccessArchive {
   }
 
   /** Returns the file's size. */
-  long write(RecordRange range, AccessFile file) throws IOException {
+  public long write(RecordRange range, AccessFile file) throws IOException {
     ByteWriter out =
         new ByteWriter()
             .string(file.head.issuer)

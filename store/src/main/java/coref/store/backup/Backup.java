@@ -41,9 +41,9 @@ public record Backup(String address, String owner, BackupTarget target) {
   public static final String MARKER = "coref-backup.json";
   public static final String CATALOG = "catalog";
 
-  static final String MANIFESTS = "manifests/";
-  static final String MODELS = "models/";
-  static final String SEGMENTS = "segments/";
+  public static final String MANIFESTS = "manifests/";
+  public static final String MODELS = "models/";
+  public static final String SEGMENTS = "segments/";
 
   static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -66,7 +66,7 @@ public record Backup(String address, String owner, BackupTarget target) {
   }
 
   /** The catalog names the owner too. That is preferred, since the marker has no checksum. */
-  static Backup find(String address, BackupTarget target) throws IOException {
+  public static Backup find(String address, BackupTarget target) throws IOException {
     BackupMarker marker;
     try {
       marker = BackupMarker.read(target);
@@ -96,7 +96,7 @@ public record Backup(String address, String owner, BackupTarget target) {
     return backup;
   }
 
-  BackupRefusedException ofAnotherService() {
+  public BackupRefusedException ofAnotherService() {
     return new BackupRefusedException(
         address
             + " holds the backup of another service, or of the one that this was restored from. Name a new target. Nothing was changed.");
@@ -107,11 +107,11 @@ public record Backup(String address, String owner, BackupTarget target) {
     return isListedFormat() ? ListedCatalog.of(this) : new CatalogFiles(this).read();
   }
 
-  boolean isListedFormat() throws IOException {
+  public boolean isListedFormat() throws IOException {
     return new BackupMarker(BackupMarker.LISTED_FORMAT, owner).isIn(target);
   }
 
-  List<String> names(String folder) throws IOException {
+  public List<String> names(String folder) throws IOException {
     List<String> names = new ArrayList<>();
     target.list(folder, (name, bytes) -> names.add(name));
     return names;
@@ -218,7 +218,7 @@ public record Backup(String address, String owner, BackupTarget target) {
     }
   }
 
-  static String manifestFile(long epoch) {
+  public static String manifestFile(long epoch) {
     return MANIFESTS + epoch;
   }
 
@@ -227,7 +227,7 @@ public record Backup(String address, String owner, BackupTarget target) {
   }
 
   /** A blob's id alone would not do, since {@code serve} may give that out again. */
-  static String segmentFile(Segment segment) {
+  public static String segmentFile(Segment segment) {
     HexFormat hex = HexFormat.of();
     String checksum = hex.toHexDigits(segment.checksum());
     return SEGMENTS

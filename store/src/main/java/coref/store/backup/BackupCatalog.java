@@ -63,24 +63,24 @@ public record BackupCatalog(
         withoutLog.stream().filter(numbers::contains).collect(toSet()));
   }
 
-  BackupCatalog minus(PointName point) {
+  public BackupCatalog minus(PointName point) {
     return retaining(
         new BackupRetention(
             points.stream().filter(it -> !it.equals(point)).toList(),
             wholePoints().stream().filter(it -> !it.equals(point)).toList()));
   }
 
-  BackupCatalog minusSnapshot(long epoch) {
+  public BackupCatalog minusSnapshot(long epoch) {
     return with(points, snapshots.stream().filter(it -> it != epoch).collect(toSet()), withoutLog);
   }
 
-  BackupCatalog minusLogOf(PointName point) {
+  public BackupCatalog minusLogOf(PointName point) {
     Set<Long> numbers = new HashSet<>(withoutLog);
     numbers.add(point.number());
     return with(points, snapshots, numbers);
   }
 
-  BackupCatalog withPointsOf(BackupCatalog other) {
+  public BackupCatalog withPointsOf(BackupCatalog other) {
     return with(other.points, other.snapshots, other.withoutLog);
   }
 
@@ -88,12 +88,12 @@ public record BackupCatalog(
     return new BackupCatalog(owner, id, parent, kept, epochs, numbers, access);
   }
 
-  BackupCatalog withAccess(List<RecordRange> ranges) {
+  public BackupCatalog withAccess(List<RecordRange> ranges) {
     return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, ranges);
   }
 
   /** The same contents, as the next version. */
-  BackupCatalog committedBy(long writer) {
+  public BackupCatalog committedBy(long writer) {
     return new BackupCatalog(
         owner, new CommitId(writer, id.sequence + 1), id, points, snapshots, withoutLog, access);
   }

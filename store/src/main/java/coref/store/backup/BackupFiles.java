@@ -11,7 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Which files each part of a backup needs, and which names a backup can have written. */
-final class BackupFiles {
+public final class BackupFiles {
   private static final String NUMBER = "(?:0|[1-9][0-9]{0,17})";
   private static final Pattern MANIFEST = Pattern.compile(Backup.MANIFESTS + "(" + NUMBER + ")");
   private static final Pattern OWN =
@@ -31,19 +31,19 @@ final class BackupFiles {
       Pattern.compile("(.*/)\\.+([^./]+)(\\.[0-9a-f-]{36}\\.tmp)+");
 
   /** Reads a whole file, and fails with a {@link DamagedFileException} unless it is intact. */
-  interface Verifier {
+  public interface Verifier {
     void verify() throws IOException;
   }
 
   /**
    * @param bytes its size, or -1 if that is not recorded
    */
-  record NeededFile(String name, long bytes, Verifier verifier) {}
+  public record NeededFile(String name, long bytes, Verifier verifier) {}
 
   private BackupFiles() {}
 
   /** The manifest, and all that it names. */
-  static List<NeededFile> of(Backup backup, Manifest snapshot) {
+  public static List<NeededFile> of(Backup backup, Manifest snapshot) {
     long epoch = snapshot.epoch();
     List<NeededFile> files = new ArrayList<>();
     files.add(new NeededFile(Backup.manifestFile(epoch), -1, () -> backup.manifest(epoch)));
@@ -61,7 +61,7 @@ final class BackupFiles {
   }
 
   /** None if the log is null. */
-  static List<NeededFile> of(Backup backup, List<LogPiece> log) {
+  public static List<NeededFile> of(Backup backup, List<LogPiece> log) {
     return log == null
         ? List.of()
         : log.stream()
@@ -73,7 +73,7 @@ final class BackupFiles {
    * The name itself, or that of the file which a temporary one was to become. Empty if no backup
    * writes such a name.
    */
-  static Optional<String> ownName(String name) {
+  public static Optional<String> ownName(String name) {
     Matcher temporary = TEMPORARY.matcher(name);
     return Optional.of(temporary.matches() ? temporary.group(1) + temporary.group(2) : name)
         .filter(OWN.asMatchPredicate());
@@ -85,7 +85,7 @@ final class BackupFiles {
   }
 
   /** The epoch of a manifest, or -1 for any other file. */
-  static long epochOf(String name) {
+  public static long epochOf(String name) {
     Matcher parts = MANIFEST.matcher(name);
     return parts.matches() ? Long.parseLong(parts.group(1)) : -1;
   }

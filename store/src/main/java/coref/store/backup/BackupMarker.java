@@ -12,19 +12,19 @@ import java.util.UUID;
  * @param owner names the service and its history. Since format 2 a random part follows, which tells
  *     apart two disks that one service has claimed under the same path
  */
-record BackupMarker(int format, String owner) {
+public record BackupMarker(int format, String owner) {
   /** Backups of this format have no catalog. */
   static final int LISTED_FORMAT = 1;
 
-  static final int FORMAT = 2;
+  public static final int FORMAT = 2;
 
   private static final String CLAIM = " #";
 
-  static BackupMarker newClaimOf(String service) {
+  public static BackupMarker newClaimOf(String service) {
     return new BackupMarker(FORMAT, service + CLAIM + UUID.randomUUID());
   }
 
-  static boolean isClaimOf(String service, String owner) {
+  public static boolean isClaimOf(String service, String owner) {
     return owner.equals(service) || owner.startsWith(service + CLAIM);
   }
 
@@ -47,7 +47,7 @@ record BackupMarker(int format, String owner) {
   }
 
   /** Whether the target has this marker, intact. */
-  boolean isIn(BackupTarget target) throws IOException {
+  public boolean isIn(BackupTarget target) throws IOException {
     try {
       return equals(read(target));
     } catch (DamagedFileException e) {
@@ -55,7 +55,7 @@ record BackupMarker(int format, String owner) {
     }
   }
 
-  byte[] toBytes() throws IOException {
+  public byte[] toBytes() throws IOException {
     return Backup.JSON.writeValueAsBytes(this);
   }
 }

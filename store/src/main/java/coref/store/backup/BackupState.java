@@ -90,12 +90,12 @@ public record BackupState(
   }
 
   /** Whether this service has written that catalog, and not a copy of the service. */
-  boolean hasWritten(CommitId catalog) {
+  public boolean hasWritten(CommitId catalog) {
     return written.stream()
         .anyMatch(it -> it.writer() == catalog.writer() && it.sequence() >= catalog.sequence());
   }
 
-  BackupState withWritten(CommitId catalog) {
+  public BackupState withWritten(CommitId catalog) {
     List<CommitId> all = new ArrayList<>(written);
     all.removeIf(it -> it.writer() == catalog.writer());
     all.add(catalog);

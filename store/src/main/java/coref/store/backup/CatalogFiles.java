@@ -10,14 +10,14 @@ import java.util.Locale;
  * only one of two writers can win. The copy in {@code catalog} can be found without a listing.
  * Either is enough for a reader.
  */
-record CatalogFiles(Backup backup) {
+public record CatalogFiles(Backup backup) {
   static final String FOLDER = "catalogs/";
-  static final String NAMES = FOLDER + "[0-9]{12}";
+  public static final String NAMES = FOLDER + "[0-9]{12}";
 
   private static final int MAX_READS = 5;
 
   /** The newest catalog. */
-  BackupCatalog read() throws IOException {
+  public BackupCatalog read() throws IOException {
     for (int reads = 1; ; reads++) {
       long listed = lastListed();
       try {
@@ -48,7 +48,7 @@ record CatalogFiles(Backup backup) {
   }
 
   /** Whether both files have this catalog. */
-  boolean hasBothCopiesOf(BackupCatalog catalog) throws IOException {
+  public boolean hasBothCopiesOf(BackupCatalog catalog) throws IOException {
     try {
       return parse(Backup.CATALOG).equals(catalog)
           && parse(fileOf(catalog.id().sequence())).equals(catalog);
@@ -71,7 +71,7 @@ record CatalogFiles(Backup backup) {
   }
 
   /** Fails if another catalog has taken its sequence number. */
-  void write(BackupCatalog catalog) throws IOException {
+  public void write(BackupCatalog catalog) throws IOException {
     long sequence = catalog.id().sequence();
     byte[] bytes = Backup.pack(Backup.JSON.writeValueAsBytes(catalog));
     BackupTarget target = backup.target();

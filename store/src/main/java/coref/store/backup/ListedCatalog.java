@@ -17,11 +17,11 @@ import java.util.TreeMap;
  * Makes a catalog from the names of a target's files. That is how a backup of format 1 is read, and
  * how a check replaces a catalog of which both copies are lost.
  */
-final class ListedCatalog {
+public final class ListedCatalog {
   private ListedCatalog() {}
 
   /** It has no parent. */
-  static BackupCatalog of(Backup backup) throws IOException {
+  public static BackupCatalog of(Backup backup) throws IOException {
     List<PointName> points =
         backup.names(PointName.FOLDER).stream()
             .flatMap(file -> PointName.parse(file).stream())

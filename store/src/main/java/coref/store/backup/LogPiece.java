@@ -34,7 +34,7 @@ import java.util.regex.Pattern;
  */
 public record LogPiece(long point, long stream, long first, long end, long mentions)
     implements Serializable {
-  static final String FOLDER = "log/";
+  public static final String FOLDER = "log/";
 
   static final Pattern FILE =
       Pattern.compile(FOLDER + "([1-9][0-9]{0,17})(?:-(?:0|[1-9][0-9]*)){2}");
@@ -70,7 +70,7 @@ public record LogPiece(long point, long stream, long first, long end, long menti
   }
 
   /** The point that a file belongs to, or -1 if it is no piece of the log. */
-  static long pointOf(String file) {
+  public static long pointOf(String file) {
     Matcher parts = FILE.matcher(file);
     return parts.matches() ? Long.parseLong(parts.group(1)) : -1;
   }

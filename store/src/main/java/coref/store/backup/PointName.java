@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  * @param purged how many of the service's erasures have left no byte in it
  */
 public record PointName(long number, long takenAt, long epoch, long purged) {
-  static final String FOLDER = "points/";
+  public static final String FOLDER = "points/";
 
   static final Pattern FILE =
       Pattern.compile(
@@ -31,7 +31,7 @@ public record PointName(long number, long takenAt, long epoch, long purged) {
         : Optional.empty();
   }
 
-  String file() {
+  public String file() {
     return String.format(
         Locale.ROOT, "%s%010d-at-%d-epoch-%d-purged-%d", FOLDER, number, takenAt, epoch, purged);
   }

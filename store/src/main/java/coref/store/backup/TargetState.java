@@ -1,7 +1,9 @@
 package coref.store.backup;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a service knows of one of its backups' targets. Times are milliseconds since 1970.
@@ -25,14 +27,10 @@ public record TargetState(
   /**
    * The catalog that the target is known to have had last.
    *
-   * @param folders the identities of some folders on which the service ran then
+   * @param folders the identities of the folders on which the service ran lately, the newest first
    */
-  public record LastCommit(BackupCatalog.CommitId id, Set<Long> folders) {
+  public record LastCommit(BackupCatalog.CommitId id, List<Long> folders) {
     private static final int MAX_FOLDERS = 16;
-
-    static LastCommit of(BackupCatalog.CommitId id, Set<Long> folders) {
-      return new LastCommit(id, Set.copyOf(folders.stream().sorted().limit(MAX_FOLDERS).toList()));
-    }
   }
 
   /**
@@ -162,7 +160,16 @@ public record TargetState(
         address, request, outcome, contents, other, accessError, heldLog, lastCommit);
   }
 
-  TargetState with(LastCommit other) {
+  /** The target has this catalog, and the service runs on these folders. */
+  public TargetState at(BackupCatalog.CommitId catalog, Set<Long> folders) {
+    Stream<Long> earlier = lastCommit == null ? Stream.empty() : lastCommit.folders.stream();
+    LastCommit other =
+        new LastCommit(
+            catalog,
+            Stream.concat(folders.stream(), earlier)
+                .distinct()
+                .limit(LastCommit.MAX_FOLDERS)
+                .toList());
     return new TargetState(
         address, request, outcome, contents, progress, accessError, heldLog, other);
   }

@@ -1,15 +1,24 @@
-package coref.store.backup;
+package coref.store.backup.writing;
 
 import static java.util.stream.Collectors.toSet;
 
+import coref.store.FolderIdentity;
 import coref.store.Storage;
+import coref.store.backup.AccessArchive;
 import coref.store.backup.AccessArchive.RecordRange;
+import coref.store.backup.Backup;
+import coref.store.backup.BackupCatalog;
+import coref.store.backup.BackupFiles;
+import coref.store.backup.BackupRefusedException;
+import coref.store.backup.BackupState;
+import coref.store.backup.BackupTarget;
+import coref.store.backup.CatalogFiles;
+import coref.store.backup.TargetState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -40,11 +49,14 @@ public final class BackupWriter {
 
   /**
    * @param service names the service and its history
-   * @param folders gives the {@linkplain coref.store.FolderIdentity identities} of its folders
    * @param issuer the fingerprint of its secret
    */
   public BackupWriter(
-      String address, Storage storage, String service, Supplier<Set<Long>> folders, String issuer) {
+      String address,
+      Storage storage,
+      String service,
+      FolderIdentity.Source folders,
+      String issuer) {
     this.address = address;
     this.storage = storage;
     this.service = service;

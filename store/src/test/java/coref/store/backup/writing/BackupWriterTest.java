@@ -1,10 +1,16 @@
-package coref.store.backup;
+package coref.store.backup.writing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.store.DurableFiles;
+import coref.store.backup.AccessArchive;
+import coref.store.backup.Backup;
+import coref.store.backup.BackupCatalog;
+import coref.store.backup.BackupState;
+import coref.store.backup.CatalogFiles;
+import coref.store.backup.TargetState;
 import coref.store.local.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Files;

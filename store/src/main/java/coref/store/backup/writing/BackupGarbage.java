@@ -1,8 +1,15 @@
-package coref.store.backup;
+package coref.store.backup.writing;
 
 import static java.util.stream.Collectors.toSet;
 
+import coref.store.backup.Backup;
+import coref.store.backup.BackupCatalog;
+import coref.store.backup.BackupFiles;
 import coref.store.backup.BackupFiles.NeededFile;
+import coref.store.backup.BackupPoint;
+import coref.store.backup.DamagedFileException;
+import coref.store.backup.LogPiece;
+import coref.store.backup.PointName;
 import coref.store.snapshot.Manifest;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;

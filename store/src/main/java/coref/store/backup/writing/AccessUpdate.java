@@ -1,12 +1,16 @@
-package coref.store.backup;
+package coref.store.backup.writing;
 
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.Orders;
 import coref.store.Storage;
+import coref.store.backup.AccessArchive;
 import coref.store.backup.AccessArchive.AccessFile;
 import coref.store.backup.AccessArchive.AccessHead;
 import coref.store.backup.AccessArchive.RecordRange;
+import coref.store.backup.Backup;
+import coref.store.backup.BackupRefusedException;
+import coref.store.backup.DamagedFileException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

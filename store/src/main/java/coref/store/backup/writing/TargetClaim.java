@@ -1,5 +1,14 @@
-package coref.store.backup;
+package coref.store.backup.writing;
 
+import coref.store.backup.Backup;
+import coref.store.backup.BackupCatalog;
+import coref.store.backup.BackupMarker;
+import coref.store.backup.BackupRefusedException;
+import coref.store.backup.BackupTarget;
+import coref.store.backup.CatalogFiles;
+import coref.store.backup.DamagedFileException;
+import coref.store.backup.ListedCatalog;
+import coref.store.backup.TargetState;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

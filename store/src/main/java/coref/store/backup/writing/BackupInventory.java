@@ -1,8 +1,11 @@
-package coref.store.backup;
+package coref.store.backup.writing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.dataflow.codec.Hashes;
+import coref.store.backup.Backup;
+import coref.store.backup.BackupFiles;
+import coref.store.backup.LogPiece;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;

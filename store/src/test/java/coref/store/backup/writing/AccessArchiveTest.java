@@ -1,9 +1,14 @@
-package coref.store.backup;
+package coref.store.backup.writing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.store.backup.AccessArchive;
+import coref.store.backup.Backup;
+import coref.store.backup.BackupRefusedException;
+import coref.store.backup.BackupState;
+import coref.store.backup.TargetState;
 import coref.store.local.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +26,7 @@ class AccessArchiveTest {
     var unused =
         BackupState.update(
             storage.pointer().requests(), it -> it.with(TargetState.unused(address)));
-    return new BackupWriter(address, storage, "owner", Set::of, "issuer");
+    return new BackupWriter(address, storage, "owner", () -> Set.of(1L), "issuer");
   }
 
   private static List<String> recordsIn(Backup backup) throws IOException {

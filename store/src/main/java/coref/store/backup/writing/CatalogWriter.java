@@ -1,5 +1,13 @@
-package coref.store.backup;
+package coref.store.backup.writing;
 
+import coref.store.FolderIdentity;
+import coref.store.backup.Backup;
+import coref.store.backup.BackupCatalog;
+import coref.store.backup.BackupRefusedException;
+import coref.store.backup.BackupState;
+import coref.store.backup.CatalogFiles;
+import coref.store.backup.PointName;
+import coref.store.backup.TargetState;
 import coref.store.backup.TargetState.BackupContents;
 import coref.store.backup.TargetState.LastCommit;
 import coref.store.snapshot.OperatorRequests;
@@ -8,7 +16,6 @@ import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * Replaces a target's catalog, and keeps the service's record of which catalog that is. A commit is
@@ -17,10 +24,10 @@ import java.util.function.Supplier;
 final class CatalogWriter {
   private final String address;
   private final OperatorRequests requests;
-  private final Supplier<Set<Long>> folders;
+  private final FolderIdentity.Source folders;
   private long writer = new SecureRandom().nextLong();
 
-  CatalogWriter(String address, OperatorRequests requests, Supplier<Set<Long>> folders) {
+  CatalogWriter(String address, OperatorRequests requests, FolderIdentity.Source folders) {
     this.address = address;
     this.requests = requests;
     this.folders = folders;
@@ -55,10 +62,9 @@ final class CatalogWriter {
   }
 
   /** A copy of the service knows the same catalog, until one of the two writes the next. */
-  void requireSameFolders(TargetState target) throws BackupRefusedException {
-    Set<Long> then = target.lastCommit() == null ? Set.of() : target.lastCommit().folders();
-    Set<Long> now = folders.get();
-    if (!then.isEmpty() && !now.isEmpty() && Collections.disjoint(then, now)) {
+  void requireSameFolders(TargetState target) throws IOException {
+    if (target.lastCommit() != null
+        && Collections.disjoint(target.lastCommit().folders(), folders.read())) {
       throw new BackupRefusedException(
           "The service's folders were copied or moved since it last wrote to %s, so another service may still use that target. Name a new one. If the original is gone for good, run `coref backup --to %s --forget`, and back up again. Nothing was changed."
               .formatted(address, address));
@@ -73,15 +79,18 @@ final class CatalogWriter {
     writer = new SecureRandom().nextLong();
     BackupContents none =
         BackupContents.NONE.withLastPoint(catalog.newest().map(PointName::number).orElse(0L));
+    Set<Long> now = folders.read();
     var unused =
         BackupState.update(
-            requests, state -> state.changing(address, it -> at(catalog, it.with(none))));
+            requests, state -> state.changing(address, it -> it.with(none).at(catalog.id(), now)));
   }
 
   /** Records that this catalog describes the backups that were recorded for the target. */
   void accept(BackupCatalog catalog) throws IOException {
+    Set<Long> now = folders.read();
     var unused =
-        BackupState.update(requests, state -> state.changing(address, it -> at(catalog, it)));
+        BackupState.update(
+            requests, state -> state.changing(address, it -> it.at(catalog.id(), now)));
   }
 
   /** Stores a changed catalog in place of the one whose id it still has. */
@@ -93,19 +102,16 @@ final class CatalogWriter {
   }
 
   private void advance(BackupCatalog stored, BackupCatalog next) throws IOException {
+    Set<Long> now = folders.read();
     BackupState result =
         BackupState.update(
             requests,
             state ->
                 isCurrent(stored, state)
-                    ? state.withWritten(next.id()).changing(address, it -> at(stored, it))
+                    ? state.withWritten(next.id()).changing(address, it -> it.at(stored.id(), now))
                     : state);
     if (!isCurrent(stored, result)) {
       throw new IOException("The target was forgotten meanwhile, or another distributor has it.");
     }
-  }
-
-  private TargetState at(BackupCatalog catalog, TargetState target) {
-    return target.with(LastCommit.of(catalog.id(), folders.get()));
   }
 }
