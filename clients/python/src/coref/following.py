@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from datetime import date, datetime
 
-from .errors import Refused
+from .errors import Expired, Refused
 from .reading import Reader, segment, streams_for
 from .records import Json, Mention, Snapshot, parse
 
@@ -27,11 +27,22 @@ class MentionChange:
 
 
 class MentionChanges(Iterator[MentionChange]):
-    """They lead to `snapshot`, from which to ask for the next."""
+    """They lead to `epoch` of `history`. Pass this object, or its `snapshot`, to the next call."""
 
-    def __init__(self, snapshot: Snapshot, changes: Iterator[MentionChange]) -> None:
-        self.snapshot = snapshot
+    def __init__(
+        self, epoch: int, history: str, snapshot: Snapshot | Expired, changes: Iterator[MentionChange]
+    ) -> None:
+        self.epoch = epoch
+        self.history = history
+        self._snapshot = snapshot
         self._changes = changes
+
+    @property
+    def snapshot(self) -> Snapshot:
+        """Raises `Expired` if it was no longer retained. Changes are kept for longer than snapshots."""
+        if isinstance(self._snapshot, Expired):
+            raise self._snapshot
+        return self._snapshot
 
     def __next__(self) -> MentionChange:
         return next(self._changes)
@@ -84,14 +95,19 @@ class History:
 
 
 class Following(Reader):
-    def mention_changes(self, after: Moment | Snapshot, up_to: int | None = None) -> MentionChanges:
+    def mention_changes(self, after: Moment | Snapshot | MentionChanges, up_to: int | None = None) -> MentionChanges:
         """One net change for each mention that differs between two snapshots. The second is the newest by default.
 
         Raises `Expired` if the changes do not lead on from the first. Read a whole snapshot then.
         """
-        snapshot = parse(Snapshot, self._get(f"/v1/snapshots/{'latest' if up_to is None else up_to}"))
-        query = {"history": snapshot.history, "to": snapshot.epoch} | _start(after)
-        return MentionChanges(snapshot, self._changed_mentions(query, streams_for(snapshot.mentions)))
+        last: Snapshot | Expired
+        try:
+            last = known = parse(Snapshot, self._get(f"/v1/snapshots/{'latest' if up_to is None else up_to}"))
+        except Expired as expiry:
+            last, known = expiry, parse(Snapshot, self._get("/v1/snapshots/latest"))
+        epoch = known.epoch if up_to is None else up_to
+        query = {"history": known.history, "to": epoch} | _start(after)
+        return MentionChanges(epoch, known.history, last, self._changed_mentions(query, streams_for(known.mentions)))
 
     def _changed_mentions(self, query: Json, parts: int) -> Iterator[MentionChange]:
         for part in range(parts):
@@ -103,11 +119,12 @@ class Following(Reader):
     def watch(self, entities: Iterable[str], since: Moment | Snapshot | Watchlist) -> Watchlist:
         """Those of the entities that have gained or lost mentions. `since` may be the last call's result."""
         ids = [entities] if isinstance(entities, str) else list(dict.fromkeys(entities))
-        answers = []
+        answers: list[Json] = []
         for first in range(0, len(ids) or 1, _ENTITIES_A_REQUEST):
-            body = json.dumps(_start(since) | {"entities": ids[first : first + _ENTITIES_A_REQUEST]})
+            # All parts are of one epoch. A gain after it, and then a loss, would cancel out in the next call.
+            end = {"to": answers[0]["epoch"], "history": answers[0]["history"]} if answers else {}
+            body = json.dumps(end | _start(since) | {"entities": ids[first : first + _ENTITIES_A_REQUEST]})
             answers.append(self._transport.send("POST", "/v1/changes", body=body.encode()).confirm("unknown"))
-        # A later request may have read a later epoch. Going on from the first repeats a change, and misses none.
         return Watchlist(
             answers[0]["epoch"],
             answers[0]["history"],
@@ -125,8 +142,8 @@ def moment(given: Moment) -> str:
     return given.isoformat() if isinstance(given, date) else str(given)
 
 
-def _start(given: Moment | Snapshot | Watchlist) -> Json:
-    if isinstance(given, Snapshot | Watchlist):
+def _start(given: Moment | Snapshot | Watchlist | MentionChanges) -> Json:
+    if isinstance(given, Snapshot | Watchlist | MentionChanges):
         return {"from": given.epoch, "history": given.history}
     return {"from": moment(given)}
 

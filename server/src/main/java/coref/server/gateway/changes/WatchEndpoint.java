@@ -30,17 +30,20 @@ import java.util.stream.Stream;
 public record WatchEndpoint(
     SnapshotSelector epochs, RequestBodyReceiver uploads, QueryEndpoints queries) {
   private static final int MAX_BYTES = 64 << 10;
-  private static final Set<String> FIELDS = Set.of("from", "entities", "history");
+  private static final Set<String> FIELDS = Set.of("from", "to", "entities", "history");
 
-  private record Asked(EpochOrTime from, String history, List<Long> entities) {}
+  /** {@code to} is null for the newest epoch. */
+  private record Asked(EpochOrTime from, Long to, String history, List<Long> entities) {}
 
   public CompletableFuture<ApiResponse> post(ApiRequest request) {
     return uploads
         .receiveSmall(request, MAX_BYTES)
         .thenApply(body -> parse(ApiJson.parseObject(body)))
         .thenCompose(
-            asked ->
-                epochs.readLatest(EpochRange.answeringRefusals(it -> answer(request, asked, it))));
+            asked -> {
+              SnapshotSelector.SnapshotHandler reading = EpochRange.answeringRefusals(it -> answer(request, asked, it));
+              return asked.to == null ? epochs.readLatest(reading) : epochs.readWholeAt(asked.to, reading);
+            });
   }
 
   private static Asked parse(ObjectNode body) {
@@ -48,7 +51,7 @@ public record WatchEndpoint(
         (name, value) -> {
           if (!FIELDS.contains(name)) {
             throw new BadInputException(
-                "There is no field \"%s\"; expected \"from\", \"entities\" and perhaps \"history\""
+                "There is no field \"%s\"; expected \"from\", \"entities\" and perhaps \"to\" and \"history\""
                     .formatted(name));
           }
         });
@@ -61,8 +64,13 @@ public record WatchEndpoint(
     if (body.has("history") && !body.get("history").isTextual()) {
       throw new BadInputException("\"history\" has to be the text that an earlier answer gave");
     }
+    JsonNode to = body.get("to");
+    if (to != null && !(to.canConvertToExactIntegral() && to.canConvertToLong() && to.asLong() >= 0)) {
+      throw new BadInputException("\"to\" has to be the epoch that an earlier answer gave");
+    }
     return new Asked(
         EpochOrTime.parse("from", body.path("from").asText(null)),
+        to == null ? null : to.asLong(),
         body.path("history").textValue(),
         entities.valueStream().map(WatchEndpoint::entity).distinct().toList());
   }
