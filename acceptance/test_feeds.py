@@ -7,7 +7,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
-from coref import Client
+from coref import Client, NotFound
 from feeding import entries, ids_of, person
 from running import Service, coref
 
@@ -75,9 +75,11 @@ def test_bad_lines_are_kept_once_and_the_rest_is_sent(service: Service, client: 
     assert entries(rejects) == kept
 
 
-def test_python_refuses_a_filing_whose_ids_would_lack_the_source(client: Client):
-    with pytest.raises(ValueError, match="filing"):
-        client.ingest([json.loads(filing("unprefixed", ANN))], source="crm")
+def test_python_gives_the_ids_of_a_filing_the_source(client: Client):
+    client.ingest([json.loads(filing("unprefixed", ANN))], source="crm", wait=True)
+    assert client.mention("crm:unprefixed#1").mention.doc == "crm:unprefixed"
+    with pytest.raises(NotFound):
+        client.mention("unprefixed#1")
 
 
 def test_rejects_never_go_into_another_kind_of_file(service: Service, tmp_path: Path):

@@ -71,6 +71,39 @@ def test_the_later_load_wins_unless_a_row_was_revised(send: Send, client: Client
     assert cities("Bath") == ["Bath", "Ely"]
 
 
+def test_the_filings_of_a_table_get_its_source(send: Send, client: Client) -> None:
+    source = send("id,name,doc\n1,Edda Lumsden,7\n2,Fitz Arkle,unknown\n", "filings")
+    assert [client.mention(f"{source}:{id}").mention.doc for id in (1, 2)] == [f"{source}:7", "unknown"]
+
+
+def test_sources_may_share_their_filings(service: Service, client: Client, tmp_path: Path) -> None:
+    (file := tmp_path / "table.csv").write_text("id,type,name,doc\n1,person,Hebe Stroud,common\n")
+    service.run("ingest", file, "--source", "sharing-a", "--shared-docs")
+    client.ingest(file, source="sharing-b", shared_docs=True)
+    client.ingest(frames.mentions(pd.read_csv(file)), source="sharing-c", shared_docs=True, wait=True)
+    assert {client.mention(f"sharing-{name}:1").mention.doc for name in "abc"} == {"common"}
+
+
+def test_a_stranger_is_reported_in_every_run_until_the_ids_are_vouched_for(
+    service: Service, client: Client, tmp_path: Path
+) -> None:
+    same = "id,type,name\nv1,person,Una Pell\nv2,person,Tam Orrin\n"
+    (file := tmp_path / "table.csv").write_text(same + "v3,person,Zelda Marlbeck\n")
+    client.ingest(file)
+    file.write_text(same + "v3,person,Abel Skellow\n")
+    for _ in range(2):
+        service.run("ingest", file, "--wait", expect=1)
+    with pytest.raises(Conflict, match="v3"):
+        client.ingest(file, wait=True)
+    assert client.mention("v3").mention.name == "Zelda Marlbeck"
+
+    service.run("ingest", file, "--wait", "--shared-ids")
+    assert client.mention("v3").mention.name == "Abel Skellow"
+    file.write_text(same + "v3,person,Ivo Callow\n")
+    client.ingest(file, shared_ids=True, wait=True)
+    assert client.mention("v3").mention.name == "Ivo Callow"
+
+
 def test_different_rows_of_one_id_are_refused(send: Send) -> None:
     send("id,name\n1,Nerys Callow\n1,Ivo Strand\n", "twice", taken=False)
     send("id,name\n1,Nerys Callow\n1,Nerys Callow\n", "twice")

@@ -1,5 +1,7 @@
 # Sources, and which load of a table wins
 
+Since this entry, [the epoch keeps a load from replacing strangers](strangers-under-one-id.md), and [receipts](barriers-and-receipts.md) tell a client of its conflicts.
+
 ## The problem
 
 Two ordinary uses of `coref ingest` lost data with exit code 0, at `66293c16`:

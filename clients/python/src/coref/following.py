@@ -30,7 +30,7 @@ class MentionChanges(Iterator[MentionChange]):
     """They lead to `epoch` of `history`. Pass this object, or its `snapshot`, to the next call."""
 
     def __init__(
-        self, epoch: int, history: str, snapshot: Snapshot | Expired, changes: Iterator[MentionChange]
+        self, epoch: int, history: str | None, snapshot: Snapshot | Expired, changes: Iterator[MentionChange]
     ) -> None:
         self.epoch = epoch
         self.history = history

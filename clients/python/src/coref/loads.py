@@ -58,7 +58,13 @@ def draw_number(transport: Transport) -> int:
 
 def check(transport: Transport, samples: Iterable[Sequence[bytes]], source: Json) -> None:
     """Raises `Refused` if a sample's ids mostly name other people already."""
-    if erased := max(_post(transport, sample, source)["erased"] for sample in samples):
+    answers = [_post(transport, sample, source) for sample in samples]
+    if strangers := max(answer["strangers"] for answer in answers):
+        logging.getLogger("coref").warning(
+            "At least %d ids name someone else already. Without a higher revision, their rows become conflicts",
+            strangers,
+        )
+    if erased := max(answer["erased"] for answer in answers):
         logging.getLogger("coref").warning("At least %d rows have erased ids, and stay erased", erased)
 
 

@@ -31,8 +31,9 @@ public final class CorefClient {
 
   /**
    * @param erased how many of the sample's ids are erased
+   * @param strangers how many of them name someone else
    */
-  public record Load(long number, long erased) {}
+  public record Load(long number, long erased, long strangers) {}
 
   private final RetryingSender sender;
 
@@ -98,7 +99,10 @@ public final class CorefClient {
   /** Fails with a 409 if the sample's ids mostly name other people already. */
   public Load beginLoad(byte[] sample) throws IOException, InterruptedException {
     JsonNode answer = post("/v1/loads", sample);
-    return new Load(confirm(answer, "load").asLong(), answer.path("erased").asLong());
+    return new Load(
+        confirm(answer, "load").asLong(),
+        answer.path("erased").asLong(),
+        answer.path("strangers").asLong());
   }
 
   /** Returns once these lines of NDJSON are acknowledged. */

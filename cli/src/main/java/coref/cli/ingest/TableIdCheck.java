@@ -64,8 +64,16 @@ final class TableIdCheck {
     for (InputFile table : tables) {
       try {
         long erased = 0;
+        long strangers = 0;
         for (byte[] sample : sampleOf(table).bodies()) {
-          erased = Math.max(erased, client.beginLoad(sample).erased());
+          CorefClient.Load found = client.beginLoad(sample);
+          erased = Math.max(erased, found.erased());
+          strangers = Math.max(strangers, found.strangers());
+        }
+        if (strangers > 0) {
+          notes.accept(
+              "%s: at least %d of its ids name someone else already. Without a higher revision, those rows become conflicts"
+                  .formatted(table, strangers));
         }
         if (erased > 0) {
           notes.accept(

@@ -41,8 +41,11 @@ public record WatchEndpoint(
         .thenApply(body -> parse(ApiJson.parseObject(body)))
         .thenCompose(
             asked -> {
-              SnapshotSelector.SnapshotHandler reading = EpochRange.answeringRefusals(it -> answer(request, asked, it));
-              return asked.to == null ? epochs.readLatest(reading) : epochs.readWholeAt(asked.to, reading);
+              SnapshotSelector.SnapshotHandler reading =
+                  EpochRange.answeringRefusals(it -> answer(request, asked, it));
+              return asked.to == null
+                  ? epochs.readLatest(reading)
+                  : epochs.readWholeAt(asked.to, reading);
             });
   }
 
@@ -65,7 +68,8 @@ public record WatchEndpoint(
       throw new BadInputException("\"history\" has to be the text that an earlier answer gave");
     }
     JsonNode to = body.get("to");
-    if (to != null && !(to.canConvertToExactIntegral() && to.canConvertToLong() && to.asLong() >= 0)) {
+    if (to != null
+        && !(to.canConvertToExactIntegral() && to.canConvertToLong() && to.asLong() >= 0)) {
       throw new BadInputException("\"to\" has to be the epoch that an earlier answer gave");
     }
     return new Asked(

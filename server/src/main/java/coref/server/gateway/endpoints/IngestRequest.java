@@ -5,6 +5,7 @@ import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.Revisions;
 import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.ingest.ReceiptEndpoint;
 import coref.server.gateway.ingest.RequestSource;
 import coref.store.snapshot.Manifest;
@@ -42,6 +43,12 @@ final class IngestRequest {
 
   ValidatedMentions parse(InputStream body, Manifest newest, LongConsumer memory)
       throws IOException {
+    if (load > 0 && load <= newest.provenance().ticketOffset()) {
+      // Its rows would lose to restored ones, however old those are.
+      throw new ProblemException(
+          409,
+          "This load began before the service was restored. Send the whole table again, as a new load. Nothing of this request was stored.");
+    }
     long maxRevision = Revisions.max(newest.epoch(), newest.provenance().restoredRevision());
     LongList fingerprints = new LongArrayList();
     ValidatedMentions mentions =

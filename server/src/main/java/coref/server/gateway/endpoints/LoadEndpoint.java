@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -46,6 +47,7 @@ final class LoadEndpoint implements AutoCloseable {
   private final SnapshotSelector epochs;
   private final RequestBodyReceiver uploads;
   private final AuditTrail audit;
+  private final Callable<Void> requireNoRestore;
   private final BoundedThreadPool samples = new BoundedThreadPool("samples", 2);
   private final BoundedThreadPool tickets = new BoundedThreadPool("load-tickets", 2);
 
@@ -56,7 +58,9 @@ final class LoadEndpoint implements AutoCloseable {
       Deployment deployment,
       SnapshotSelector epochs,
       RequestBodyReceiver uploads,
-      AuditTrail audit) {
+      AuditTrail audit,
+      Callable<Void> requireNoRestore) {
+    this.requireNoRestore = requireNoRestore;
     this.audit = audit;
     this.deployment = deployment;
     this.epochs = epochs;
@@ -73,7 +77,11 @@ final class LoadEndpoint implements AutoCloseable {
   private CompletableFuture<ApiResponse> begin(
       ApiRequest request, byte[] sample, RequestSource source, Manifest snapshot) {
     return samples
-        .call(() -> compare(parse(sample, source), snapshot))
+        .call(
+            () -> {
+              requireNoRestore.call();
+              return compare(parse(sample, source), snapshot);
+            })
         .thenCompose(overlap -> recordComparison(request, overlap).thenApply(stored -> overlap))
         .thenCompose(
             overlap ->
@@ -102,6 +110,7 @@ final class LoadEndpoint implements AutoCloseable {
         json -> {
           json.writeNumberField("load", load);
           json.writeNumberField("erased", overlap.erased());
+          json.writeNumberField("strangers", overlap.others());
         });
   }
 

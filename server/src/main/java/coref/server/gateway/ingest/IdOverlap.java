@@ -60,6 +60,10 @@ public final class IdOverlap {
     return compared;
   }
 
+  public int others() {
+    return others;
+  }
+
   public int erased() {
     return erased;
   }

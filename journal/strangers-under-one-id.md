@@ -1,0 +1,42 @@
+# A load does not replace a stranger
+
+## The problem
+
+[A sample of 2,000 rows](sources-and-loads.md) was all that kept a table from replacing other people. Independent tests replaced 9,000 of 10,000, 450 of 1,000 and 5 of 5 people, each with exit code 0.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| refuse a table for one stranger in the sample | most rows are not sampled, and one doubtful correction would stop all others |
+| look up every row before sending | it cannot see a table that is sent at the same time |
+| score the two bodies with the fitted model | a first load has no model, and a restore would judge a replayed row by another model than the first time |
+| **compare the two bodies in the epoch, by fixed weights** (`PartyComparison`) | chosen |
+
+The row that is stored stays, and the stranger is listed as a conflict, whichever load began later. So between two strangers the order of arrival decides.
+Letting the earlier load win would displace rows whose `--wait` had already succeeded.
+
+One bit in the body's flags says that a row is *guarded*. `--shared-ids` leaves it off, and so does every log of an earlier release, which therefore replays as before. Earlier releases ignore the bit.
+
+## What it gets wrong
+
+The labelled sets have no corrections, so these were made from their entities. Each mention was paired with the one before it of the same entity.
+*One field* takes the name, or one attribute, from the second into the first. *Whole row* replaces the first by the second, which is far more than a correction usually changes.
+Strangers are a random mention of another entity, or the next one in the order of names.
+
+| set | one field: held back | whole row: held back | random strangers that pass | neighbours that pass |
+| --- | --- | --- | --- | --- |
+| aminer_authors | 0.00% of 18,067 | 0.0% of 5,951 | 1.66% of 7,464 | 98% |
+| febrl3 | 0.00% of 6,943 | 1.8% of 2,995 | 0.00% of 4,990 | 0% |
+| fec_committees | 0.01% of 59,115 | 7.7% of 22,908 | 0.04% of 50,932 | 15% |
+| historical_50k | 2.71% of 107,405 | 19.1% of 43,440 | 0.20% of 50,494 | 15% |
+| ofac_sanctions | 11.06% of 17,619 | 28.6% of 11,723 | 0.08% of 20,008 | 10% |
+| patstat_companies | 2.81% of 7,550 | 12.8% of 2,276 | 0.28% of 2,127 | 5% |
+
+What is held back is listed and reported, and `--shared-ids` lets it in. The examples that were looked at were mostly aliases with no word in common ("SEPAH" for "Islamic Revolutionary Guards Corps"), and other given names with little else in the row.
+The strangers that pass are namesakes, as nearly all neighbours in `aminer_authors` are, and rows that share a first word and have no attribute in common. From two rows alone, those look like a move or a marriage.
+
+The weights are not fitted. They were changed once after a look at these sets, so the figures are not those of unseen data. At first an equal date of birth weighed 3 and an equal year 1, which held back 4.0% of the single fields of `historical_50k`.
+And any shared value with six digits counted as an identifier, so equal coordinates let 0.9% of the random strangers of `patstat_companies` pass.
