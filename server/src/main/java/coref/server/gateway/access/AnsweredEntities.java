@@ -24,7 +24,18 @@ final class AnsweredEntities {
   /** By route, where its answers have entities' ids. A star stands for each item or field. */
   private static final Map<String, List<String>> PLACES =
       Map.ofEntries(
-          Map.entry("/v1/changes", List.of("entities/*/now")),
+          Map.entry(
+              "/v1/changes",
+              List.of(
+                  "entities/*/id",
+                  "entities/*/now",
+                  "entities/*/gained_from/*/entity",
+                  "entities/*/lost_to/*/entity",
+                  "changes/*/entity",
+                  "changes/*/into/*/entity")),
+          Map.entry("/v1/decisions", List.of("decisions/*/entities/*")),
+          Map.entry("/v1/decisions/{id}", List.of("entities/*")),
+          Map.entry("/v1/quarantine", List.of("mentions/*/entity")),
           Map.entry("/v1/mentions/{id}/history", List.of("history/*/entity")),
           Map.entry("/v1/search", List.of("entities/*/id")),
           Map.entry("/v1/reconcile", List.of("*/result/*/id")),
