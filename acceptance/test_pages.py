@@ -405,3 +405,24 @@ def test_an_id_of_dots_can_be_opened(page: Page, service: Service, client: Clien
     client.ingest([Mention(".", "person", "Dorothea Dotworth"), Mention("..", "person", "Dunstan Dotby")], wait=True)
     sign_in(page, service, "compare?a=.&b=..")
     expect(page.get_by_role("row", name="Dorothea Dotworth Dunstan Dotby").first).to_be_visible()
+
+
+def test_a_second_search_is_by_the_same_kind_of_value(page: Page, service: Service) -> None:
+    sign_in(page, service)
+    page.get_by_label("Search by").select_option(label="Identifier")
+    for attrs in (LEEDS, YORK):
+        page.get_by_role("searchbox").fill(attrs["identifier"])
+        page.keyboard.press("Enter")
+        expect(page.get_by_role("link", name=f"Remove Identifier: {attrs['identifier']}")).to_be_visible()
+        expect(page.locator("tbody")).to_contain_text(attrs["identifier"])
+
+
+def test_a_range_of_changes_that_ends_before_it_begins_is_refused_beside_the_form(page: Page, service: Service) -> None:
+    sign_in(page, service, "changes")
+    page.get_by_label("up to").fill("2001-01-01T00:00")
+    page.get_by_role("button", name="Show").click()
+    expect(page.locator("form").get_by_text("“Up to” is before “From”")).to_be_visible()
+    page.get_by_label("up to").fill("")
+    page.get_by_role("button", name="Show").click()
+    expect(page.get_by_text("“Up to” is before “From”")).to_be_hidden()
+    expect(page.get_by_role("heading", name=re.compile("Changes since"))).to_be_visible()

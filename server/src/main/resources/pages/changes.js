@@ -69,12 +69,21 @@ function nothingWas(kind = "created, merged or split") {
 
 function rangeForm(start, end, kind) {
   const instant = (local) => (local ? new Date(local).toISOString() : null);
+  const problem = h("div", { hidden: true });
+
+  function show({ from, to }) {
+    problem.hidden = !to || new Date(from) <= new Date(to);
+    if (problem.hidden) go("changes", { from: instant(from), to: instant(to), kind });
+    else problem.replaceChildren(notice("danger", "“Up to” is before “From”. Choose a later time, or leave it empty."));
+  }
+
   return form(
     { class: "narrow" },
-    ({ from, to }) => go("changes", { from: instant(from), to: instant(to), kind }),
+    show,
     field("From", { name: "from", type: "datetime-local", value: localTime(start), required: true }),
     field("up to", { name: "to", type: "datetime-local", value: localTime(end) }),
     h("button", {}, "Show"),
+    problem,
   );
 }
 

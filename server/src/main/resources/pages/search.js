@@ -61,9 +61,11 @@ async function welcome() {
   return { title: "Search", epoch: snapshot.epoch, content };
 }
 
-function searchBox({ name, type }, autofocus) {
+function searchBox(parameters, autofocus) {
+  const { name, type } = parameters;
+  const by = (!name && SEARCHED_KEYS.map((key) => PREFIX + key).find((key) => key in parameters)) || "name";
   const placeholder = "A name, or choose a kind of value";
-  const option = (key) => h("option", { value: PREFIX + key }, label(key));
+  const option = (key) => h("option", { value: PREFIX + key, selected: PREFIX + key === by }, label(key));
   return form(
     { class: "search", role: "search" },
     (fields) => go("search", { [fields.by]: fields.name.trim(), type }),
@@ -71,7 +73,7 @@ function searchBox({ name, type }, autofocus) {
       id: "name",
       name: "name",
       type: "search",
-      value: name,
+      value: parameters[by],
       "aria-label": "Name",
       placeholder,
       autofocus,
