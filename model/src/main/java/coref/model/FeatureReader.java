@@ -7,6 +7,8 @@ import coref.model.features.ReadingRules;
 import coref.model.fitting.ReadingRulesEstimator;
 import coref.model.mentions.Mention;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -24,9 +26,16 @@ public final class FeatureReader {
   /** By type, then by source. */
   private final List<List<ReadingRules>> rules;
 
+  private final Set<String> dateLayouts;
+
   private FeatureReader(SourceClassifier sources, List<List<ReadingRules>> rules) {
     this.sources = sources;
     this.rules = rules;
+    this.dateLayouts =
+        rules.stream()
+            .flatMap(List::stream)
+            .flatMap(own -> own.dates().learned())
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   static FeatureReader fit(TrainingSampleBySource sample) {
@@ -52,6 +61,10 @@ public final class FeatureReader {
 
   ReadingRules rules(Mention.Type type, int source) {
     return rules.get(type.ordinal()).get(source);
+  }
+
+  Set<String> dateLayouts() {
+    return dateLayouts;
   }
 
   SourceClassifier sources() {

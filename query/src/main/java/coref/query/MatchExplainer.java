@@ -10,8 +10,10 @@ import coref.query.SnapshotReader.SearchHit;
 import coref.query.index.AttributeTerms;
 import coref.query.index.EntityPreview;
 import coref.query.index.NamePostingList;
+import coref.query.index.TermFilter.Condition;
 import coref.query.names.NameSpelling;
 import coref.query.shard.ShardClient;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
  * entity's preview or, if that shows another, from its first mentions.
  */
 record MatchExplainer(ShardClient client, SearchRequest query) {
-  /** {@code counts} has one for each of the query's terms. */
+  /** {@code counts} has one for each of the query's values. */
   CompletableFuture<SearchPage.Result> explain(SearchHit hit, long list, long[] counts) {
     EntityPreview entity = hit.entity();
     Mention shown = new Mention("", null, entity.type(), entity.name(), entity.attrs(), null);
@@ -43,12 +45,13 @@ record MatchExplainer(ShardClient client, SearchRequest query) {
       reasons.add(new Reason("name", nameOf(list, mentions), 0));
     }
     int index = 0;
-    for (Map.Entry<String, String> condition : query.attrs().entrySet()) {
-      String key = condition.getKey();
-      for (long term : AttributeTerms.required(Map.of(key, condition.getValue()))) {
+    for (Map.Entry<String, String> attr : query.attrs().entrySet()) {
+      String key = attr.getKey();
+      for (Condition wanted :
+          AttributeTerms.required(Map.ofEntries(attr), query.dateLayouts()).conditions()) {
         reasons.add(
             new Reason(
-                AttributeKeys.canonical(key), valueOf(key, term, mentions), counts[index++]));
+                AttributeKeys.canonical(key), valueOf(key, wanted, mentions), counts[index++]));
       }
     }
     return reasons;
@@ -64,15 +67,20 @@ record MatchExplainer(ShardClient client, SearchRequest query) {
         .orElse(null);
   }
 
-  private static String valueOf(String key, long term, List<Mention> mentions) {
+  private static String valueOf(String key, Condition wanted, List<Mention> mentions) {
     String identity = AttributeKeys.identity(key);
     return mentions.stream()
         .flatMap(mention -> MentionAttributes.of(mention).entrySet().stream())
         .filter(attr -> AttributeKeys.identity(attr.getKey()).equals(identity))
-        .flatMap(attr -> AttributeTerms.partsOf(attr.getValue()).stream())
+        .flatMap(
+            attr ->
+                Stream.concat(
+                    AttributeTerms.partsOf(key, attr.getValue()).stream(),
+                    Stream.of(attr.getValue())))
         .filter(
             part ->
-                Arrays.stream(AttributeTerms.indexed(Map.of(key, part))).anyMatch(it -> it == term))
+                wanted.isMet(
+                    LongArrayList.wrap(AttributeTerms.indexed(Map.of(key, part)))::contains))
         .map(NameSpelling::shorten)
         .findFirst()
         .orElse(null);

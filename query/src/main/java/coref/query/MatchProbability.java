@@ -1,6 +1,5 @@
 package coref.query;
 
-import coref.model.comparison.SingleValuedField;
 import coref.model.tuning.Odds;
 import coref.model.tuning.Tuning;
 import coref.query.MentionScorer.EntityScore;
@@ -42,10 +41,7 @@ public final class MatchProbability {
 
   /** A lookalike shares all with the entity but its birth date and its identifier. */
   private static long gainOfLookalike(EntityScore fit) {
-    long personal =
-        fit.terms().get(SingleValuedField.BIRTH_DATE.label())
-            + fit.terms().get(SingleValuedField.IDENTIFIER.label());
-    return fit.gain() - Math.max(0, personal);
+    return fit.gain() - fit.identifyingGain();
   }
 
   private Odds odds(EntityScore fit) {

@@ -6,6 +6,7 @@ import coref.inference.schema.EntityIds;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
 import coref.model.Summary;
+import coref.model.comparison.SingleValuedField;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import coref.model.tuning.Odds;
@@ -38,13 +39,18 @@ public final class MentionScorer {
   private static final int CANDIDATES = 10;
   private static final int ALTERNATIVES = 5;
   private static final int MAX_KEYS = 64;
+  private static final List<SingleValuedField> IDENTIFYING =
+      List.of(SingleValuedField.BIRTH_DATE, SingleValuedField.IDENTIFIER);
 
   /**
    * What a mention gains by being in an entity, and not alone, by the model's terms.
    *
    * @param estimated whether it was scored against only a sample of the entity's mentions
+   * @param identifyingGain the part of the gain that a relative or a namesake would not have: that
+   *     of an equal birth date or identifier, less the cost of a different one
    */
-  public record EntityScore(EntityPreview entity, Map<String, Long> terms, boolean estimated) {
+  public record EntityScore(
+      EntityPreview entity, Map<String, Long> terms, boolean estimated, long identifyingGain) {
     public long gain() {
       return terms.values().stream().mapToLong(term -> term).sum();
     }
@@ -133,7 +139,7 @@ public final class MentionScorer {
     if (sames > 0) {
       terms.put("overruled", sames * ConstraintFactor.WEIGHT);
     }
-    return new EntityScore(fit.entity(), terms, fit.estimated());
+    return new EntityScore(fit.entity(), terms, fit.estimated(), fit.identifyingGain());
   }
 
   /**
@@ -175,7 +181,13 @@ public final class MentionScorer {
 
   private CompletableFuture<EntityScore> completed(EntityScore entityScore) {
     return EntityPageReader.completed(entityScore.entity(), client)
-        .thenApply(named -> new EntityScore(named, entityScore.terms(), entityScore.estimated()));
+        .thenApply(
+            named ->
+                new EntityScore(
+                    named,
+                    entityScore.terms(),
+                    entityScore.estimated(),
+                    entityScore.identifyingGain()));
   }
 
   private CompletableFuture<List<Long>> nearest(LongStream keys, int most) {
@@ -214,7 +226,13 @@ public final class MentionScorer {
     synchronized (lone) {
       synchronized (entity) {
         Map<String, Long> terms = holdsIt ? entity.termsOfSubset(lone) : entity.termsOfGain(lone);
-        return new EntityScore(sum.entity(), terms, sum.sampled());
+        long identifying = 0;
+        for (SingleValuedField field : IDENTIFYING) {
+          // A value that passes for a typo has a positive term too.
+          long term = terms.get(field.label());
+          identifying += term <= 0 || entity.hasEqualCode(field, lone) ? term : 0;
+        }
+        return new EntityScore(sum.entity(), terms, sum.sampled(), Math.max(0, identifying));
       }
     }
   }
@@ -246,7 +264,7 @@ public final class MentionScorer {
             .findAny()
             .orElseThrow();
     var probability = probability(resolved, lone, own);
-    var matched = SharedValues.of(resolved, client);
+    var matched = SharedValues.of(resolved, client, model.dateLayouts());
     var alternatives = alternatives(fits, own);
     return CompletableFuture.allOf(probability, matched, alternatives)
         .thenApply(

@@ -2,8 +2,11 @@ package coref.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import coref.query.SearchCursor.Position;
 import coref.query.SearchCursor.Rank;
+import coref.query.index.EntityPreview;
 import coref.query.index.NamePostingList;
+import coref.query.index.TermFilter;
 import coref.query.postings.ListPlace;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingTables;
@@ -52,8 +55,12 @@ final class PostingMerge {
 
   private final ShardClient client;
   private final PostingTables tables;
-  private final long[] terms;
+  private final TermFilter terms;
   private final Rank resumedAfter;
+
+  /** So many were found for an earlier page, and have to be found again whatever is rejected. */
+  private final int foundEarlier;
+
   private final List<List<Source>> batches = new ArrayList<>();
 
   /** The lists of the present batch that have more, and how far each has been read. */
@@ -68,12 +75,12 @@ final class PostingMerge {
   private int rejections;
   private Rank passed;
 
-  /** {@code resumedAfter} is null for a first page. */
-  PostingMerge(ShardClient client, PostingTables tables, long[] terms, Rank resumedAfter) {
+  PostingMerge(ShardClient client, PostingTables tables, TermFilter terms, Position start) {
     this.client = client;
     this.tables = tables;
     this.terms = terms;
-    this.resumedAfter = resumedAfter;
+    this.resumedAfter = start.after();
+    this.foundEarlier = start.tied();
     this.batch = (resumedAfter == null ? 0 : resumedAfter.batch()) - 1;
   }
 
@@ -100,9 +107,20 @@ final class PostingMerge {
     return waiting.isEmpty() && open.isEmpty() && batch + 1 >= batches.size();
   }
 
+  /** Whether it has found all entities with this score. */
+  boolean isPast(int score) {
+    return isExhausted() || (passed != null && passed.score() < score);
+  }
+
   /** Goes on until so many are found, or the lists end, or too many entities were rejected. */
   CompletableFuture<Void> find(int wanted) {
-    if (found.size() >= wanted || isExhausted() || rejections >= MAX_REJECTIONS) {
+    return find(wanted, 0);
+  }
+
+  /** The same, but it ends too once it has all with at least this score. */
+  CompletableFuture<Void> find(int wanted, int minScore) {
+    boolean givesUp = rejections >= MAX_REJECTIONS && found.size() >= foundEarlier;
+    if (found.size() >= wanted || isPast(minScore) || givesUp) {
       return completedFuture(null);
     }
     if (waiting.isEmpty() && open.isEmpty()) {
@@ -112,7 +130,7 @@ final class PostingMerge {
     int step = Math.min(MAX_STEP, wanted - found.size() + 3 * (seen.size() - found.size()));
     List<Match> next = takeNext(step);
     return (next.isEmpty() ? readMore(step) : withoutEarlier(next).thenCompose(this::check))
-        .thenCompose(done -> find(wanted));
+        .thenCompose(done -> find(wanted, minScore));
   }
 
   private void openNextBatch() {
@@ -148,7 +166,7 @@ final class PostingMerge {
   private CompletableFuture<Void> readMore(int step) {
     Set<Source> drained = new LinkedHashSet<>(open.keySet());
     waiting.forEach(match -> drained.remove(match.source));
-    int most = terms.length > 0 ? MAX_STEP : step;
+    int most = terms.isEmpty() ? step : MAX_STEP;
     return client
         .queryAll(
             drained.stream()
@@ -209,7 +227,7 @@ final class PostingMerge {
   }
 
   private CompletableFuture<Void> check(List<Match> matches) {
-    if (terms.length == 0) {
+    if (terms.isEmpty()) {
       found.addAll(matches);
       return completedFuture(null);
     }
@@ -226,9 +244,14 @@ final class PostingMerge {
             });
   }
 
+  /** Ask after {@link #describe}. */
+  EntityPreview described(Match match) {
+    return previews.get(match.entity()).entity();
+  }
+
   /** Each one's preview, or null if it lacks one of these terms. No entity is asked for twice. */
   CompletableFuture<List<EntityPreviewQuery.Answer>> describe(
-      List<Match> matches, long[] required) {
+      List<Match> matches, TermFilter required) {
     List<EntityPreviewQuery> questions =
         matches.stream()
             .filter(match -> !previews.containsKey(match.entity()))

@@ -6,12 +6,15 @@ import coref.model.features.AttributeKeys;
 import coref.model.mentions.Mention;
 import coref.query.MentionScorer.EntityScore;
 import coref.query.index.AttributeTerms;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +32,7 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   private static final int MAX_COMBINATIONS = 32;
 
   /** So many of a row's values are looked up, and so many holders of each are scored. */
-  private static final int MAX_SOUGHT_VALUES = 8;
+  private static final int MAX_SOUGHT_VALUES = 64;
 
   private static final int MAX_HOLDERS = 5;
 
@@ -68,19 +71,29 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
         .thenCompose(named -> bestScores(row, type, named));
   }
 
-  /** A search for each of the first few values that can find an entity alone. */
+  /**
+   * A search for each value that can find an entity alone. If there are too many, the keys take
+   * turns, so that a long list of addresses does not displace the one phone number.
+   */
   public static List<SearchRequest> searchesByValue(
       Mention.Type type, Map<String, List<String>> attrs, int limit) {
-    List<SearchRequest> searches = new ArrayList<>();
+    Queue<Iterator<Map<String, String>>> keys = new ArrayDeque<>();
     attrs.forEach(
-        (key, values) -> {
-          for (String part : AttributeTerms.partsOf(String.join(";", values))) {
-            if (searches.size() < MAX_SOUGHT_VALUES
-                && SearchRequest.canFindAlone(Map.of(key, part))) {
-              searches.add(new SearchRequest(null, type, Map.of(key, part), limit));
-            }
-          }
-        });
+        (key, values) ->
+            keys.add(
+                AttributeTerms.partsOf(key, String.join(";", values)).stream()
+                    .distinct()
+                    .map(part -> Map.of(key, part))
+                    .filter(SearchRequest::canFindAlone)
+                    .iterator()));
+    List<SearchRequest> searches = new ArrayList<>();
+    while (!keys.isEmpty() && searches.size() < MAX_SOUGHT_VALUES) {
+      Iterator<Map<String, String>> values = keys.remove();
+      if (values.hasNext()) {
+        searches.add(new SearchRequest(null, type, values.next(), limit));
+        keys.add(values);
+      }
+    }
     return searches;
   }
 

@@ -1,10 +1,11 @@
 package coref.query;
 
 import coref.dataflow.codec.Hashes;
+import coref.model.features.AttributeKeys;
+import coref.model.features.AttributeValue;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.index.AttributeTerms;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
@@ -18,9 +19,16 @@ import java.util.TreeMap;
  * @param type the only type wanted, or null
  * @param attrs for each of these, some mention of the entity has to have that value
  * @param similar whether to fill the page with similar names although an entity has the very name
+ * @param dateLayouts the {@linkplain coref.model.Model#dateLayouts layouts} of the corpus's dates,
+ *     as far as they are known
  */
 public record SearchRequest(
-    String name, Mention.Type type, Map<String, String> attrs, int limit, boolean similar) {
+    String name,
+    Mention.Type type,
+    Map<String, String> attrs,
+    int limit,
+    boolean similar,
+    Set<String> dateLayouts) {
   public static final int MAX_LIMIT = 100;
 
   private static final int MAX_VALUES = 32;
@@ -28,6 +36,11 @@ public record SearchRequest(
   /** A search that tries similar names only if it finds nobody of the very name. */
   public SearchRequest(String name, Mention.Type type, Map<String, String> attrs, int limit) {
     this(name, type, attrs, limit, /* similar= */ false);
+  }
+
+  public SearchRequest(
+      String name, Mention.Type type, Map<String, String> attrs, int limit, boolean similar) {
+    this(name, type, attrs, limit, similar, Set.of());
   }
 
   /** Refuses, with a {@link BadInputException}, what cannot be searched for. */
@@ -40,7 +53,8 @@ public record SearchRequest(
             throw new BadInputException("an \"attr.\" is empty; give it a value, or leave it out");
           }
         });
-    if (!attrs.isEmpty() && AttributeTerms.required(attrs).length > MAX_VALUES) {
+    if (!attrs.isEmpty()
+        && AttributeTerms.required(attrs, dateLayouts).conditions().size() > MAX_VALUES) {
       throw new BadInputException(
           "too many attributes; narrow by at most " + MAX_VALUES + " values");
     }
@@ -52,7 +66,23 @@ public record SearchRequest(
 
   /** Whether these attributes need no name beside them. */
   public static boolean canFindAlone(Map<String, String> attrs) {
-    return Arrays.stream(AttributeTerms.required(attrs)).anyMatch(AttributeTerms::isSearchable);
+    return AttributeTerms.searchable(attrs).length > 0;
+  }
+
+  /** Whether its results depend on the layouts of dates. */
+  public boolean hasDate() {
+    return attrs.entrySet().stream()
+        .anyMatch(
+            attr ->
+                AttributeTerms.partsOf(attr.getKey(), attr.getValue()).stream()
+                    .anyMatch(
+                        part ->
+                            new AttributeValue(AttributeKeys.identity(attr.getKey()), part)
+                                .isDate()));
+  }
+
+  public SearchRequest withDateLayouts(Set<String> layouts) {
+    return new SearchRequest(name, type, attrs, limit, similar, layouts);
   }
 
   public boolean hasName() {

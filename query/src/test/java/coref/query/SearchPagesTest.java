@@ -12,11 +12,14 @@ import coref.inference.schema.IndexTables;
 import coref.model.features.AttributeKeys;
 import coref.model.mentions.Mention;
 import coref.query.SearchPage.Reason;
+import coref.query.SnapshotReader.SearchHit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +120,67 @@ final class SearchPagesTest {
         List.of(IndexTables.VALUE_HEADS, IndexTables.VALUE_TAILS, IndexTables.VALUE_RANKS)) {
       assertThat(corpus.rowLengths(table)).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "7", "100"})
+  void allPagesTogetherAreInOrderOfScoreAndThenOfSize(int limit) {
+    Random random = new Random(limit);
+    for (int i = 0; i < 120; i++) {
+      String name = i % 2 == 0 ? "Ann Lee" : "Ann x" + i + " Lee";
+      for (int matching = random.nextInt(4); matching >= 0; matching--) {
+        add(i, name, Map.of("address", "1 Mill St"));
+      }
+      for (int others = random.nextInt(9); others > 0; others--) {
+        add(i, "Bo Okafor", Map.of());
+      }
+    }
+    SnapshotReader reader = corpus.publish();
+    Map<String, String> address = Map.of("address", "1 Mill St");
+    for (SearchRequest query :
+        List.of(
+            new SearchRequest("Ann Lee", null, Map.of(), limit, true),
+            new SearchRequest("Ann Lee", null, address, limit, true),
+            new SearchRequest(null, null, address, limit))) {
+      List<SearchHit> hits = new ArrayList<>();
+      for (SearchPage page = null; page == null || page.next() != null; ) {
+        page =
+            reader
+                .search(query, page == null ? null : SearchCursor.parse(page.next().format()))
+                .join();
+        page.results().forEach(result -> hits.add(result.hit()));
+      }
+      assertThat(hits)
+          .hasSize(120)
+          .doesNotHaveDuplicates()
+          .isSortedAccordingTo(SearchHit.BEST_FIRST);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Ltd, Limited",
+    "Incorporated, Inc.",
+    "& Co, & Company",
+    "Pty Ltd, Proprietary Limited",
+    "Pvt. Limited, Private Ltd"
+  })
+  void aLegalFormThatIsWrittenOutIsTheSameName(String stored, String sought) {
+    corpus.put(new Mention("m", null, COMPANY, "Zorb " + stored, Map.of(), null), entity(1));
+    assertThat(
+            corpus.publish().search(new SearchRequest("Zorb " + sought, null, Map.of(), 10)).join())
+        .extracting(SearchHit::score)
+        .containsExactly(100);
+  }
+
+  @Test
+  void aLongListOfAddressesDoesNotDisplaceARowsPhoneNumber() {
+    List<String> addresses = IntStream.range(1, 200).mapToObj(i -> i + " Mill St").toList();
+    Map<String, List<String>> row =
+        new TreeMap<>(Map.of("address", addresses, "phone", List.of("496 0123, 496 0124")));
+    assertThat(Reconciler.searchesByValue(PERSON, row, 5))
+        .extracting(SearchRequest::attrs)
+        .contains(Map.of("phone", "496 0123"), Map.of("phone", "496 0124"));
   }
 
   private void checkPages(SnapshotReader reader, SearchRequest query) {

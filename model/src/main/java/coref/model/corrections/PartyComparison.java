@@ -1,7 +1,7 @@
 package coref.model.corrections;
 
 import coref.model.features.AttributeKeys;
-import coref.model.features.AttributeValues;
+import coref.model.features.AttributeValue;
 import coref.model.features.DateParser;
 import coref.model.features.Features;
 import coref.model.features.IdentifierParser;
@@ -161,10 +161,10 @@ public final class PartyComparison {
   }
 
   private boolean agrees(String key, PartyComparison other) {
-    return normalForm(key).equals(other.normalForm(key));
+    return value(key).isSameAs(other.value(key));
   }
 
-  private String normalForm(String key) {
-    return AttributeValues.normalForm(AttributeKeys.identity(key), mention.attrs().get(key));
+  private AttributeValue value(String key) {
+    return new AttributeValue(AttributeKeys.identity(key), mention.attrs().get(key));
   }
 }

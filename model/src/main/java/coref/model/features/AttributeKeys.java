@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +36,9 @@ public final class AttributeKeys {
   /** From a usual key of identifiers, without its underscores, to whom it identifies. */
   private static final Map<String, String> IDENTIFYING = new HashMap<>();
 
-  private static final Pattern WORD_FOR_NUMBER = Pattern.compile("(no|nr|num|number|code)$");
+  private static final List<String> WORDS_FOR_NUMBER = List.of("no", "nr", "num", "number", "code");
+  private static final Pattern WORD_FOR_NUMBER =
+      Pattern.compile("(" + String.join("|", WORDS_FOR_NUMBER) + ")$");
 
   static {
     WordList.labelled("identifier-keys.txt")
@@ -47,6 +51,13 @@ public final class AttributeKeys {
   private static final KnownKey[] RECENT = new KnownKey[1024];
 
   private static final int MAX_RECENT_LENGTH = 64;
+
+  private static final Set<String> ANY_IDENTIFIER =
+      Stream.concat(Stream.of(ReadingRules.IDENTIFIER), IDENTIFYING.keySet().stream())
+          .flatMap(
+              stem -> Stream.concat(Stream.of(stem), WORDS_FOR_NUMBER.stream().map(stem::concat)))
+          .filter(key -> namesIdentifier(key, true) || namesIdentifier(key, false))
+          .collect(Collectors.toUnmodifiableSet());
 
   private AttributeKeys() {}
 
@@ -61,6 +72,11 @@ public final class AttributeKeys {
     return identity.equals(ReadingRules.IDENTIFIER)
         || (!WELL_KNOWN.containsKey(identity)
             && (whom.equals("both") || whom.equals(person ? "person" : "company")));
+  }
+
+  /** The same for either type. The key has to be an {@link #identity}. */
+  static boolean namesAnyIdentifier(String key) {
+    return ANY_IDENTIFIER.contains(key);
   }
 
   /** False if the key says that it holds something else, such as a phone number or a date. */

@@ -2,6 +2,7 @@ package coref.model.features;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.model.text.MissingValues;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +33,7 @@ public final class AttributeLimit {
     Map<String, String> kept = new TreeMap<>();
     int[] room = {KEY_BYTES};
     attrs.entrySet().stream()
-        .filter(attribute -> !Features.isBlank(attribute.getValue()))
+        .filter(attribute -> !MissingValues.isMissing(attribute.getValue()))
         .sorted(Comparator.comparing(attribute -> !isWellKnown(attribute.getKey())))
         .forEachOrdered(
             attribute -> {

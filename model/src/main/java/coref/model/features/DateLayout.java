@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What one date cannot tell, and a source's dates together can: whether 04/09/71 begins with its
@@ -32,6 +33,11 @@ public final class DateLayout {
   public static final DateLayout USUAL =
       new DateLayout(
           Map.of(), EnumSet.of(ShortDate.YYYY, ShortDate.YYYYMM, ShortDate.MMYYYY), Set.of());
+
+  /** What to assume in place of the {@link #learned} layouts. */
+  public static final Set<String> EITHER_ORDER = Set.of(Order.DAY.name(), Order.MONTH.name());
+
+  private static final String ANY_SHAPE = "";
 
   /** Three numbers, of which the first has no more than two digits. See {@link #part}. */
   private static final Pattern THREE_NUMBERS =
@@ -51,7 +57,12 @@ public final class DateLayout {
   private static final double PADDED_YEAR_SHARE = 10.0 / 365;
   private static final double PADDED_MONTH_SHARE = 3.0 / 30;
 
-  /** By {@link #shape}, where the day does not come first. */
+  private static final List<DateLayout> BY_ORDER =
+      Stream.of(Order.values())
+          .map(order -> new DateLayout(Map.of(ANY_SHAPE, order), USUAL.shortDates, Set.of()))
+          .toList();
+
+  /** By {@link #shape}, for each that the source has. */
   private final Map<String, Order> orders;
 
   private final Set<ShortDate> shortDates;
@@ -72,6 +83,23 @@ public final class DateLayout {
     List<String> days =
         values.stream().map(unpadded::digits).filter(it -> it != null && it.length() == 8).toList();
     return new DateLayout(unpadded.orders, unpadded.shortDates, padding(days));
+  }
+
+  /** The usual layout, but with this order whatever the separator is. */
+  static DateLayout withOrder(Order order) {
+    return BY_ORDER.get(order.ordinal());
+  }
+
+  /** False if the text is read alike in every order. */
+  static boolean dependsOnOrder(String text) {
+    return THREE_NUMBERS.matcher(text).lookingAt();
+  }
+
+  /** The names of the orders and the layouts of short numbers that the source's dates show. */
+  public Stream<String> learned() {
+    return Stream.concat(
+        orders.values().stream().map(Order::name),
+        shortDates.stream().filter(layout -> !layout.hasWholeYear()).map(ShortDate::name));
   }
 
   /** As yyyy, yyyymm or yyyymmdd, without padding. Null if the text cannot be read. */
@@ -96,7 +124,7 @@ public final class DateLayout {
   Order orderOf(String text) {
     Matcher date = orders.isEmpty() ? null : THREE_NUMBERS.matcher(text);
     return date != null && date.lookingAt()
-        ? orders.getOrDefault(shape(date), Order.DAY)
+        ? orders.getOrDefault(shape(date), orders.getOrDefault(ANY_SHAPE, Order.DAY))
         : Order.DAY;
   }
 
@@ -148,9 +176,7 @@ public final class DateLayout {
           for (Order order : Order.values()) {
             best = counts[order.ordinal()] > counts[best.ordinal()] ? order : best;
           }
-          if (best != Order.DAY) {
-            orders.put(shape, best);
-          }
+          orders.put(shape, best);
         });
     return orders;
   }
@@ -235,6 +261,9 @@ public final class DateLayout {
     List<String> phrases = new ArrayList<>();
     orders.forEach(
         (shape, order) -> {
+          if (order == Order.DAY) {
+            return;
+          }
           String separator = shape.replace("y", "");
           String year = shape.substring(separator.length());
           phrases.add(

@@ -26,6 +26,12 @@ public final class DateParser {
           "(?<!\\d|^\\d{4}:|^\\d{4}:\\d\\d:)\\d\\d?(?::\\d\\d){1,2}(?:\\.\\d{1,9})?"
               + "(?: ?(?:GMT|UTC)?[+-]\\d\\d:?\\d\\d)?");
 
+  /** The number of a quarter, a half or a week, which is not that of a month. */
+  private static final Pattern PART_OF_YEAR =
+      Pattern.compile(
+          "(?i)(?<!\\p{L})(?:q|qtr|quarter|h|w|wk|week|kw)[ .-]?\\d\\d?(?!\\d)(?:-\\d(?!\\d))?"
+              + "|(?<!\\d)[1-4](?:st|nd|rd|th|\\.)? ?(?:q|qtr|quarter|quartal|h|half)(?!\\p{L})");
+
   private static final long SECONDS_PER_HOUR = 3_600;
   private static final long SECONDS_PER_DAY = 86_400;
 
@@ -119,6 +125,7 @@ public final class DateParser {
     List<String> numbers = new ArrayList<>();
     String month = null;
     String date = text.indexOf(':') < 0 ? text : TIME.matcher(text).replaceFirst(" ");
+    date = PART_OF_YEAR.matcher(date).replaceFirst(" ");
     Matcher parts =
         NUMBER_OR_WORD.matcher(
             String.join(" ", WordNormalizer.of(date, WordNormalizer.MAX_JOINED)));

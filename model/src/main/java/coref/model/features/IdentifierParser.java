@@ -101,7 +101,7 @@ public final class IdentifierParser {
         && ("1234567890".startsWith(code) || code.regionMatches(0, code, 1, code.length() - 1));
   }
 
-  private static String withoutLeadingZeros(String code) {
+  static String withoutLeadingZeros(String code) {
     int start = 0;
     while (start < code.length() && code.charAt(start) == '0') {
       start++;

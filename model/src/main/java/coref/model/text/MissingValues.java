@@ -31,20 +31,22 @@ public final class MissingValues {
   private static final Set<String> SPELLINGS =
       Set.of("\\N", "NaT", "undefined", "missing", "(blank)");
 
+  private static final int MAX_LETTERS =
+      WORDS.stream().mapToInt(String::length).max().orElseThrow();
+
   private MissingValues() {}
 
   /** Whether the whole text stands for no value, whatever its case and punctuation. */
   public static boolean isMissing(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (Character.isDigit(text.charAt(i))) {
+    StringBuilder letters = new StringBuilder();
+    for (int i = 0; i < text.length(); i = text.offsetByCodePoints(i, 1)) {
+      int c = text.codePointAt(i);
+      if (Character.isDigit(c) || letters.length() > MAX_LETTERS) {
         return false;
+      } else if (Character.isLetter(c)) {
+        letters.appendCodePoint(Character.toLowerCase(c));
       }
     }
-    StringBuilder letters = new StringBuilder();
-    text.codePoints()
-        .filter(Character::isLetter)
-        .map(Character::toLowerCase)
-        .forEach(letters::appendCodePoint);
     return SPELLINGS.contains(text.strip()) || WORDS.contains(letters.toString());
   }
 }

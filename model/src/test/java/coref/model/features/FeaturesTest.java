@@ -2,10 +2,12 @@ package coref.model.features;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.mentions.Mention;
 import coref.model.text.EditDistance;
 import coref.model.text.Transliteration;
 import coref.model.text.WordNormalizer;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -176,5 +178,30 @@ class FeaturesTest {
   void slipsAreCountedUpToALimit(String one, String other, int slips) {
     assertThat(EditDistance.between(one, other, 2)).isEqualTo(slips);
     assertThat(EditDistance.between(other, one, 1)).isEqualTo(Math.min(slips, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "city, \\N",
+    "address, Not known",
+    "phone, withheld",
+    "tags, NULL; n/a",
+    "_email, a@x.org"
+  })
+  void aMissingOrPrivateValueIsNoEvidence(String key, String value) {
+    assertThat(fieldsOf(key, value)).isEmpty();
+  }
+
+  @Test
+  void aPhoneNumbersLabelIsNoEvidence() {
+    assertThat(fieldsOf("phone", "0113 496 0123 (daytime), 496 0124 x12").get(0).tokens())
+        .hasSize(2)
+        .isEqualTo(fieldsOf("phone", "+44 113 496 0123; 4960124.0").get(0).tokens());
+  }
+
+  private static List<TokenizedField> fieldsOf(String key, String value) {
+    return Features.of(
+            new Mention("m", null, Mention.Type.PERSON, "Ann Lee", Map.of(key, value), null))
+        .fields();
   }
 }

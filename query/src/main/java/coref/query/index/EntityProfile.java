@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
@@ -82,18 +81,15 @@ public final class EntityProfile {
     return size;
   }
 
-  public boolean hasAll(long[] wanted) {
-    for (long term : wanted) {
-      if (terms.count(term) == 0) {
-        return false;
-      }
-    }
-    return true;
+  public boolean hasAll(TermFilter wanted) {
+    return wanted.isMet(term -> terms.count(term) > 0);
   }
 
   /** A mention that repeats a value counts twice, but no count exceeds the entity's size. */
-  public long[] countsOf(long[] wanted) {
-    return Arrays.stream(wanted).map(term -> Math.min(size, terms.count(term))).toArray();
+  public long[] countsOf(TermFilter wanted) {
+    return wanted.conditions().stream()
+        .mapToLong(it -> Math.min(size, it.count(terms::count)))
+        .toArray();
   }
 
   /** The name may be empty, and attributes missing: see {@link EntityPreview#completedBy}. */

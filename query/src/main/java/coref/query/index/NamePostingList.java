@@ -105,7 +105,7 @@ public final class NamePostingList {
   }
 
   /** About {@code most} entities that may have all the terms, after a bounded amount of work. */
-  public PostingRange candidates(ListPlace after, long[] terms, int most) {
+  public PostingRange candidates(ListPlace after, TermFilter terms, int most) {
     if (!isIndexed()) {
       return list.after(after, most);
     }
@@ -151,7 +151,7 @@ public final class NamePostingList {
   }
 
   /** These postings of the list, as {@link #candidates} gives them. */
-  public List<Posting> asCandidates(List<Posting> postings, long[] terms) {
+  public List<Posting> asCandidates(List<Posting> postings, TermFilter terms) {
     if (!isIndexed() || TermIndex.find(rows, key, terms, 0).isComplete()) {
       return postings;
     }

@@ -14,8 +14,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.Arrays;
-import java.util.function.IntPredicate;
 
 /**
  * An inverted index for each very long {@link NamePostingList}: from each term of an entity with
@@ -51,29 +49,43 @@ final class TermIndex {
    * The positions that have all the terms, found by scanning the rarest: the one whose first
    * positions reach furthest.
    */
-  static PostingPositions find(RowReader rows, long list, long[] terms, long from) {
+  static PostingPositions find(RowReader rows, long list, TermFilter terms, long from) {
     PostingPositions unknown = scan(rows, list, UNKNOWN_TERMS, from);
     LongSortedSet found = new LongRBTreeSet(unknown.sorted);
     PostingPositions rarest = null;
-    for (long term : terms) {
-      PostingPositions some = scan(rows, list, code(term), from);
-
+    for (TermFilter.Condition condition : terms.conditions()) {
+      PostingPositions some = scanAny(rows, list, condition.terms(), from);
       rarest = rarest == null || some.next > rarest.next ? some : rarest;
     }
-    for (int i = 0; terms.length > 1 && i < terms.length; i++) {
-      long first = firstKey(list, code(terms[i]));
-      rarest.sorted.removeIf(
-          (long position) -> rows.get(IndexTables.TERM_INDEX, first | position) == null);
+    if (terms.conditions().size() > 1) {
+      rarest.sorted.removeIf((long position) -> !has(rows, list, terms, position));
     }
     found.addAll(rarest.sorted);
     long next = Math.min(rarest.next, unknown.next);
     return new PostingPositions(found.headSet(next), next);
   }
 
-  static boolean mayHave(RowReader rows, long list, long[] terms, long position) {
-    IntPredicate has =
-        code -> rows.get(IndexTables.TERM_INDEX, firstKey(list, code) | position) != null;
-    return Arrays.stream(terms).mapToInt(TermIndex::code).allMatch(has) || has.test(UNKNOWN_TERMS);
+  static boolean mayHave(RowReader rows, long list, TermFilter terms, long position) {
+    return has(rows, list, terms, position) || has(rows, list, UNKNOWN_TERMS, position);
+  }
+
+  private static boolean has(RowReader rows, long list, TermFilter terms, long position) {
+    return terms.isMet(term -> has(rows, list, code(term), position));
+  }
+
+  private static boolean has(RowReader rows, long list, int code, long position) {
+    return rows.get(IndexTables.TERM_INDEX, firstKey(list, code) | position) != null;
+  }
+
+  private static PostingPositions scanAny(RowReader rows, long list, long[] terms, long from) {
+    LongSortedSet found = new LongRBTreeSet();
+    long next = POSITIONS;
+    for (long term : terms) {
+      PostingPositions some = scan(rows, list, code(term), from);
+      found.addAll(some.sorted);
+      next = Math.min(next, some.next);
+    }
+    return new PostingPositions(found, next);
   }
 
   private static PostingPositions scan(RowReader rows, long list, int code, long from) {

@@ -8,6 +8,7 @@ import coref.model.mentions.Mention;
 import coref.query.CompletableFutures;
 import coref.query.SnapshotReader;
 import coref.query.index.EntityPreview;
+import coref.query.index.TermFilter;
 import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
 import coref.query.shard.EntityPreviewQuery;
@@ -93,7 +94,7 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
     List<EntityPreviewQuery> linked =
         own.filings().keySet().stream()
             .filter(entity -> other == null || other.filings().containsKey(entity))
-            .map(entity -> new EntityPreviewQuery(entity, new long[0]))
+            .map(entity -> new EntityPreviewQuery(entity, TermFilter.NONE))
             .toList();
     return reader
         .shards()

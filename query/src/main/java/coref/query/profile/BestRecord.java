@@ -1,6 +1,8 @@
 package coref.query.profile;
 
+import coref.dataflow.codec.Hashes;
 import coref.model.features.AttributeKeys;
+import coref.model.features.AttributeValue;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader.EntitySample;
@@ -73,14 +75,15 @@ public record BestRecord(
         String key =
             keysByIdentity.computeIfAbsent(
                 AttributeKeys.identity(sent), it -> AttributeKeys.canonical(sent));
-        for (String part : AttributeTerms.partsOf(attr.getValue())) {
+        for (String part : AttributeTerms.partsOf(sent, attr.getValue())) {
           if (room-- == 0) {
             skippedValues = true;
             return;
           }
+          String form = new AttributeValue(AttributeKeys.identity(sent), part).exactForm();
           attrs
               .computeIfAbsent(key, it -> new FoldedValues())
-              .add(AttributeTerms.of(sent, part), NameSpelling.shorten(part), number, date);
+              .add(Hashes.of(form), NameSpelling.shorten(part), number, date);
         }
       }
     }

@@ -7,9 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/**
- * The values of one attribute, or the names, with those that a search takes for one counted as one.
- */
+/** The values of one attribute, or the names, with the spellings of each counted as one. */
 public final class FoldedValues {
   /**
    * One value.

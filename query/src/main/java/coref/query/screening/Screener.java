@@ -90,7 +90,7 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
       Mention row, Map<String, Integer> named, int most) {
     Map<String, List<String>> attrs = new TreeMap<>();
     MentionAttributes.of(row)
-        .forEach((key, value) -> attrs.put(key, AttributeTerms.partsOf(value)));
+        .forEach((key, value) -> attrs.put(key, AttributeTerms.partsOf(key, value)));
     attrs.values().removeIf(List::isEmpty);
     List<SearchRequest> searches = Reconciler.searchesByValue(row.type(), attrs, MAX_HOLDERS);
     long near = named.values().stream().filter(score -> score >= NEAR_SCORE).count();
@@ -116,7 +116,7 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
   /** The entities, each with {@link SearchName#EXACT} if it has the very name, and otherwise 0. */
   private CompletableFuture<Map<String, Integer>> find(SearchRequest search) {
     return reader
-        .search(search)
+        .search(search.withDateLayouts(scorer.model().dateLayouts()))
         .thenApply(
             hits -> {
               Map<String, Integer> found = new LinkedHashMap<>();

@@ -5,12 +5,13 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.query.index.EntityPreview;
 import coref.query.index.EntityProfile;
+import coref.query.index.TermFilter;
 import java.util.Optional;
 
-/** An entity as a list of results shows it, if it has all of the terms. */
-public record EntityPreviewQuery(long key, long[] terms)
+/** An entity as a list of results shows it, if it passes the filter. */
+public record EntityPreviewQuery(long key, TermFilter terms)
     implements ShardQuery<Optional<EntityPreviewQuery.Answer>> {
-  /** {@code counts} says for each term how many mentions have it. */
+  /** {@code counts} says for each condition how many mentions meet it. */
   public record Answer(EntityPreview entity, long[] counts) {}
 
   @Override
@@ -20,11 +21,11 @@ public record EntityPreviewQuery(long key, long[] terms)
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.key(key).longs(terms);
+    terms.writeTo(out.key(key));
   }
 
   static EntityPreviewQuery readFrom(ByteReader in) {
-    return new EntityPreviewQuery(in.key(), in.longs());
+    return new EntityPreviewQuery(in.key(), TermFilter.readFrom(in));
   }
 
   @Override

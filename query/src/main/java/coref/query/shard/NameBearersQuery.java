@@ -4,6 +4,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.query.index.NamePostingList;
+import coref.query.index.TermFilter;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
 import coref.query.postings.PostingTables;
@@ -13,7 +14,7 @@ import java.util.List;
 /**
  * Those of some entities that have a name, as a {@link PostingsQuery} with these terms has them.
  */
-public record NameBearersQuery(long key, long[] entities, long[] terms)
+public record NameBearersQuery(long key, long[] entities, TermFilter terms)
     implements ShardQuery<List<Posting>> {
   @Override
   public Kind kind() {
@@ -22,11 +23,11 @@ public record NameBearersQuery(long key, long[] entities, long[] terms)
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.fixed64(key).longs(entities).longs(terms);
+    terms.writeTo(out.fixed64(key).longs(entities));
   }
 
   static NameBearersQuery readFrom(ByteReader in) {
-    return new NameBearersQuery(in.fixed64(), in.longs(), in.longs());
+    return new NameBearersQuery(in.fixed64(), in.longs(), TermFilter.readFrom(in));
   }
 
   @Override
@@ -40,7 +41,7 @@ public record NameBearersQuery(long key, long[] entities, long[] terms)
       }
     }
     Posting.writeAll(
-        found.isEmpty() || terms.length == 0
+        found.isEmpty() || terms.isEmpty()
             ? found
             : new NamePostingList(shard.rows(), key).asCandidates(found, terms),
         out);

@@ -4,6 +4,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.query.index.NamePostingList;
+import coref.query.index.TermFilter;
 import coref.query.postings.ListPlace;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
@@ -12,13 +13,13 @@ import coref.query.postings.PostingTables;
 
 /** The next members of a list. With terms, a name's list may leave out entities that lack one. */
 public record PostingsQuery(
-    PostingTables tables, long key, ListPlace after, long[] terms, int limit)
+    PostingTables tables, long key, ListPlace after, TermFilter terms, int limit)
     implements ShardQuery<PostingsQuery.Answer> {
   /** {@code size} and {@code marked} are of the whole list. */
   public record Answer(PostingRange range, long size, boolean marked) {}
 
   public PostingsQuery(PostingTables tables, long key, ListPlace after, int limit) {
-    this(tables, key, after, new long[0], limit);
+    this(tables, key, after, TermFilter.NONE, limit);
   }
 
   @Override
@@ -29,7 +30,7 @@ public record PostingsQuery(
   @Override
   public void writeTo(ByteWriter out) {
     after.writeTo(out.string(tables.name()).fixed64(key));
-    out.longs(terms).varint(limit);
+    terms.writeTo(out).varint(limit);
   }
 
   static PostingsQuery readFrom(ByteReader in) {
@@ -37,7 +38,7 @@ public record PostingsQuery(
         PostingTables.valueOf(in.string()),
         in.fixed64(),
         ListPlace.readFrom(in),
-        in.longs(),
+        TermFilter.readFrom(in),
         in.count());
   }
 
@@ -45,7 +46,7 @@ public record PostingsQuery(
   public void answer(ShardLookup shard, ByteWriter out) {
     PostingList list = new PostingList(shard.rows(), tables, key);
     PostingRange range =
-        tables == PostingTables.NAMES && terms.length > 0
+        tables == PostingTables.NAMES && !terms.isEmpty()
             ? new NamePostingList(shard.rows(), key).candidates(after, terms, limit)
             : list.after(after, limit);
     Posting.writeAll(range.postings(), out);

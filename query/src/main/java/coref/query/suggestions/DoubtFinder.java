@@ -10,6 +10,7 @@ import coref.query.CompletableFutures;
 import coref.query.MentionScorer;
 import coref.query.SnapshotReader;
 import coref.query.index.EntityPreview;
+import coref.query.index.TermFilter;
 import coref.query.shard.ConfidenceQueries.EntityRowQuery;
 import coref.query.shard.ConfidenceQueries.MentionIdQuery;
 import coref.query.shard.EntityMembersQuery;
@@ -93,7 +94,7 @@ public record DoubtFinder(SnapshotReader reader, MentionScorer scorer, Executor 
   private CompletableFuture<EntityPreview> preview(long entity) {
     return reader
         .shards()
-        .query(new EntityPreviewQuery(entity, new long[0]))
+        .query(new EntityPreviewQuery(entity, TermFilter.NONE))
         .thenCompose(found -> reader.completed(found.orElseThrow().entity()));
   }
 

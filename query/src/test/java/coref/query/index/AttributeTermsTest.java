@@ -2,26 +2,94 @@ package coref.query.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.features.AttributeValue;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class AttributeTermsTest {
-  @Test
-  void aReferenceWithAYearInItIsNoDate() {
-    long[] indexed = AttributeTerms.indexed(Map.of("mandate", "MD-2019-0042"));
-
-    assertThat(indexed).contains(AttributeTerms.required(Map.of("mandate", "md 2019 0042")));
-    assertThat(indexed).doesNotContain(AttributeTerms.required(Map.of("mandate", "MD-2019-0052")));
-    assertThat(AttributeTerms.indexed(Map.of("mandate", "UK-2019")))
-        .doesNotContain(AttributeTerms.required(Map.of("mandate", "FR-2019")));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          mandate      | MD-2019-0042               | md 2019 0042         | MD-2019-0052
+          mandate      | UK-2019                    | uk2019               | FR-2019
+          birth_date   | 19/04/1971                 | 1971-04-19T12:34:56Z | 1971-04-18
+          birth_date   | 19/04/1971                 | 19710419103000       | 1972
+          birth_date   | 09/04/1971                 | 1971-04              | 1971-09-04
+          filingDate   | 1971-04-19                 | 19 April 1971        | 19 May 1971
+          filingdate   | 2019-05-01                 | Wed 2019-05-01       | Thu 2019-05-02
+          filing_date  | 24/09/19                   | 2019                 | 1919
+          filing_date  | Q2 2019                    | 2019                 | 2019-02
+          filing_date  | Q2 2019                    | q2-2019              | Q3 2019
+          appointed_on | 19/04/1971                 | 1971                 | 1904
+          appointed_on | 2019-1-11                  | 11 Jan 2019          | 2019-11-1
+          appointed_on | 04/09/2019                 | 2019-04-09           | 09/04/2019
+          fund         | Marine 2019                | MARINE-2019          | Marketing 2019
+          phone        | +1 212 555 0147            | 555-0147             | +1 415 555 0147
+          phone        | +1 212 555 0147            | (212) 555-0147 x12   | +91 212 555 0147
+          phone        | +44 (0)113 496 0123        | 011 44 113 496 0123  | 0114 496 0123
+          phone        | +44 0113 496 0123          | 1134960123.0         | 11349601230
+          phone        | +39 06 1234 5678           | 390612345678         | 02 1234 5678
+          phone        | 8 (495) 123-45-67          | +7 495 1234567       | +7 499 1234567
+          phone        | 030/1234567 / 0171/7654321 | +49 30 1234567       | 040 1234567
+          phone        | 01.23.45.67.00             | +33 1 23 45 67 00    | 01 23 45 67
+          phone        | 123456 (daytime)           | 12 34 56             | 654321 (daytime)
+          phone        | 4960123 (since 2019-05-01) | ٤٩٦٠١٢٣              | 20190501
+          email        | Ann <a@x.org>, b@x.org     | mailto:a@x.org       | c@x.org
+          email        | a@x.org / b@x.org (work)   | b@x.org              | work@x.org
+          address      | 1 Penn Av N.W.             | 1 Penn Avenue Northwest | 1 Penn Av NE
+          address      | 1 Lea Street               | 1 Lea St.            | 1 Lea Road
+          address      | Flat 1, 23 High St         | flat 1/23 high street | Flat 12, 3 High St
+          address      | Box 7, 114 55 Solna        | Box 7 11455 Solna    | Box 71 1455 Solna
+          address      | 110 125th St, W.1 4AB      | 110 125TH ST W14AB   | 1101 25th St, W1 4AB
+          address      | 7 Mill Rd; Leeds           | 7 Mill Rd, Leeds     | 7 Mill Rd, York
+          org          | Co-op Bank Ltd             | Coop Bank            | OP Bank
+          """)
+  void aValueIsFoundByAnotherSpellingAndNotByAnotherValue(
+      String key, String stored, String same, String other) {
+    assertThat(finds(key, stored, stored, Set.of())).isTrue();
+    assertThat(finds(key, stored, same, Set.of())).isTrue();
+    assertThat(finds(key, stored, other, Set.of())).isFalse();
   }
 
-  @Test
-  void aTimeOfDayLeavesADateOne() {
-    assertThat(AttributeTerms.indexed(Map.of("birth_date", "19/04/1971")))
-        .contains(AttributeTerms.required(Map.of("birth_date", "1971-04-19T12:34:56Z")))
-        .contains(AttributeTerms.required(Map.of("DOB", "19710419103000")));
-    assertThat(AttributeTerms.indexed(Map.of("filing_date", "1971-04-19")))
-        .contains(AttributeTerms.required(Map.of("filingDate", "19 April 1971")));
+  @ParameterizedTest
+  @CsvSource({
+    "MONTH, 04/09/1971, 1971-04-09, 1971-09-04",
+    "MONTH, 04/09/1971, 1971-04, 1971-09",
+    "MONTH, 1971-04-09, 4-9-1971, 9-4-1971",
+    "DAY, 04/09/71, 1971-09-04, 1971-04-09",
+    "YYMMDD, 710409, 1971-04-09, 1971-09-04"
+  })
+  void aDateIsReadInTheLearnedLayout(String layout, String stored, String same, String other) {
+    assertThat(finds("dob", stored, stored, Set.of(layout))).isTrue();
+    assertThat(finds("dob", stored, same, Set.of(layout))).isTrue();
+    assertThat(finds("dob", stored, other, Set.of(layout))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          stake      | 1.5        | 1,5         | 15
+          balance    | -1000      | -1,000.00   | 1000
+          email      | a.b@x.org  | A.B@X.org   | ab@x.org
+          birth_date | 1971-04-19 | 19/04/1971  | 1971
+          """)
+  void aProfileFoldsOnlySpellings(String key, String value, String same, String other) {
+    assertThat(new AttributeValue(key, value).exactForm())
+        .isEqualTo(new AttributeValue(key, same).exactForm())
+        .isNotEqualTo(new AttributeValue(key, other).exactForm());
+  }
+
+  /** The key is stored in another spelling than it is sought in. */
+  private static boolean finds(String key, String stored, String sought, Set<String> layouts) {
+    long[] indexed = AttributeTerms.indexed(Map.of(key.replace("_", ""), stored));
+    return AttributeTerms.required(Map.of(key, sought), layouts)
+        .isMet(LongArrayList.wrap(indexed)::contains);
   }
 }

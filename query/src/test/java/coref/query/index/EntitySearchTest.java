@@ -684,10 +684,13 @@ class EntitySearchTest {
     EntityProfile profile =
         new EntityProfile(
             corpus.workers.rows(corpus.workers.sharding().shardOf(entity(1))), entity(1));
-    assertThat(profile.hasAll(AttributeTerms.required(Map.of("tag", "t7")))).isTrue();
+    assertThat(profile.hasAll(AttributeTerms.required(Map.of("tag", "t7"), Set.of()))).isTrue();
     assertThat(
             IntStream.range(0, 500_000)
-                .filter(i -> profile.hasAll(AttributeTerms.required(Map.of("identifier", "" + i)))))
+                .filter(
+                    i ->
+                        profile.hasAll(
+                            AttributeTerms.required(Map.of("identifier", "" + i), Set.of()))))
         .isEmpty();
   }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.dataflow.codec.Hashes;
 import coref.model.features.AttributeKeys;
-import coref.model.features.AttributeValues;
+import coref.model.features.AttributeValue;
 import coref.model.mentions.Mention;
 import coref.model.text.WordList;
 import coref.query.index.AttributeTerms;
@@ -69,7 +69,7 @@ final class SearchNameTest {
 
   @Test
   void aValueKeepsItsOrder() {
-    assertThat(AttributeValues.normalForm("city", "北京 市")).isEqualTo("beijingshi");
+    assertThat(new AttributeValue("city", "北京 市").mainForm()).isEqualTo("beijingshi");
   }
 
   /**
@@ -119,7 +119,7 @@ final class SearchNameTest {
                 name -> Stream.of(Mention.Type.values()).map(type -> SearchName.of(name, type)))
             .mapToLong(name -> Hashes.of(name.words().toString()))
             .reduce(terms, Hashes::of);
-    assertThat(hash).isEqualTo(8802890111894264381L);
+    assertThat(hash).isEqualTo(-4505789038437660175L);
   }
 
   private static Stream<String> listed(String... lists) {

@@ -1,6 +1,9 @@
 package coref.server.gateway.endpoints;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import coref.model.features.DateLayout;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.query.SearchCursor;
@@ -24,10 +27,12 @@ import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.BlobModelStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,6 +52,7 @@ public final class QueryEndpoints {
 
   private static final int DEFAULT_HITS = 10;
   private static final int CACHE_BYTES = 16 << 20;
+  private static final int CACHED_MODELS = 16;
   private static final String ATTRIBUTE = "attr.";
 
   /**
@@ -66,6 +72,10 @@ public final class QueryEndpoints {
   private final Deployment deployment;
   private final SnapshotSelector epochs;
   private final ResponseCache cache;
+
+  /** By the address of the model that has learned them. */
+  private final AsyncLoadingCache<String, Set<String>> dateLayouts;
+
   private final AtomicLong asked = new AtomicLong();
 
   /** Long pages have a queue of their own, so that they cannot keep the other queries waiting. */
@@ -77,6 +87,12 @@ public final class QueryEndpoints {
     this.deployment = deployment;
     this.epochs = epochs;
     this.cache = new ResponseCache(CACHE_BYTES, metrics::cacheHit);
+    this.dateLayouts =
+        Caffeine.newBuilder()
+            .maximumSize(CACHED_MODELS)
+            .buildAsync(
+                address ->
+                    BlobModelStore.load(deployment.storage().blobs(), address).dateLayouts());
   }
 
   public CompletableFuture<ApiResponse> mention(ApiRequest request) {
@@ -99,13 +115,31 @@ public final class QueryEndpoints {
     SearchRequest query = query(request);
     String text = request.parameter("cursor");
     SearchCursor cursor = text == null ? null : SearchCursor.parse(text);
-    SnapshotQuery<SearchPage> question =
-        reader -> reader.search(query, cursor).thenApply(Optional::of);
     SnapshotSelector.SnapshotHandler reading =
-        reading(request, query.limit(), question, QueryEndpoints::writeHits);
+        snapshot -> {
+          SnapshotQuery<SearchPage> question =
+              reader ->
+                  withDateLayouts(query, snapshot)
+                      .thenCompose(it -> reader.search(it, cursor))
+                      .thenApply(Optional::of);
+          return reading(request, query.limit(), question, QueryEndpoints::writeHits)
+              .apply(snapshot);
+        };
     return cursor == null
         ? epochs.readLatest(reading)
         : epochs.readWholeAt(cursor.epoch(), reading);
+  }
+
+  /** A model that is being upgraded cannot be read, so dates may then be in either order. */
+  private CompletableFuture<SearchRequest> withDateLayouts(SearchRequest query, Manifest snapshot) {
+    if (!query.hasDate() || snapshot.resolution().model() == null) {
+      return CompletableFuture.completedFuture(query);
+    }
+    return snapshot.needsRebuild()
+        ? CompletableFuture.completedFuture(query.withDateLayouts(DateLayout.EITHER_ORDER))
+        : dateLayouts
+            .get(snapshot.resolution().model().address())
+            .thenApply(query::withDateLayouts);
   }
 
   public CompletableFuture<ApiResponse> conflicts(ApiRequest request) {

@@ -1,0 +1,214 @@
+package coref.model.features;
+
+import coref.model.text.ExportArtifacts;
+import coref.model.text.MissingValues;
+import coref.model.text.WordList;
+import coref.model.text.WordNormalizer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+
+/**
+ * One value of an attribute, as searches and profiles compare it. A search finds a stored value if
+ * one of its {@link #soughtForms} is among that value's {@link #indexedForms}.
+ *
+ * <p>Every key here has to be an {@link AttributeKeys#identity}.
+ */
+public final class AttributeValue {
+  private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
+  private static final Set<String> CONTACT_KEYS = Set.of("phone", "email", "address");
+
+  // These begin forms that are not those of a whole value.
+  private static final String LOCAL_PART = "LOCAL";
+  private static final String ENDING = "ENDING";
+
+  /** In "Co-op" it is no legal form. */
+  private static final Pattern CO_AS_PREFIX =
+      Pattern.compile("(?i)\\bco(?:\\p{Pd}(?=\\p{L})|[. ]{1,2}(?=op))");
+
+  private static final Pattern NUMBER = Pattern.compile("(?:(?<![\\p{L}\\d])[-−])?\\d+");
+  private static final Pattern IDLE_IN_NUMBER =
+      Pattern.compile("(?<=\\d)(?:[, '](?=\\d{3}(?!\\d))|\\.00?$)");
+
+  private final String key;
+  private final String text;
+  private final boolean identifier;
+
+  // Null unless it is one.
+  private final PhoneNumber phone;
+  private final DateValue date;
+
+  /** Its letters and digits, as its key has them read. */
+  private final String letters;
+
+  /** The text is one of a value's {@link #items}. */
+  public AttributeValue(String key, String text) {
+    this.key = key;
+    this.text = text;
+    identifier = AttributeKeys.namesAnyIdentifier(key);
+    List<PhoneNumber> numbers = key.equals("phone") ? PhoneNumber.allIn(text) : List.of();
+    phone = numbers.isEmpty() ? null : numbers.get(0);
+    date = identifier ? null : DateValue.of(key, text);
+    letters = phone == null ? readLetters() : phone.digits();
+  }
+
+  /**
+   * The items of a list, or the one value, as people would read them. Phone numbers and e-mail
+   * addresses need no semicolons between them.
+   */
+  public static List<String> items(String key, String value) {
+    List<String> items = new ArrayList<>(1);
+    // The semicolons of HTML's escapes would pass for those of a list.
+    for (String part : ExportArtifacts.repair(value).split(";", 0)) {
+      List<PhoneNumber> numbers = key.equals("phone") ? PhoneNumber.allIn(part) : List.of();
+      if (numbers.size() > 1) {
+        numbers.forEach(number -> items.add(number.written()));
+      } else if (key.equals("email")) {
+        items.addAll(EmailAddresses.split(part));
+      } else {
+        items.add(part);
+      }
+    }
+    items.replaceAll(String::strip);
+    items.removeIf(String::isEmpty);
+    return items;
+  }
+
+  private String readLetters() {
+    String all =
+        WordNormalizer.allJoined(key.equals("email") ? EmailAddresses.withoutLabel(text) : text);
+    String form =
+        switch (key) {
+          case "gender" -> GENDERS.get(all);
+          case "address" -> StreetAddresses.normalForm(text);
+          case "org" ->
+              String.join(
+                  "", ParsedName.ofCompany(CO_AS_PREFIX.matcher(text).replaceAll("co")).words());
+          default -> identifier && mayBePadded(all) ? IdentifierParser.code(text) : null;
+        };
+    return all.isEmpty() ? text.strip() : form == null ? all : form;
+  }
+
+  /** Only zeros in front or after a decimal point make an identifier differ from its letters. */
+  private boolean mayBePadded(String all) {
+    return all.startsWith("0") || text.contains(".0") || text.contains(",0");
+  }
+
+  /** Whether the two, which have one key, are spellings of one value. */
+  public boolean isSameAs(AttributeValue other) {
+    return phone != null && other.phone != null
+        ? !Collections.disjoint(soughtForms(Set.of()), other.indexedForms())
+        : normalForm().equals(other.normalForm());
+  }
+
+  public boolean isDate() {
+    return date != null;
+  }
+
+  /** The one of its indexed forms that stands for all of it. */
+  public String mainForm() {
+    String form = normalForm();
+    return date != null && form.equals(date.usual()) ? date.usualForm() : form;
+  }
+
+  /** "LS1 4AP" gives ls14ap, and "9 May 1971" gives 19710509. */
+  private String normalForm() {
+    boolean onlyDate =
+        date != null
+            && date.usual() != null
+            && (letters.equals(date.usual())
+                || DateValue.isPlain(text)
+                || (letters.length() <= date.usual().length() && !saysMoreThanItsYear()));
+    return onlyDate ? date.usual() : letters;
+  }
+
+  /** As "Q2 2019" and "2019-2021" do, and "99/99/2019" does not. */
+  private boolean saysMoreThanItsYear() {
+    return date.usual().length() == 4
+        && WordNormalizer.hasDigit(
+            letters.replace(date.usual(), "").replace("99", "").replace("0", ""));
+  }
+
+  /**
+   * Equal for the spellings that a profile counts as one value. Unlike a search, it tells 1.5 from
+   * 15, and -100 from 100.
+   */
+  public String exactForm() {
+    String form = normalForm();
+    if (key.equals("email")) {
+      return EmailAddresses.withoutLabel(text).replace(">", "").strip().toLowerCase(Locale.ROOT);
+    }
+    if (identifier || AttributeKeys.isWellKnown(key) || (isDate() && form.equals(date.usual()))) {
+      return form;
+    }
+    String bare = IDLE_IN_NUMBER.matcher(text).replaceAll("");
+    return new AttributeValue(key, bare).letters
+        + NUMBER.matcher(bare).results().map(MatchResult::group).toList();
+  }
+
+  /**
+   * The indexed form that leads to its holders without a name. Null unless it is an identifier, a
+   * phone number, an e-mail address or an address, and no placeholder.
+   */
+  public String lookupForm() {
+    if (phone != null) {
+      return LOCAL_PART + phone.localPart();
+    }
+    boolean identifies =
+        (identifier || CONTACT_KEYS.contains(key))
+            && !MissingValues.isMissing(text)
+            && !letters.chars().allMatch(c -> c == '0');
+    return identifies ? letters : null;
+  }
+
+  public Set<String> indexedForms() {
+    Set<String> forms = new LinkedHashSet<>();
+    if (date != null) {
+      forms.addAll(date.indexedForms());
+    }
+    if (date == null || !DateValue.isDateKey(key) || normalForm().equals(letters)) {
+      forms.add(letters);
+    }
+    if (phone != null) {
+      forms.add(lookupForm());
+      phone.endings().forEach(ending -> forms.add(ENDING + ending));
+    } else if (formsOverlap()) {
+      forms.add(WordNormalizer.allJoined(text));
+    }
+    return forms;
+  }
+
+  /** Takes the {@linkplain DateLayout#learned layouts} in which the corpus writes its dates. */
+  public Set<String> soughtForms(Set<String> dateLayouts) {
+    if (date != null && date.usual() != null && !saysMoreThanItsYear()) {
+      Set<String> forms = date.soughtForms(key, dateLayouts);
+      // It may be a code that is stored without its punctuation. 1/11/1971 has too few digits.
+      if (!DateValue.isDateKey(key) && letters.length() % 2 == 0) {
+        forms.add(letters);
+      }
+      return forms;
+    }
+    Set<String> forms = new LinkedHashSet<>(List.of(letters));
+    if (phone != null) {
+      forms.add(ENDING + letters);
+      forms.addAll(phone.endings());
+    } else if (formsOverlap()) {
+      forms.add(WordNormalizer.allJoined(text));
+    }
+    return forms;
+  }
+
+  /**
+   * Whether it is also compared letter by letter, so that one stored value may have several of its
+   * sought forms. Punctuation decides what an organization's legal form is, and what a date is.
+   */
+  public boolean formsOverlap() {
+    return key.equals("org") || (date != null && !DateValue.isDateKey(key));
+  }
+}

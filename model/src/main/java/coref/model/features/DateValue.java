@@ -1,0 +1,151 @@
+package coref.model.features;
+
+import coref.model.features.DateLayout.Order;
+import coref.model.text.WordNormalizer;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * An attribute's value as a date, for the search index. The index outlasts a refit, so it has each
+ * reading of 04/09/1971 under the name of its layout. A search then asks for the layouts that the
+ * model has learned.
+ *
+ * @param readings as yyyy, yyyymm or yyyymmdd, by {@linkplain DateLayout#learned layout}
+ */
+record DateValue(Map<String, String> readings) {
+  /** Stands for the layout of a date that has only one reading. */
+  private static final String ANY_LAYOUT = "";
+
+  private static final int YEAR_DIGITS = 4;
+  private static final int MAX_PLAIN_LENGTH = 64;
+
+  /** Unless it is of a birth, a year of two digits that seems earlier is of this century. */
+  private static final String FIRST_SHORT_YEAR = "1940";
+
+  private static final Pattern DATE_KEY =
+      Pattern.compile("(?<!man|candi|vali|consoli|liqui|accommo|up)date|update(?:$|d)");
+
+  private static final Pattern BIRTH_KEY = Pattern.compile("birth|born|dob");
+  private static final Pattern SHORT_NUMBER = Pattern.compile("\\d{5,6}");
+
+  /** What is a date under any key, unlike a reference such as "MD-2019-04" or "Marine 2019". */
+  private static final Pattern PLAIN =
+      Pattern.compile(
+          """
+          (?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,\\s]+)?
+          (?: \\d{4} (?:[-/.\\s]\\d\\d?){1,2}
+            | \\d{4}年 \\d\\d?月 (?:\\d\\d?日)?
+            | (?:\\d\\d?[-/.\\s]\\s?){1,2} \\d{4}
+            | \\d\\d?/\\d\\d?/\\d\\d
+            | \\d\\d?(?:st|nd|rd|th)? [-/.\\s]* (?:(?:of|de)\\s)? \\p{L}{3,} [-/.,\\s]* (?:de\\s)?
+              (?:\\d\\d){1,2}
+            | (?: jan(?:uary)? | feb(?:ruary)? | mar(?:ch)? | apr(?:il)? | may | june? | july?
+                | aug(?:ust)? | sept? | oct(?:ober)? | nov | dec | (?:sept|nov|dec)ember )
+              [-/.,\\s]* (?:\\d\\d?(?:st|nd|rd|th)?[-/,\\s]+)? \\d{4} )
+          (?:Z | [-+T:,\\s]+\\d\\d?:\\d\\d.*)?
+          """,
+          Pattern.CASE_INSENSITIVE | Pattern.COMMENTS);
+
+  /** Null if the value is no date. Under a key such as filing_date, nearly any layout is one. */
+  static DateValue of(String key, String value) {
+    if (!WordNormalizer.hasDigit(value)) {
+      return null;
+    }
+    boolean expected = isDateKey(key);
+    if (!expected && (AttributeKeys.isWellKnown(key) || !isPlain(value))) {
+      return null;
+    }
+    boolean ofBirth = BIRTH_KEY.matcher(key).find();
+    Map<String, String> readings = new LinkedHashMap<>();
+    for (Order order : Order.values()) {
+      String date = DateLayout.withOrder(order).digits(value);
+      if (date != null
+          && (expected || (date.length() > YEAR_DIGITS && DateParser.isPossible(date)))) {
+        readings.put(order.name(), ofBirth ? date : withRecentYear(date, value));
+      }
+      // With dots the day comes first, unless the fit learns otherwise of birth dates.
+      if (!DateLayout.dependsOnOrder(value) || (!ofBirth && value.lastIndexOf('.', 2) > 0)) {
+        break;
+      }
+    }
+    if (Set.copyOf(readings.values()).size() == 1) {
+      readings = new LinkedHashMap<>(Map.of(ANY_LAYOUT, readings.values().iterator().next()));
+    }
+    if (expected && ofBirth && SHORT_NUMBER.matcher(value).matches()) {
+      for (ShortDate layout : ShortDate.values()) {
+        if (!layout.hasWholeYear()) {
+          readings.computeIfAbsent(layout.name(), name -> layout.read(value));
+        }
+      }
+    }
+    return readings.isEmpty() ? null : new DateValue(readings);
+  }
+
+  static boolean isDateKey(String key) {
+    return key.contains("date") && DATE_KEY.matcher(key).find();
+  }
+
+  /** Whether the text is a date and nothing else. */
+  static boolean isPlain(String value) {
+    return value.length() <= MAX_PLAIN_LENGTH && PLAIN.matcher(value).matches();
+  }
+
+  private static String withRecentYear(String date, String value) {
+    boolean tooEarly =
+        date.startsWith("19")
+            && date.compareTo(FIRST_SHORT_YEAR) < 0
+            && !value.contains(date.substring(0, YEAR_DIGITS))
+            && !value.startsWith("-")
+            && !value.contains("(-"); // A time before 1970, in seconds or less.
+    return tooEarly ? "20" + date.substring(2) : date;
+  }
+
+  /** How it is read if nothing is known of its source. Null if it then is no date. */
+  String usual() {
+    return readings.getOrDefault(ANY_LAYOUT, readings.get(Order.DAY.name()));
+  }
+
+  /** The indexed form of that reading. */
+  String usualForm() {
+    return (readings.containsKey(ANY_LAYOUT) ? ANY_LAYOUT : Order.DAY.name()) + usual();
+  }
+
+  /** Each reading, its month and its year. */
+  Set<String> indexedForms() {
+    Set<String> forms = new LinkedHashSet<>();
+    readings.forEach(
+        (layout, date) -> {
+          for (int end = YEAR_DIGITS; end <= date.length(); end += 2) {
+            String part = date.substring(0, end);
+            boolean certain =
+                usual() != null && readings.values().stream().allMatch(it -> it.startsWith(part));
+            forms.add(certain ? part : layout + part);
+          }
+        });
+    return forms;
+  }
+
+  /**
+   * The indexed forms that mean this date in one of the learned layouts. If no order was learned,
+   * the model reads a birth date with the day first, and any other date may have either order.
+   */
+  Set<String> soughtForms(String key, Set<String> learned) {
+    Set<String> layouts = new LinkedHashSet<>(learned);
+    if (Collections.disjoint(learned, DateLayout.EITHER_ORDER)) {
+      layouts.addAll(key.equals("birth_date") ? Set.of(Order.DAY.name()) : DateLayout.EITHER_ORDER);
+    }
+    Set<String> forms = new LinkedHashSet<>();
+    for (String layout : layouts) {
+      String date = readings.getOrDefault(layout, usual());
+      if (date != null) {
+        forms.add(date);
+        forms.add(layout + date);
+      }
+    }
+    return forms;
+  }
+}

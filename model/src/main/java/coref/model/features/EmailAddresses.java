@@ -1,0 +1,38 @@
+package coref.model.features;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads e-mail addresses, which may have labels, and may be several in one value. */
+final class EmailAddresses {
+  private static final String REMARK = "\\([^()@]*+\\)";
+
+  /** The end of an address, and what separates it from the next. */
+  private static final Pattern END =
+      Pattern.compile("(@[^\\s,/|&@]++(?: " + REMARK + ")?)[\\s,/|&]++(?:(?:or|and) )?");
+
+  /**
+   * All but the address in "Ann Lee &lt;ann@example.org&gt;" or "mailto:ann@example.org (work)".
+   */
+  private static final Pattern LABEL = Pattern.compile("^[^@]*[<:]|" + REMARK);
+
+  private EmailAddresses() {}
+
+  /** The text of each address, with its label. */
+  static List<String> split(String text) {
+    int last = text.lastIndexOf('@');
+    List<String> addresses = new ArrayList<>(1);
+    int start = 0;
+    for (Matcher end = END.matcher(text); end.find() && end.start() < last; start = end.end()) {
+      addresses.add(text.substring(start, end.end(1)));
+    }
+    addresses.add(text.substring(start));
+    return addresses;
+  }
+
+  static String withoutLabel(String address) {
+    return address.indexOf('@') < 0 ? address : LABEL.matcher(address).replaceAll("");
+  }
+}
