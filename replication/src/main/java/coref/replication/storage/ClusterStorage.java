@@ -112,7 +112,7 @@ public final class ClusterStorage implements Storage {
   Optional<String> replicaDutyOf(NodeAddress leaving, long epoch) throws IOException {
     return replicas
         .census(any -> true)
-        .map(census -> census.dutyOf(leaving, epoch))
+        .map(census -> census.dutyOf(leaving, epoch).map(census::withWarnings))
         .orElse(Optional.of("its files"));
   }
 

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -373,6 +374,28 @@ final class ReplicaScenariosTest {
     cluster.nodes.get(3).full = true;
     assertThatThrownBy(() -> cluster.writeSegment(cluster.leader, 2, 0, 1))
         .matches(DiskReserve::isLackOfSpace);
+  }
+
+  @Test
+  void anOwnerWithTooManyFilesActsAsIfItsDiskWereFull() throws IOException {
+    SimulatedNode crowded = owners.get(0);
+    crowded.maxFiles = 1;
+    Segment next = cluster.writeSegment(cluster.leader, 2, 0, 1);
+    cluster.publish(cluster.leader, List.of(segment, next));
+    cluster.passes(cluster.leader, 3);
+
+    assertThat(crowded.held()).containsExactly(file.id());
+    assertThat(crowded.replica.summary().problems()).singleElement().asString().contains("heap");
+    assertThat(cluster.leader.coordinator.fullNodes())
+        .isEqualTo(Map.of(crowded.address, Set.of(0)));
+
+    cluster.nodes.forEach(node -> node.maxFiles = 0);
+    assertThatThrownBy(() -> cluster.writeSegment(cluster.leader, 3, 0, 1))
+        .matches(DiskReserve::isLackOfSpace);
+
+    cluster.nodes.forEach(node -> node.maxFiles = 100);
+    cluster.passes(cluster.leader, 3);
+    assertThat(cluster.leader.coordinator.fullNodes()).isEmpty();
   }
 
   @Test

@@ -37,6 +37,7 @@ final class SimulatedNode implements HistoryFile {
   LocalReplica replica;
   boolean reachable = true;
   boolean full;
+  int maxFiles = Integer.MAX_VALUE;
 
   /** Runs before each sync, and says whether that takes place. */
   Predicate<Path> beforeSync = any -> true;
@@ -188,6 +189,16 @@ final class SimulatedNode implements HistoryFile {
     @Override
     public boolean admitsRepair(long bytes) {
       return true;
+    }
+
+    @Override
+    public long spareBytes() {
+      return full ? -1 : Long.MAX_VALUE;
+    }
+
+    @Override
+    public int maxFiles() {
+      return maxFiles;
     }
   }
 }

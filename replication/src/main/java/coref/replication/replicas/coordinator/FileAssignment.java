@@ -1,5 +1,7 @@
 package coref.replication.replicas.coordinator;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Lists;
 import coref.config.NodeAddress;
 import coref.dataflow.codec.Hashes;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -88,6 +91,14 @@ final class FileAssignment {
           }
         });
     return new ReplicaOrders.Verdicts(garbage, surplus, spared);
+  }
+
+  /** The shards that need any of these files. */
+  Set<Integer> shardsOf(List<Long> ids) {
+    return ids.stream()
+        .flatMap(id -> spanOf(id).stream())
+        .flatMap(span -> span.shards().boxed())
+        .collect(toSet());
   }
 
   private Optional<ShardSpan> spanOf(long id) {

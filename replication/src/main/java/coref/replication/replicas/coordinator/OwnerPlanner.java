@@ -1,11 +1,13 @@
 package coref.replication.replicas.coordinator;
 
 import static coref.config.NodeConfig.REPLICATION_FACTOR;
+import static java.util.stream.Collectors.groupingBy;
 
 import coref.config.NodeAddress;
 import coref.dataflow.codec.Hashes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -24,13 +26,20 @@ import java.util.stream.Stream;
  * Chooses each shard's three owners: the two nodes that are planned to serve it, which then read
  * its files in place, and a third, in a zone of its own if there is one. The third copies make the
  * number of shards on the nodes as even as the zones allow, and otherwise stay where they are.
+ *
+ * <p>A full node keeps the shards that it holds whole. It gets another only if that would otherwise
+ * have fewer than three owners. Three copies count for more than three zones.
  */
 public final class OwnerPlanner {
   private static final int THIRD = REPLICATION_FACTOR - 1;
 
   private final Map<NodeAddress, String> zones;
   private final Set<NodeAddress> away;
-  private final int zoneCount;
+  private final Map<NodeAddress, Set<Integer>> heldByFull;
+
+  /** For each shard, how many zones have a node with room for it. */
+  private final int[] zoneCounts;
+
   private final List<List<NodeAddress>> owners = new ArrayList<>();
   private final Map<NodeAddress, Integer> load = new LinkedHashMap<>();
   private final Map<NodeAddress, Set<Integer>> thirdCopies = new HashMap<>();
@@ -38,10 +47,23 @@ public final class OwnerPlanner {
   /** The third copy of this shard could come from that node. */
   private record Step(int shard, NodeAddress from) {}
 
-  private OwnerPlanner(Map<NodeAddress, String> zones, Set<NodeAddress> away) {
+  private OwnerPlanner(
+      Map<NodeAddress, String> zones,
+      Set<NodeAddress> away,
+      Map<NodeAddress, Set<Integer>> heldByFull,
+      int shards) {
     this.away = away;
+    this.heldByFull = heldByFull;
     this.zones = zones;
-    this.zoneCount = Set.copyOf(zones.values()).size();
+    Map<String, List<NodeAddress>> byZone = zones.keySet().stream().collect(groupingBy(zones::get));
+    this.zoneCounts = new int[shards];
+    Arrays.setAll(
+        zoneCounts,
+        shard ->
+            (int)
+                byZone.values().stream()
+                    .filter(nodes -> nodes.stream().anyMatch(it -> hasRoom(it, shard)))
+                    .count());
     for (NodeAddress node :
         zones.keySet().stream().sorted(Comparator.comparing(NodeAddress::toString)).toList()) {
       load.put(node, 0);
@@ -58,24 +80,23 @@ public final class OwnerPlanner {
       List<List<NodeAddress>> before,
       List<List<NodeAddress>> serving,
       Map<NodeAddress, String> zones) {
-    return plan(before, serving, zones, Set.of());
+    return plan(before, serving, zones, Set.of(), Map.of());
   }
 
   /**
    * The same while some of the nodes are down. They keep their shards, and none moves for evenness.
+   *
+   * @param heldByFull the nodes that are full, each with the shards that it holds whole
    */
   public static List<List<NodeAddress>> plan(
       List<List<NodeAddress>> before,
       List<List<NodeAddress>> serving,
       Map<NodeAddress, String> zones,
-      Set<NodeAddress> away) {
-    OwnerPlanner planner = new OwnerPlanner(zones, away);
+      Set<NodeAddress> away,
+      Map<NodeAddress, Set<Integer>> heldByFull) {
     int shards = serving.size();
-    IntFunction<List<NodeAddress>> former =
-        shard ->
-            before.isEmpty()
-                ? List.of()
-                : before.get((int) ((long) shard * before.size() / shards));
+    OwnerPlanner planner = new OwnerPlanner(zones, away, heldByFull, shards);
+    IntFunction<List<NodeAddress>> former = shard -> formerOwners(before, shard, shards);
     for (int shard = 0; shard < shards; shard++) {
       planner.owners.add(new ArrayList<>());
       planner.keep(shard, serving.get(shard));
@@ -86,16 +107,32 @@ public final class OwnerPlanner {
       planner.rebalance();
     }
     return IntStream.range(0, shards)
-        .mapToObj(
-            shard ->
-                Stream.concat(planner.owners.get(shard).stream(), former.apply(shard).stream()))
-        .map(nodes -> nodes.distinct().limit(REPLICATION_FACTOR).toList())
+        .mapToObj(shard -> planner.completed(shard, former.apply(shard)))
+        .toList();
+  }
+
+  /** The owners that one of so many shards had in an earlier plan, which may precede a split. */
+  public static List<NodeAddress> formerOwners(
+      List<List<NodeAddress>> before, int shard, int shards) {
+    return before.isEmpty() ? List.of() : before.get((int) ((long) shard * before.size() / shards));
+  }
+
+  /** Where too few nodes have room, full ones are named, and after them former owners. */
+  private List<NodeAddress> completed(int shard, List<NodeAddress> former) {
+    return Stream.of(
+            owners.get(shard).stream(),
+            former.stream().filter(zones::containsKey),
+            load.keySet().stream(),
+            former.stream())
+        .flatMap(nodes -> nodes)
+        .distinct()
+        .limit(REPLICATION_FACTOR)
         .toList();
   }
 
   private void keep(int shard, List<NodeAddress> nodes) {
     for (NodeAddress node : nodes) {
-      if (owners.get(shard).size() < REPLICATION_FACTOR && fits(node, owners.get(shard))) {
+      if (owners.get(shard).size() < REPLICATION_FACTOR && fits(node, shard, owners.get(shard))) {
         add(shard, node);
       }
     }
@@ -103,25 +140,27 @@ public final class OwnerPlanner {
 
   /** Ties are broken by a hash, so that a node's shards have many different partners. */
   private void fill(int shard) {
-    while (owners.get(shard).size() < Math.min(REPLICATION_FACTOR, zones.size())) {
-      add(
-          shard,
-          load.keySet().stream()
-              .filter(node -> fits(node, owners.get(shard)))
-              .min(
-                  Comparator.<NodeAddress, Boolean>comparing(away::contains)
-                      .thenComparingInt(load::get)
-                      .thenComparingLong(node -> Hashes.of(shard, node.hashCode())))
-              .orElseThrow());
+    for (int have = owners.get(shard).size(); have < REPLICATION_FACTOR; have++) {
+      load.keySet().stream()
+          .filter(node -> fits(node, shard, owners.get(shard)))
+          .min(
+              Comparator.<NodeAddress, Boolean>comparing(away::contains)
+                  .thenComparingInt(load::get)
+                  .thenComparingLong(node -> Hashes.of(shard, node.hashCode())))
+          .ifPresent(node -> add(shard, node));
     }
   }
 
-  private boolean fits(NodeAddress node, List<NodeAddress> partners) {
+  private boolean hasRoom(NodeAddress node, int shard) {
+    return !heldByFull.containsKey(node) || heldByFull.get(node).contains(shard);
+  }
+
+  private boolean fits(NodeAddress node, int shard, List<NodeAddress> partners) {
     String zone = zones.get(node);
-    if (zone == null || partners.contains(node)) {
+    if (zone == null || partners.contains(node) || !hasRoom(node, shard)) {
       return false;
     }
-    return partners.size() >= zoneCount
+    return partners.size() >= zoneCounts[shard]
         || partners.stream().map(zones::get).noneMatch(zone::equals);
   }
 
@@ -162,7 +201,7 @@ public final class OwnerPlanner {
       NodeAddress from = queue.remove();
       for (int shard : thirdCopies.get(from)) {
         for (NodeAddress to : unreached) {
-          if (fits(to, owners.get(shard).subList(0, THIRD))) {
+          if (fits(to, shard, owners.get(shard).subList(0, THIRD))) {
             reachedBy.put(to, new Step(shard, from));
             queue.add(to);
             if (load.get(fullest) - load.get(to) >= 2) {

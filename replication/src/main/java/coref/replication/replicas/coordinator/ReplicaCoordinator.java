@@ -65,6 +65,9 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
     volatile long endedAt;
     volatile long pauseNanos;
 
+    /** Its last report on its files, if that said that it is full. It outlasts a silence. */
+    volatile Optional<ReplicaReport> whileFull = Optional.empty();
+
     /** Since when the node has failed every exchange. */
     volatile OptionalLong silentSince = OptionalLong.empty();
   }
@@ -211,6 +214,9 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
         report = send(node, ordersAfter.apply(report));
       }
       contact.report = report;
+      if (report.digest() != 0) {
+        contact.whileFull = Optional.of(report).filter(ReplicaReport::full);
+      }
       contact.endedAt = network.now();
       contact.pauseNanos =
           Math.min(MAX_PAUSE.toNanos(), UPDATE_TIME_FACTOR * (contact.endedAt - start));
@@ -293,6 +299,18 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
     return Optional.ofNullable(retained)
         .filter(RetainedFiles::isComplete)
         .map(files -> id -> files.spanOf(id).isPresent());
+  }
+
+  /** The nodes that are full, each with those of its shards that it cannot hold. */
+  public Map<NodeAddress, Set<Integer>> fullNodes() {
+    Map<NodeAddress, Set<Integer>> full = new HashMap<>();
+    assignment.ifPresent(
+        files ->
+            contacts.forEach(
+                (node, contact) ->
+                    contact.whileFull.ifPresent(
+                        it -> full.put(node, files.shardsOf(it.withoutRoom())))));
+    return full;
   }
 
   /** Whether the node has failed every exchange for so long. */

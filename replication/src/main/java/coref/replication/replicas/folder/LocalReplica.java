@@ -48,6 +48,7 @@ public final class LocalReplica implements ReplicaPeer {
   private final MissingFileFetcher fetcher;
   private final FolderReconciler reconciler;
   private final PurgeWatch purge;
+  private final FolderCapacity capacity;
   private final RelayCache relayed;
 
   /** The newest epoch when this process got its first orders, or -1 before that. */
@@ -77,6 +78,7 @@ public final class LocalReplica implements ReplicaPeer {
             folder, network, it -> SegmentCache.fileIn(cache, it.id(), it.checksum()));
     this.reconciler = new FolderReconciler(folder, orders, network, self, fetcher);
     this.purge = new PurgeWatch(folder);
+    this.capacity = new FolderCapacity(folder, network);
     this.relayed = new RelayCache(folder, network);
   }
 
@@ -137,7 +139,7 @@ public final class LocalReplica implements ReplicaPeer {
     boolean awaitsMore = false;
     try {
       requireInService();
-      folder.disk().requireRoom(file.bytes() - offset);
+      folder.requireRoomForNewFile(file.bytes() - offset);
       Files.write(
           partial, chunk, offset == 0 ? StandardOpenOption.CREATE_NEW : StandardOpenOption.APPEND);
       awaitsMore = offset + chunk.length < file.bytes();
@@ -154,7 +156,7 @@ public final class LocalReplica implements ReplicaPeer {
   @Override
   public void link(BlobFile file, Path written) throws IOException {
     requireInService();
-    folder.disk().requireRoom(0);
+    folder.requireRoomForNewFile(0);
     if (!Files.isSameFile(written.getParent(), cache)) {
       throw new IOException(written + " is not in " + cache);
     }
@@ -232,12 +234,16 @@ public final class LocalReplica implements ReplicaPeer {
     boolean drainWaits =
         next.draining()
             && Arrays.stream(unwanted).anyMatch(id -> BlobFile.isAfter(id, next.published()));
+    long[] withoutRoom =
+        fetcher.withoutRoom().filter(wanted::contains).limit(MAX_REPORTED).toArray();
     return new ReplicaReport(
         next.stamp().term(),
         next.wanted().digest(),
         Longs.asList(strays.limit(MAX_REPORTED).toArray()),
         Longs.asList(unobtainable.limit(MAX_REPORTED).toArray()),
-        drainWaits || purge.awaitsFileAfter(next.published()));
+        drainWaits || purge.awaitsFileAfter(next.published()),
+        capacity.isFull(withoutRoom.length > 0),
+        Longs.asList(withoutRoom));
   }
 
   private LongStream unwanted(WantedFiles wanted) throws IOException {
@@ -300,6 +306,8 @@ public final class LocalReplica implements ReplicaPeer {
       problems.add(
           "The check of its files is taking over %d s. They do not count as copies until it ends."
               .formatted(PASS_VALIDITY.toSeconds()));
+    } else {
+      problems.addAll(capacity.warnings());
     }
     List<Path> undeletable = folder.undeletable();
     if (!undeletable.isEmpty()) {

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +43,10 @@ final class MissingFileFetcher {
    * The last try at a file. It is unobtainable if the sources were at fault, and not this disk.
    *
    * @param firstAt when the first try of this series began
+   * @param noRoom whether this node has no room for the file
    */
-  private record FailedTry(long firstAt, long lastAt, long retryAt, boolean unobtainable) {}
+  private record FailedTry(
+      long firstAt, long lastAt, long retryAt, boolean unobtainable, boolean noRoom) {}
 
   private final ReplicaFolder folder;
   private final ReplicaNetwork network;
@@ -71,6 +74,13 @@ final class MissingFileFetcher {
     return last != null
         && last.unobtainable
         && last.lastAt - last.firstAt >= GIVE_UP_AFTER.toNanos();
+  }
+
+  /** The files that failed their last try, and for which this node has no room. */
+  LongStream withoutRoom() {
+    return failed.entrySet().stream()
+        .filter(it -> it.getValue().noRoom)
+        .mapToLong(Map.Entry::getKey);
   }
 
   /** Works for about this long. Returns whether any file has been verified or fetched. */
@@ -122,7 +132,11 @@ final class MissingFileFetcher {
       long pause = RETRY_INTERVAL.toNanos() + RETRY_TIME_FACTOR * (network.now() - start);
       boolean unobtainable = e instanceof ReplicaReader.NoIntactCopyException || isNowhere(wanted);
       long firstAt = failed.containsKey(wanted.id()) ? failed.get(wanted.id()).firstAt : start;
-      failed.put(wanted.id(), new FailedTry(firstAt, start, network.now() + pause, unobtainable));
+      boolean noRoom =
+          !(e instanceof ReplicaReader.NoIntactCopyException)
+              && (folder.hasTooManyFiles() || folder.disk().spareBytes() < wanted.file().bytes());
+      failed.put(
+          wanted.id(), new FailedTry(firstAt, start, network.now() + pause, unobtainable, noRoom));
       return false;
     }
   }
@@ -142,7 +156,11 @@ final class MissingFileFetcher {
 
   private void fetch(WantedFiles.WantedFile wanted, CopyState state) throws IOException {
     BlobFile file = wanted.file();
-    folder.disk().requireRoom(file.bytes());
+    if (state == CopyState.ABSENT) {
+      folder.requireRoomForNewFile(file.bytes());
+    } else {
+      folder.disk().requireRoom(file.bytes());
+    }
     Path fetched = folder.newIncoming(file.id());
     try {
       if (!linkCachedCopy(file, fetched)) {

@@ -51,6 +51,12 @@ public final class ReplicaFolder {
 
     /** Whether there is room for a further copy of an old file, beside what epochs need. */
     boolean admitsRepair(long bytes);
+
+    /** How many bytes of such copies it could take in the end. It is negative on a full disk. */
+    long spareBytes();
+
+    /** How many files this process has the memory to keep track of. */
+    int maxFiles();
   }
 
   private final Path files;
@@ -67,6 +73,9 @@ public final class ReplicaFolder {
   private long namesSynced;
   private long firstEpoch;
 
+  /** As of the last listing, which the distributor's orders cause every few seconds. */
+  private volatile int fileCount;
+
   /** Files are written in {@code incoming}, and move to {@code files} when they are whole. */
   public ReplicaFolder(Path files, Path incoming, Disk disk) throws IOException {
 
@@ -80,14 +89,35 @@ public final class ReplicaFolder {
     return disk;
   }
 
+  int fileCount() {
+    return fileCount;
+  }
+
+  boolean hasTooManyFiles() {
+    return fileCount >= disk.maxFiles();
+  }
+
+  /** Fails as a full disk does, also if one more file could exhaust the heap. */
+  void requireRoomForNewFile(long bytes) throws IOException {
+    disk.requireRoom(bytes);
+    if (hasTooManyFiles()) {
+      throw new IOException(
+          "No space left in the bookie's heap for more than %d files. Lower the retention, add nodes, or raise the heap with bookie-java-options"
+              .formatted(disk.maxFiles()));
+    }
+  }
+
   /** In ascending order. */
   long[] list() throws IOException {
     try (Stream<Path> all = Files.list(files)) {
-      return all.map(file -> Longs.tryParse(file.getFileName().toString()))
-          .filter(Objects::nonNull)
-          .mapToLong(Long::longValue)
-          .sorted()
-          .toArray();
+      long[] ids =
+          all.map(file -> Longs.tryParse(file.getFileName().toString()))
+              .filter(Objects::nonNull)
+              .mapToLong(Long::longValue)
+              .sorted()
+              .toArray();
+      fileCount = ids.length;
+      return ids;
     }
   }
 

@@ -2,6 +2,7 @@ package coref.replication.replicas.folder;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.primitives.Ints;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
 import coref.replication.bookkeeper.naming.Bookies;
@@ -31,6 +32,12 @@ public final class ReplicaService {
 
   /** Left free for the voter, the ingest log and the logs. A bookie stops at the same point. */
   private static final long RESERVE_BYTES = 256 << 20;
+
+  /** The part of the heap that the bookie needs for the ingest log. */
+  private static final long LOG_HEAP_BYTES = 64 << 20;
+
+  /** That is while new orders replace the old ones. */
+  private static final int HEAP_BYTES_PER_FILE = 448;
 
   /** Fails unless ZooKeeper continues the history that the bookie's ledgers have seen. */
   public interface TreeCheck {
@@ -127,6 +134,17 @@ public final class ReplicaService {
     @Override
     public boolean admitsRepair(long bytes) {
       return bytes < DiskReserve.usableBytes(folder) && throttle.admitsBlob();
+    }
+
+    @Override
+    public long spareBytes() {
+      return DiskReserve.usableBytes(folder) - ReReplicationThrottle.MIN_FREE_BYTES;
+    }
+
+    @Override
+    public int maxFiles() {
+      long heap = Runtime.getRuntime().maxMemory();
+      return Ints.saturatedCast(Math.max(heap / 4, heap - LOG_HEAP_BYTES) / HEAP_BYTES_PER_FILE);
     }
   }
 }

@@ -2,6 +2,7 @@ package coref.replication.replicas.store;
 
 import static coref.config.NodeConfig.REPLICATION_FACTOR;
 
+import com.google.common.collect.Iterables;
 import coref.config.NodeAddress;
 import coref.replication.replicas.FolderSummary;
 import coref.replication.replicas.ReplicaNetwork;
@@ -16,6 +17,7 @@ import java.util.function.Predicate;
 /** What each node says that it lacks, added up. Nothing here grows with the number of files. */
 public record ReplicaCensus(ReplicaPlan plan, Map<NodeAddress, FolderSummary> answers) {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_WARNINGS_OF_A_DUTY = 3;
 
   static ReplicaCensus take(ReplicaPlan plan, ReplicaNetwork network, Predicate<NodeAddress> isUp)
       throws IOException {
@@ -43,6 +45,14 @@ public record ReplicaCensus(ReplicaPlan plan, Map<NodeAddress, FolderSummary> an
         .flatMap(
             it -> it.getValue().problems().stream().map(problem -> it.getKey() + ": " + problem))
         .toList();
+  }
+
+  /** Adds the {@link #warnings} to a duty, since they may say why it does not end. */
+  public String withWarnings(String duty) {
+    return warnings().isEmpty()
+        ? duty
+        : "%s (%s)"
+            .formatted(duty, String.join(" ", Iterables.limit(warnings(), MAX_WARNINGS_OF_A_DUTY)));
   }
 
   private boolean followsThePlan(NodeAddress node) {

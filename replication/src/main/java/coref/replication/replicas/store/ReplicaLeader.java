@@ -21,6 +21,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -51,6 +52,7 @@ public final class ReplicaLeader {
   private final FormerLayout<NodeAddress> formerOwners = new FormerLayout<>();
   private ServingPlan plannedFor;
   private Set<NodeAddress> plannedWithout;
+  private Map<NodeAddress, Set<Integer>> plannedFull;
   private volatile ReplicaPlan stored;
 
   /** The last that was worked out, which may have failed to be stored. */
@@ -82,7 +84,7 @@ public final class ReplicaLeader {
     this.version = stored.version();
     this.latest = stored;
     this.migrated = !stored.hasLedgers();
-    replan(Set.of());
+    replan(Set.of(), Map.of());
     long term = new SecureRandom().nextLong() | 1;
     this.coordinator =
         new ReplicaCoordinator(store.client().network(), new Metadata(), term, epoch);
@@ -154,7 +156,8 @@ public final class ReplicaLeader {
     replan(
         stored.addresses().stream()
             .filter(it -> coordinator.isSilent(it, timeout))
-            .collect(toSet()));
+            .collect(toSet()),
+        coordinator.fullNodes());
     coordinator.round(stored);
     Optional<LongPredicate> segments = coordinator.segments();
     if (!migrated && segments.isPresent() && haveAllSwitched()) {
@@ -168,14 +171,16 @@ public final class ReplicaLeader {
     return stored.nodes().stream().allMatch(it -> !it.live() || following.contains(it.address()));
   }
 
-  private void replan(Set<NodeAddress> silent) throws IOException {
+  private void replan(Set<NodeAddress> silent, Map<NodeAddress, Set<Integer>> full)
+      throws IOException {
     ServingPlan now = serving.get();
     if (now.equals(plannedFor)
         && silent.equals(plannedWithout)
+        && full.equals(plannedFull)
         && migrated != stored.hasLedgers()) {
       return;
     }
-    latest = now.toReplicaPlan(latest, formerOwners, silent, !migrated);
+    latest = now.toReplicaPlan(latest, formerOwners, silent, full, !migrated);
     ReplicaPlan next = latest.withVersion(stored.version());
     if (!next.equals(stored) || version > stored.version()) {
       next = next.withVersion(++version);
@@ -184,6 +189,7 @@ public final class ReplicaLeader {
     }
     plannedFor = now;
     plannedWithout = silent;
+    plannedFull = full;
   }
 
   /** One transaction, which fails unless this distributor still leads. */

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** What the owners are planned from. */
 public record ServingPlan(ClusterMembers members, PlacementController.PlannedServers planned) {
@@ -24,11 +25,13 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
    * The plan that follows the given one, with the same version.
    *
    * @param silent members whose store stays down. They own nothing, even if they serve shards
+   * @param full the nodes that are full, each with the shards that it cannot hold
    */
   ReplicaPlan toReplicaPlan(
       ReplicaPlan before,
       FormerLayout<NodeAddress> former,
       Set<NodeAddress> silent,
+      Map<NodeAddress, Set<Integer>> full,
       boolean hasLedgers) {
     // If many are silent, the fault may be the distributor's, and the rest have no room anyway.
     long silentCount =
@@ -55,7 +58,20 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
     Set<NodeAddress> away = planned.awaited().stream().map(ClusterMember::address).collect(toSet());
     List<List<NodeAddress>> preferred =
         former.preferred(before.owners(), Sets.difference(zones.keySet(), away));
-    List<List<NodeAddress>> owners = OwnerPlanner.plan(preferred, servers, zones, away);
+    Map<NodeAddress, Set<Integer>> heldByFull = new HashMap<>();
+    full.forEach(
+        (node, lacking) ->
+            heldByFull.put(
+                node,
+                IntStream.range(0, servers.size())
+                    .filter(
+                        shard ->
+                            !lacking.contains(shard)
+                                && OwnerPlanner.formerOwners(before.owners(), shard, servers.size())
+                                    .contains(node))
+                    .boxed()
+                    .collect(toSet())));
+    List<List<NodeAddress>> owners = OwnerPlanner.plan(preferred, servers, zones, away, heldByFull);
     owners.stream()
         .flatMap(List::stream)
         .forEach(

@@ -11,6 +11,7 @@ import coref.coordination.zookeeper.ClusterMembers;
 import coref.replication.replicas.ReplicaPlan;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,7 @@ final class ServingPlanTest {
             new ClusterMembers(MEMBERS, List.of()),
             new PlacementController.PlannedServers(servers, ids));
     FormerLayout<NodeAddress> former = new FormerLayout<>();
-    ReplicaPlan before = all.toReplicaPlan(ReplicaPlan.NONE, former, Set.of(), false);
+    ReplicaPlan before = all.toReplicaPlan(ReplicaPlan.NONE, former, Set.of(), Map.of(), false);
     ReplicaPlan plan = before;
     for (int silent : List.of(1, 3, 2, 0)) {
       plan =
@@ -49,6 +50,7 @@ final class ServingPlanTest {
               plan,
               former,
               MEMBERS.stream().limit(silent).map(ClusterMember::address).collect(toSet()),
+              Map.of(),
               false);
     }
     assertThat(plan.owners()).isEqualTo(before.owners());
@@ -58,8 +60,52 @@ final class ServingPlanTest {
             new ClusterMembers(MEMBERS.subList(1, 8), List.of()),
             new PlacementController.PlannedServers(
                 servers, ids, MEMBERS.subList(0, 1), Duration.ofMinutes(1)));
-    assertThat(awaitingOne.toReplicaPlan(plan, former, Set.of(), false).owners())
+    assertThat(awaitingOne.toReplicaPlan(plan, former, Set.of(), Map.of(), false).owners())
         .isEqualTo(before.owners());
+  }
+
+  @Test
+  void aFullNodeKeepsWhatItHoldsAndLosesWhatItCannotHold() {
+    NodeAddress full = MEMBERS.get(0).address();
+    ReplicaPlan before = planFor(5, ReplicaPlan.NONE, Map.of());
+
+    assertThat(planFor(5, before, Map.of(full, Set.of()))).isEqualTo(before);
+    assertThat(shardsOf(full, planFor(4, before, Map.of(full, Set.of()))))
+        .as("when another node leaves")
+        .isSubsetOf(shardsOf(full, before));
+    assertThat(before.owners().get(0)).contains(full);
+    assertThat(planFor(5, before, Map.of(full, Set.of(0))).owners().get(0))
+        .hasSize(3)
+        .doesNotContain(full);
+  }
+
+  @Test
+  void aFullNodeIsStillNamedIfThereIsNoOther() {
+    NodeAddress full = MEMBERS.get(0).address();
+    ReplicaPlan before = planFor(4, ReplicaPlan.NONE, Map.of());
+
+    assertThat(shardsOf(full, planFor(3, before, Map.of(full, Set.of(0))))).hasSize(20);
+  }
+
+  private static ReplicaPlan planFor(
+      int nodes, ReplicaPlan before, Map<NodeAddress, Set<Integer>> full) {
+    List<ClusterMember> members = MEMBERS.subList(0, nodes);
+    List<List<String>> servers =
+        IntStream.range(0, 20)
+            .mapToObj(i -> List.of("n" + i % nodes, "n" + (i + 1) % nodes))
+            .toList();
+    Set<String> ids = members.stream().map(ClusterMember::id).collect(toSet());
+    return new ServingPlan(
+            new ClusterMembers(members, List.of()),
+            new PlacementController.PlannedServers(servers, ids))
+        .toReplicaPlan(before, new FormerLayout<>(), Set.of(), full, false);
+  }
+
+  private static List<Integer> shardsOf(NodeAddress node, ReplicaPlan plan) {
+    return IntStream.range(0, plan.shards())
+        .filter(it -> plan.owners().get(it).contains(node))
+        .boxed()
+        .toList();
   }
 
   private static Set<NodeAddress> ownersWithSilent(int count) {
@@ -71,7 +117,9 @@ final class ServingPlanTest {
     return new ServingPlan(
             new ClusterMembers(MEMBERS, List.of()),
             new PlacementController.PlannedServers(servers, ids))
-        .toReplicaPlan(ReplicaPlan.NONE, new FormerLayout<>(), silent, false).owners().stream()
+            .toReplicaPlan(ReplicaPlan.NONE, new FormerLayout<>(), silent, Map.of(), false)
+            .owners()
+            .stream()
             .flatMap(List::stream)
             .collect(toSet());
   }
