@@ -42,7 +42,6 @@ final class ClusterDrainCommand implements Callable<Integer> {
       } else {
         drain.begin();
         await(drain, node);
-        drain.finish();
       }
     }
     spec.commandLine().getOut().println(node + (undo ? " is in service." : " may be stopped."));
@@ -58,6 +57,7 @@ final class ClusterDrainCommand implements Callable<Integer> {
           break;
         }
         if (duties.isEmpty()) {
+          drain.finish();
           return;
         }
         progress.printf("%s is still needed for: %s%n", node, String.join(", ", duties));

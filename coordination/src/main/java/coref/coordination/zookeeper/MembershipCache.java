@@ -34,6 +34,9 @@ public final class MembershipCache implements AutoCloseable {
   static final String LIVE = "/coref/live";
   static final String DRAINING = "/coref/draining";
 
+  /** What a draining node's flag holds once the drain has ended. Until then it is empty. */
+  private static final String DRAINED = "drained";
+
   private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
 
@@ -153,10 +156,27 @@ public final class MembershipCache implements AutoCloseable {
 
   /** Ends the membership of a node that has stayed away. See {@link LostNodes}. */
   public void giveUp(ClusterMember member) throws IOException {
-    if (!member.draining()) {
+    if (!member.draining() || !isDrained(member.id())) {
       LostNodes.add(curator, member);
     }
     remove(member);
+  }
+
+  /** Records that a drain has ended, unless the node is no member any more. */
+  public void markDrained(String id) throws IOException {
+    ZooKeeperClients.call(
+        () -> {
+          try {
+            return curator.setData().forPath(DRAINING + "/" + id, DRAINED.getBytes(UTF_8));
+          } catch (KeeperException.NoNodeException e) {
+            return null;
+          }
+        });
+  }
+
+  private boolean isDrained(String id) throws IOException {
+    Stat flag = ZooKeeperClients.call(() -> curator.checkExists().forPath(DRAINING + "/" + id));
+    return flag != null && flag.getDataLength() > 0;
   }
 
   /** Forgets a node that is down. It joins again, as a new one, if it ever returns. */

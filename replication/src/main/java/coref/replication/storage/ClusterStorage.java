@@ -14,6 +14,7 @@ import coref.coordination.zookeeper.NodeStatus;
 import coref.coordination.zookeeper.TreeDigests;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus;
+import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.LedgerInventory;
 import coref.replication.bookkeeper.UnreadableLedgerDetector;
@@ -232,8 +233,9 @@ public final class ClusterStorage implements Storage {
         CompletableFuture.supplyAsync(
             () -> statuses.askAll(ensemble.voters(), NodePort.SUPERVISOR, NodeStatus.class));
     Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(ensemble, statuses);
-    if (heard.values().stream().anyMatch(VoterStatus::serving)) {
-      return Optional.empty();
+    long serving = heard.values().stream().filter(VoterStatus::serving).count();
+    if (serving > 0) {
+      return serving < NodeConfig.REPLICATION_FACTOR ? stagedEpochOutage() : Optional.empty();
     }
     // A node on an empty folder starts its voter only once the others are up.
     Map<NodeAddress, NodeStatus> up = supervisors.join();
@@ -254,6 +256,19 @@ public final class ClusterStorage implements Storage {
                 + " writes. Start those nodes, or mend the network. If one is gone for good, see"
                 + " \"A voter waits\" in docs/operations.md.")
             .formatted(silent));
+  }
+
+  /** See {@link StagedEpoch}. */
+  private Optional<String> stagedEpochOutage() throws IOException {
+    EpochPointerState now =
+        EpochPointerState.fromBytes(
+            ZooKeeperClients.call(() -> curator.getData().forPath(EpochPointerState.ZNODE)));
+    return now.hasStaged()
+        ? Optional.of(
+            ("A voter was lost while epoch %d was being published, and it takes three disks to finish that."
+                    + " Start that node, or add a node. See \"One of three voters is gone\" in docs/operations.md.")
+                .formatted(now.staged()))
+        : Optional.empty();
   }
 
   @Override

@@ -66,8 +66,9 @@ public final class NodeDrain implements AutoCloseable {
         : LostNodes.read(curator).stream().filter(node -> node.id().equals(id)).findAny();
   }
 
-  /** Once no work remains: takes the node out of the status, if it was lost. */
+  /** Once no work remains: lets the status forget the node when it is down. */
   public void finish() throws IOException {
+    membership.markDrained(id);
     LostNodes.removeIf(curator, node -> node.id().equals(id));
   }
 
