@@ -6,7 +6,7 @@
 
 **Cause.** Only the manual stated the limit.
 
-**Fix.** The limit follows the heap, and is about a million files on a node of 4 GiB. At 80% of it the status warns. At the limit the node acts as if its disk were full: new files and their shards go to other nodes. If fewer than three take them, epochs fail with that reason until old ones have been retired.
+**Fix.** The limit follows the heap, and is about 730,000 files on a node of 4 GiB. A first guess of 448 bytes for each, which the manual's million implied, left no margin: a folder of 200,000 files under changing orders exhausted a heap of 86 MiB, and ran in 100 MiB. At 80% of it the status warns. At the limit the node acts as if its disk were full: new files and their shards go to other nodes. If fewer than three take them, epochs fail with that reason until old ones have been retired.
 
 **Test.** `ReplicaScenariosTest.anOwnerWithTooManyFilesActsAsIfItsDiskWereFull`. No cluster was run with a million files.
 

@@ -36,8 +36,8 @@ public final class ReplicaService {
   /** The part of the heap that the bookie needs for the ingest log. */
   private static final long LOG_HEAP_BYTES = 64 << 20;
 
-  /** That is while new orders replace the old ones. */
-  private static final int HEAP_BYTES_PER_FILE = 448;
+  /** Up to 475 were measured while new orders replace the old ones. */
+  private static final int HEAP_BYTES_PER_FILE = 640;
 
   /** Fails unless ZooKeeper continues the history that the bookie's ledgers have seen. */
   public interface TreeCheck {

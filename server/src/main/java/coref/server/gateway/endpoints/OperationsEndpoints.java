@@ -70,6 +70,12 @@ public final class OperationsEndpoints {
   }
 
   public CompletableFuture<ApiResponse> readiness(ApiRequest request) {
+    return completedFuture(request)
+        .thenCompose(this::requireReady)
+        .exceptionallyCompose(this::explainOutage);
+  }
+
+  private CompletableFuture<ApiResponse> requireReady(ApiRequest request) {
     deployment
         .notReadyReason()
         .ifPresent(
@@ -136,7 +142,7 @@ public final class OperationsEndpoints {
             .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS);
     CompletableFuture<?> probed =
         completedFuture(request)
-            .thenCompose(this::readiness)
+            .thenCompose(this::requireReady)
             .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS)
             .whenComplete((answer, failure) -> ready = failure == null);
     return CompletableFuture.allOf(
