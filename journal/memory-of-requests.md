@@ -10,7 +10,7 @@
 | `ShardClient` | Four times what a query reads. A shard sends only the size of a long answer, until that has been accepted |
 | `ResponseSender` | The reply, in place of the rest, until it has left |
 
-The factors were counted from the copies in the code, and not measured. A refused request gives back all that it holds in the same step, so that those which grow beside it can finish. A caller leaves a quarter of what it holds to the others, and small requests have a reserve.
+The factors were counted from the copies in the code, and not measured. A refused request gives back all that it holds in the same step, so that those which grow beside it can finish. A caller leaves a quarter of what it holds to the others, and small requests have a reserve. One body at a time may expand beyond the budget. Without that, the bodies that waited for a parser left no room for any to expand, and as few as 1 of 200 got through.
 
 Scoring runs four at a time on summaries of bounded size, and a stream holds one chunk of 128 KiB. Only their replies are charged.
 
@@ -22,5 +22,7 @@ Scoring runs four at a time on summaries of bounded size, and a stream holds one
 | A larger heap | It only moves the burst that ends the server |
 
 These were judged by reading; none was built.
+
+The case `burst-on-each-route` sends 200 requests at once to each route that takes or gives much.
 
 **The cost.** An answer of over about 200 kB is read twice by its shards. A read's format on the wire has changed, so the nodes' greeting is now `coref/3`.

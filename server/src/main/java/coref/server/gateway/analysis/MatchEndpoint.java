@@ -72,7 +72,7 @@ public record MatchEndpoint(
             }
             ByteWriter packed = new ByteWriter();
             row.writeTo(packed);
-            memory.chargeBody(packed.size());
+            memory.chargeExpansion(packed.size());
             rows.add(row);
           });
     } catch (IOException e) {

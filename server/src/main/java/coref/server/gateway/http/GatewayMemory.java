@@ -52,6 +52,9 @@ public final class GatewayMemory {
   private final Map<String, Long> heldByAccount = new HashMap<>();
   private long held;
 
+  /** The one share whose expansion goes on beyond the capacity, or null. */
+  private Share overdrawn;
+
   public GatewayMemory(long capacity) {
     this.capacity = capacity;
   }
@@ -67,6 +70,7 @@ public final class GatewayMemory {
 
     private long bytes;
     private long prepaid;
+    private long overdraft;
     private boolean closed;
     private ProblemException refusal;
 
@@ -79,9 +83,29 @@ public final class GatewayMemory {
       charge(more, Purpose.ANSWER);
     }
 
-    /** The same for the request's body, and for what that expands to. */
+    /** The same for the request's body. */
     public void chargeBody(long more) {
       charge(more, Purpose.BODY);
+    }
+
+    /**
+     * The same for what a body expands to. Bodies that wait for a parser can fill the memory, and
+     * each would then be refused in its turn. So one at a time may go on as if it were alone.
+     */
+    public void chargeExpansion(long more) {
+      synchronized (GatewayMemory.this) {
+        if (overdrawn == null && !closed && !fits(bytes + more)) {
+          overdrawn = this;
+        }
+        if (!equals(overdrawn)) {
+          chargeBody(more);
+          return;
+        }
+        overdraft += more;
+        if (bytes + overdraft > maxBytes()) {
+          throw refuse(Purpose.BODY.tooLarge(maxBytes()));
+        }
+      }
     }
 
     private void charge(long more, Purpose purpose) {
@@ -110,6 +134,7 @@ public final class GatewayMemory {
           growTo(reply, Purpose.ANSWER);
         }
         closed = true;
+        overdrawn = equals(overdrawn) ? null : overdrawn;
         set(reply);
       }
     }
@@ -119,19 +144,34 @@ public final class GatewayMemory {
     }
 
     private void growTo(long wanted, Purpose purpose) {
-      long more = wanted - bytes;
-      if (more <= 0) {
+      if (wanted <= bytes) {
         return;
       }
-      double left = account.equals(NO_TOKEN) ? LEFT_WITHOUT_A_TOKEN : LEFT_BY_A_CALLER;
-      double limit = wanted <= SMALL_BYTES ? capacity * (1 + RESERVE) : (double) capacity;
-      if (held + more + left * (heldByAccount.getOrDefault(account, 0L) + more) > limit) {
-        long alone = (long) (limit / (1 + left));
-        refusal = wanted > alone ? purpose.tooLarge(alone) : purpose.busy();
-        close();
-        throw refusal;
+      if (!fits(wanted)) {
+        throw refuse(wanted > maxBytes() ? purpose.tooLarge(maxBytes()) : purpose.busy());
       }
       set(wanted);
+    }
+
+    private boolean fits(long wanted) {
+      long more = wanted - bytes;
+      double limit = capacity * (wanted <= SMALL_BYTES ? 1 + RESERVE : 1.0);
+      return held + more + leftToOthers() * (heldByAccount.getOrDefault(account, 0L) + more)
+          <= limit;
+    }
+
+    private long maxBytes() {
+      return (long) (capacity / (1 + leftToOthers()));
+    }
+
+    private double leftToOthers() {
+      return account.equals(NO_TOKEN) ? LEFT_WITHOUT_A_TOKEN : LEFT_BY_A_CALLER;
+    }
+
+    private ProblemException refuse(ProblemException reason) {
+      refusal = reason;
+      close();
+      return reason;
     }
 
     private void set(long now) {

@@ -189,7 +189,7 @@ public final class RequestBodyReceiver {
     public LongConsumer expansion() {
       AtomicLong excess = new AtomicLong(-bytes);
       return more ->
-          memory.chargeBody(
+          memory.chargeExpansion(
               EXPANSION_FACTOR * Longs.constrainToRange(excess.addAndGet(more), 0, more));
     }
 

@@ -55,6 +55,18 @@ class GatewayMemoryTest {
     assertThat(status(list, 1)).isEqualTo(503);
   }
 
+  @Test
+  void oneBodyAtATimeMayExpandWhileOthersFillTheMemory() {
+    GatewayMemory.Share first = open("ada");
+    open("ada").chargeBody(80 * MIB);
+
+    first.chargeExpansion(70 * MIB);
+    assertThat(status(() -> open("ada").chargeExpansion(MIB))).isEqualTo(429);
+    assertThat(status(open("ada"), 1000)).isEqualTo(200);
+    assertThat(status(() -> first.chargeExpansion(11 * MIB))).isEqualTo(413);
+    assertThat(status(() -> open("ada").chargeExpansion(MIB))).isEqualTo(200);
+  }
+
   private GatewayMemory.Share open(String user) {
     return budget.open(user(user));
   }
