@@ -38,9 +38,13 @@ public record MentionByHandleQuery(long key, int allowed, boolean whole)
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
-    byte[] stored = shard.rows().get(InferenceTables.MENTIONS, key);
-    byte[] row = whole ? stored : withoutTexts(ShardLookup.mentionOf(stored));
+    byte[] row = rowOf(shard, key, whole);
     out.varint(row.length).raw(row, 0, row.length <= allowed ? row.length : 0);
+  }
+
+  static byte[] rowOf(ShardLookup shard, long handle, boolean whole) {
+    byte[] stored = shard.rows().get(InferenceTables.MENTIONS, handle);
+    return whole ? stored : withoutTexts(ShardLookup.mentionOf(stored));
   }
 
   private static byte[] withoutTexts(Mention mention) {

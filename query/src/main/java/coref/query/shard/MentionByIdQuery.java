@@ -4,7 +4,6 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
-import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.mentions.Mention;
@@ -13,16 +12,25 @@ import coref.query.results.ResolvedMention;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
 
-/** A mention and its entity. */
-public record MentionByIdQuery(String id)
+/** A mention and its entity. {@code whole} is as in {@link MentionByHandleQuery}. */
+public record MentionByIdQuery(String id, boolean whole)
     implements ShardQuery.ByMentionId<Optional<ResolvedMention>> {
+  public MentionByIdQuery(String id) {
+    this(id, true);
+  }
+
   @Override
   public Kind kind() {
     return Kind.MENTION_BY_ID;
   }
 
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.string(id).varint(whole ? 1 : 0);
+  }
+
   static MentionByIdQuery readFrom(ByteReader in) {
-    return new MentionByIdQuery(in.string());
+    return new MentionByIdQuery(in.string(), in.count() == 1);
   }
 
   @Override
@@ -31,7 +39,7 @@ public record MentionByIdQuery(String id)
     Assignment assignment = shard.assignment(handle);
     out.fixed64(assignment == null ? EntityIds.NONE : assignment.entity());
     if (assignment != null) {
-      out.bytes(shard.rows().get(InferenceTables.MENTIONS, handle));
+      out.bytes(MentionByHandleQuery.rowOf(shard, handle, whole));
       out.longs(MentionConstraints.current(shard.rows(), handle))
           .varint(shard.isQuarantined(handle) ? 1 : 0);
     } else {

@@ -3,7 +3,6 @@ package coref.query.shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.query.CompletableFutures;
 import coref.query.transport.ShardTransport;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,18 +44,24 @@ public record ShardClient(long epoch, Sharding sharding, ShardTransport transpor
     byShard.forEach(
         (shard, own) ->
             replies.put(shard, send(shard, own, allowance(own.size(), byShard.size()))));
-    return CompletableFutures.all(List.copyOf(replies.values()))
+    return allOf(replies)
         .thenCompose(
             first -> {
               transport
                   .meter()
-                  .ifPresent(it -> it.accept(first.stream().mapToLong(Reply::bytes).sum()));
+                  .ifPresent(
+                      it ->
+                          it.accept(
+                              replies.values().stream()
+                                  .map(CompletableFuture::join)
+                                  .mapToLong(Reply::bytes)
+                                  .sum()));
               replies.replaceAll(
                   (shard, reply) ->
                       reply.join().answers == null
                           ? send(shard, byShard.get(shard), Integer.MAX_VALUE)
                           : reply);
-              return CompletableFutures.all(List.copyOf(replies.values()));
+              return allOf(replies);
             })
         .thenApply(
             done -> {
@@ -66,6 +71,10 @@ public record ShardClient(long epoch, Sharding sharding, ShardTransport transpor
               }
               return answers;
             });
+  }
+
+  private static CompletableFuture<Void> allOf(Map<Integer, CompletableFuture<Reply>> replies) {
+    return CompletableFuture.allOf(replies.values().toArray(CompletableFuture[]::new));
   }
 
   private int allowance(int questions, int shards) {

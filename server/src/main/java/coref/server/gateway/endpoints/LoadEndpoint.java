@@ -153,7 +153,7 @@ final class LoadEndpoint implements AutoCloseable {
   /** Gives a tombstone for an erased id. */
   private static CompletableFuture<Optional<Mention>> stored(String id, SnapshotReader reader) {
     return reader
-        .mention(id)
+        .mentionWithoutTexts(id)
         .thenApply(found -> found.map(resolved -> resolved.mention()))
         .exceptionallyCompose(
             e ->
