@@ -86,7 +86,7 @@ public final class RestoreClient {
                 .formatted(first.header().parts(), folders.size()));
       }
       progress.accept("Checking the export.");
-      verifier.verify(folders, first.canBeScored());
+      verifier.verifyForRestore(folders, first.canBeScored());
       abort();
       for (Path folder : folders) {
         uploader.send(new ExportFolder(folder), above);

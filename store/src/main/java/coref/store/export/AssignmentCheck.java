@@ -73,7 +73,7 @@ final class AssignmentCheck {
     SpillFiles constraints = new SpillFiles(buckets, bucket -> workspace.file("ties", bucket));
     long digest =
         export.readDecisions(
-            decision ->
+            (decision, line) ->
                 decision.mentions().stream()
                     .filter(this::isInSlice)
                     .forEach(

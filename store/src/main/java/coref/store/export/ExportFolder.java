@@ -83,7 +83,7 @@ public record ExportFolder(Path folder) {
    * @param snapshot the JSON that the API gives for the snapshot
    */
   public void complete(byte[] snapshot, int part, int parts) throws IOException {
-    long digest = readDecisions(decision -> {});
+    long digest = readDecisions((decision, line) -> {});
     for (Path file : mentionFiles()) {
       digest += readMentions(file, mention -> {});
     }
@@ -261,7 +261,7 @@ public record ExportFolder(Path folder) {
   }
 
   /** Gives each decision that is not revoked, and returns the decisions' share of the digest. */
-  long readDecisions(Consumer<Decision> consumer) throws IOException {
+  long readDecisions(BiConsumer<Decision, JsonNode> consumer) throws IOException {
     long[] digest = {0};
     for (Path file : files(ExportFile.DECISIONS)) {
       readLines(
@@ -271,7 +271,7 @@ public record ExportFolder(Path folder) {
             Decision decision = DecisionJson.parseDecision(json);
             digest[0] += Hashes.of(json.toString());
             if (!json.path("status").asText().equals(DecisionState.Status.REVOKED.label())) {
-              consumer.accept(decision);
+              consumer.accept(decision, json);
             }
           });
     }

@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Checks an export: every mention exactly once, no entity of mixed types, and the counts and the
- * score as claimed. Mentions go to disk twice, by id and then by entity, so memory stays bounded.
+ * Checks an export: every mention exactly once, no entity of mixed types, every decision in force
+ * obeyed, and the counts and the score as claimed. Mentions go to disk twice, by id and then by
+ * entity, so memory stays bounded.
  *
  * <p>{@link #verify} does it all on one machine. Across machines, each slice is {@link #split} into
  * shares of the entities, each share gets a {@link #score}, and those are {@link #add}ed.
@@ -30,7 +32,12 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
 
   /** Written last into a share's folder, by each slice. */
   private record CompletionMarker(
-      SnapshotClaim claim, int part, int parts, int share, long plainBytes) {}
+      SnapshotClaim claim,
+      int part,
+      int parts,
+      int share,
+      long plainBytes,
+      DecisionCheck decisions) {}
 
   /** Verifies an export, or all the slices of one, and returns what it rightly claims. */
   public SnapshotClaim verify(List<Path> folders) throws IOException {
@@ -39,6 +46,18 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
 
   /** The same, perhaps without the score, which needs a model of this build's format. */
   public SnapshotClaim verify(List<Path> folders, boolean scored) throws IOException {
+    return verify(folders, scored, ScoreCheck::requireObeyed);
+  }
+
+  /**
+   * The same, but a broken decision passes. Older versions wrote some, and a restore mends them.
+   */
+  public void verifyForRestore(List<Path> folders, boolean scored) throws IOException {
+    verify(folders, scored, finished -> {});
+  }
+
+  private SnapshotClaim verify(
+      List<Path> folders, boolean scored, Consumer<ScoreCheck> furtherCheck) throws IOException {
     List<ExportFolder> exports = folders.stream().map(ExportFolder::new).toList();
     List<ExportFolder.Header> headers = new ArrayList<>();
     List<Path> mentionFiles = new ArrayList<>();
@@ -56,6 +75,7 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
       ScoreCheck scoreCheck =
           new ScoreCheck(
               scored ? exports.get(0).model(claim) : null,
+              DecisionCheck.of(exports),
               workspace,
               workspace.buckets(mentionFiles));
       ExportFolder edited = null;
@@ -68,6 +88,7 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
       VerifiedTotals totals = scoreCheck.finish();
       (scored ? totals : new VerifiedTotals(totals.mentions(), totals.entities(), claim.score()))
           .require(claim);
+      furtherCheck.accept(scoreCheck);
       if (edited != null) {
         throw edited(edited);
       }
@@ -132,10 +153,16 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
           shares.get(header.part()).resolve("model"),
           Files.readAllBytes(export.folder().resolve("model")));
     }
+    DecisionCheck decisions = DecisionCheck.of(List.of(export));
     for (int share = 0; share < shares.size(); share++) {
       CompletionMarker marker =
           new CompletionMarker(
-              header.claim(), header.part(), header.parts(), share, members.plainBytes(share));
+              header.claim(),
+              header.part(),
+              header.parts(),
+              share,
+              members.plainBytes(share),
+              decisions);
       ExportFolder.JSON.writeValue(shares.get(share).resolve(name + ".json").toFile(), marker);
     }
   }
@@ -155,8 +182,10 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
         receipts.stream().map(r -> folder.resolve("from-" + r.part + ".members")).toList();
     try (VerifierWorkspace workspace = workspace()) {
       long bytes = receipts.stream().mapToLong(CompletionMarker::plainBytes).sum();
+      DecisionCheck decisions = new DecisionCheck();
+      receipts.forEach(receipt -> decisions.addAll(receipt.decisions));
       ScoreCheck scoreCheck =
-          new ScoreCheck(share.model(claim), workspace, workspace.buckets(bytes));
+          new ScoreCheck(share.model(claim), decisions, workspace, workspace.buckets(bytes));
       workspace.run(
           files.size(),
           i ->
@@ -170,7 +199,9 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
                     }
                     scoreCheck.add(member);
                   }));
-      return new PartitionTotals(claim, first.share, first.parts, scoreCheck.finish());
+      VerifiedTotals totals = scoreCheck.finish();
+      scoreCheck.requireObeyed();
+      return new PartitionTotals(claim, first.share, first.parts, totals);
     }
   }
 

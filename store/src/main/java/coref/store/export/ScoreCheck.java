@@ -4,6 +4,7 @@ import coref.dataflow.codec.Hashes;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;
@@ -11,7 +12,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The second half of verification: builds every entity anew from its raw mentions, and scores it.
+ * The second half of verification: builds every entity anew from its raw mentions, scores it, and
+ * checks its decisions.
  */
 final class ScoreCheck {
   /** A mention that is alone scores 0. It is never summarized, since it may be in quarantine. */
@@ -43,9 +45,12 @@ final class ScoreCheck {
   private final VerifierWorkspace workspace;
   private final int buckets;
   private final SpillFiles members;
+  private final DecisionCheck decisions;
+  private volatile String violation;
 
-  /** Without a model it only counts, and checks the types. */
-  ScoreCheck(Model model, VerifierWorkspace workspace, int buckets) {
+  /** Without a model it scores nothing. */
+  ScoreCheck(Model model, DecisionCheck decisions, VerifierWorkspace workspace, int buckets) {
+    this.decisions = decisions;
     this.model = model;
     this.workspace = workspace;
     this.buckets = buckets;
@@ -65,7 +70,15 @@ final class ScoreCheck {
     return Arrays.stream(totals).reduce(VerifiedTotals.ZERO, VerifiedTotals::plus);
   }
 
+  /** After {@link #finish}. */
+  void requireObeyed() {
+    if (violation != null) {
+      throw new InvalidExportException(violation);
+    }
+  }
+
   private VerifiedTotals score(int bucket) throws IOException {
+    Map<String, Long2LongOpenHashMap> ends = new HashMap<>();
     Map<String, EntityAccumulator> entities = new HashMap<>();
     long[] mentions = {0};
     SpillFiles.read(
@@ -75,6 +88,11 @@ final class ScoreCheck {
           String id = member.entity();
           Mention mention = member.mention();
           mentions[0]++;
+          if (member.constraints().length > 0) {
+            Long2LongOpenHashMap counts =
+                ends.computeIfAbsent(id, absent -> new Long2LongOpenHashMap(2));
+            member.ends().forEach(end -> counts.addTo(end, 1));
+          }
           EntityAccumulator entity = entities.putIfAbsent(id, new EntityAccumulator(member));
           if (entity == null) {
             return;
@@ -92,6 +110,7 @@ final class ScoreCheck {
           }
         });
     Files.delete(workspace.file("members", bucket));
+    ends.forEach((id, counts) -> decisions.violation(id, counts).ifPresent(it -> violation = it));
     long score = entities.values().stream().mapToLong(EntityAccumulator::score).sum();
     return new VerifiedTotals(mentions[0], entities.size(), score);
   }

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.dataflow.Sharding;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.fitting.ModelFitter;
+import coref.model.Decision;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.TrainingSample;
@@ -27,6 +30,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Mentions m0 to m2 are entity e0, m3 to m5 are e1, and so on. The last is a company, alone. */
 final class ExportVerifierTest {
@@ -245,6 +250,45 @@ final class ExportVerifierTest {
     verifier.split(slices.get(1), exchange);
     assertThatThrownBy(() -> ExportVerifier.add(scoreShares(exchange)))
         .hasMessageContaining("\"score\"");
+  }
+
+  /** A "same" that is broken changes no score. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "5, true", "5, false"})
+  void aBrokenSameIsCaughtIfItIsListedAsInForce(long epoch, boolean inForce) throws IOException {
+    Decision same =
+        epoch == 0
+            ? new Decision(Decision.Kind.SAME, "m0", "m3")
+            : new Decision(Decision.Kind.SAME, "e000000001", "e000000002", epoch);
+    var made = new DecisionEvent.Attribution(1, 0, "", "");
+    DecisionState state =
+        new DecisionState(same, made, 1, DecisionEvent.Attribution.NONE, inForce, List.of())
+            .with(new DecisionState.Extent(2, 0, List.of(), false));
+    Path exchange = folder.resolve("exchange");
+    List<Path> slices = List.of(export(0, 3), export(1, 3), export(2, 3));
+    for (int part = 0; part < 3; part++) {
+      Path slice = slices.get(part);
+      if (part == 0 || !same.isOnEntities()) {
+        Files.write(slice.resolve("decisions-0.ndjson"), DecisionJson.toLine(state));
+      }
+      for (String id : List.of("m0", "m3")) {
+        if (same.isOnEntities() && new Sharding(3).shardOf(ShardLookup.keyOf(id)) == part) {
+          Files.write(
+              slice.resolve("bindings-" + id + ".tsv"),
+              new BindingLine(id, new long[] {same.number()}).toBytes());
+        }
+      }
+      new ExportFolder(slice).complete(ExportFolder.JSON.writeValueAsBytes(claim), part, 3);
+      verifier.split(slice, exchange);
+    }
+
+    verifier.verifyForRestore(slices, true);
+    if (inForce) {
+      requireInvalid(slices, "listed as in force");
+      assertThatThrownBy(() -> scoreShares(exchange)).hasMessageContaining("listed as in force");
+    } else {
+      assertThat(verifier.verify(slices)).isEqualTo(ExportVerifier.add(scoreShares(exchange)));
+    }
   }
 
   @Test
