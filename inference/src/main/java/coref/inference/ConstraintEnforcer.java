@@ -6,9 +6,6 @@ import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.stages.bindings.BindingStages;
 import coref.inference.stages.decisions.DecisionStages;
-import coref.inference.stages.decisions.ExtractConstrainedStage;
-import coref.inference.stages.decisions.RegroupConstrainedStage;
-import coref.inference.stages.rounds.Rounds;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +15,11 @@ import java.util.List;
  * and after a salvage.
  */
 final class ConstraintEnforcer {
+  /**
+   * Later ones of a pass are not sampled, so that sampling and gathering cannot alternate for ever.
+   */
+  private static final int MAX_SAMPLED_GATHERINGS = 32;
+
   private final FusingWorkers workers;
   private final RoundContext context;
   private final Counters totals;
@@ -39,17 +41,12 @@ final class ConstraintEnforcer {
       FusingWorkers workers, RoundContext context, RoundContext rescoring, Counters totals) {
     ConstraintEnforcer enforcer = new ConstraintEnforcer(workers, context, totals);
     enforcer.store(rescoring);
-    Counters last = totals.get(DecisionStages.RECHECKED) > 0 ? enforcer.regroup() : totals;
-    while (last.get(DecisionStages.UNFINISHED) == 0) {
-      if (last.get(DecisionStages.STALE) > 0) {
-        DecisionStages.takeStaleDecisions(workers);
-        last = enforcer.regroup();
-      } else if (last.get(DecisionStages.TO_CHECK) > 0) {
-        last = BindingStages.check(workers, context, enforcer.rounds);
-        totals.add(last);
-      } else {
-        break;
-      }
+    Counters last =
+        totals.get(DecisionStages.RECHECKED) > 0 ? enforcer.enforceBatch(new Counters()) : totals;
+    while (last.get(DecisionStages.UNFINISHED) == 0
+        && (last.get(DecisionStages.STALE) > 0
+            || (last.get(DecisionStages.TO_CHECK) > 0 && !enforcer.hasTurnedAway()))) {
+      last = enforcer.enforceBatch(DecisionStages.takeStaleDecisions(workers));
     }
     return enforcer.rounds;
   }
@@ -69,15 +66,16 @@ final class ConstraintEnforcer {
     }
   }
 
-  /** Takes one batch of decided mentions. The counters say what is left. */
-  private Counters regroup() {
-    Counters resolved = DecisionStages.resolveConstraints(workers, context);
-    totals.add(resolved);
-    workers.run(new ExtractConstrainedStage(context));
-    boolean unfinished = resolved.get(DecisionStages.UNFINISHED) > 0;
-    // A round would mend the chains that are still in pieces by undoing the step.
-    RoundContext search = unfinished ? context.withoutRounds() : context;
-    rounds.addAll(Rounds.resample(workers, search, new RegroupConstrainedStage(context)));
-    return resolved;
+  /** The counters say what is left. */
+  private Counters enforceBatch(Counters taken) {
+    boolean samples = totals.get(DecisionStages.GATHERS) < MAX_SAMPLED_GATHERINGS;
+    Counters counters = DecisionStages.enforceBatch(workers, context, taken, samples, rounds);
+    totals.add(counters);
+    return counters;
+  }
+
+  /** Whether a pass follows that quarantines mentions. Until then they must not be gathered. */
+  private boolean hasTurnedAway() {
+    return rounds.stream().anyMatch(round -> DecisionStages.nextPass(round) != null);
   }
 }

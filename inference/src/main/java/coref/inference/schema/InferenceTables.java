@@ -107,11 +107,12 @@ public record InferenceTables(
   /** The numbers of the decisions on entities that this epoch has still to check, under a hash. */
   public static final Table BINDINGS_TO_CHECK = new Table(55, "bindings to check", Kind.PACKED);
 
-  /** A hash of a decision's number to the number of each "same" on entities that it obstructs. */
-  public static final Table OBSTRUCTED = new Table(56, "obstructed", Kind.PACKED);
+  /** Older records have rows under this id. Nothing reads them, and a rebuild deletes them. */
+  public static final Table RETIRED_OBSTRUCTED = new Table(56, "obstructed", Kind.PACKED);
 
   /** They belong to the record, though their ids lie among those of the query index. */
-  public static final List<Table> OF_BINDINGS = List.of(BINDINGS, BINDINGS_TO_CHECK, OBSTRUCTED);
+  public static final List<Table> OF_BINDINGS =
+      List.of(BINDINGS, BINDINGS_TO_CHECK, RETIRED_OBSTRUCTED);
 
   private static final List<InferenceTables> GENERATIONS = List.of(declare(0), declare(1));
 

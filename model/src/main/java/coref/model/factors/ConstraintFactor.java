@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 
 /**
  * The factor of analysts' decisions: must-link and cannot-link constraints. Each of a decision's
@@ -111,21 +110,10 @@ public final class ConstraintFactor {
         || bindings.separations(other.bindings).findAny().isPresent();
   }
 
-  /** One end of each "different" between this set and a disjoint one. */
-  public LongStream separations(ConstraintFactor other) {
-    return LongStream.concat(
-        other.ends.longStream().filter(end -> weightAt(end) < 0),
-        bindings.separations(other.bindings));
-  }
-
   /** Whether a "same" lies between a subset and the rest of this set. */
   public boolean holds(ConstraintFactor part) {
-    return holdsByPair(part) || bindings.dividedBy(part.bindings).findAny().isPresent();
-  }
-
-  /** The same, of the decisions on two mentions alone. */
-  public boolean holdsByPair(ConstraintFactor part) {
-    return part.ends.longStream().anyMatch(end -> weightAt(end) > 0 && part.weightAt(end) == 0);
+    return part.ends.longStream().anyMatch(end -> weightAt(end) > 0 && part.weightAt(end) == 0)
+        || bindings.dividedBy(part.bindings).findAny().isPresent();
   }
 
   private void add(long end) {

@@ -3,11 +3,9 @@ package coref.inference.stages.bindings;
 import coref.dataflow.Counters;
 import coref.dataflow.FusingWorkers;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteReader;
 import coref.inference.context.RoundContext;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.rounds.Rounds;
-import java.util.Arrays;
 import java.util.List;
 
 /** Runs the stages of the decisions on entities. An epoch that concerns none runs none of them. */
@@ -51,30 +49,6 @@ public final class BindingStages {
     if (changes.stream().anyMatch(BindMentions.Change::revokes)) {
       FreedHolders.bringTogether(workers, context);
       rounds.addAll(Rounds.resample(workers, context, new ResampleFreedStage(context)));
-    }
-    return counters;
-  }
-
-  /**
-   * Makes a batch of the {@link coref.inference.stages.decisions.BindingQueue} hold. The counters
-   * say whether any work is left.
-   */
-  public static Counters check(FusingWorkers workers, RoundContext context, List<Counters> rounds) {
-    Counters taken = workers.run(new CheckBindings.TakeBatchStage());
-    long[] batch =
-        taken.payloads().stream()
-            .flatMapToLong(some -> Arrays.stream(new ByteReader(some).longs()))
-            .toArray();
-    workers.run(new CheckBindings.FindBoundStage(context, batch));
-    workers.run(new CheckBindings.MeasureHoldersStage(context, batch));
-    Counters planned = workers.run(new PlanGatheringStage(context.settings(), batch));
-    Counters counters = new Counters();
-    planned.sums().forEach(counters::add);
-    if (!planned.payloads().isEmpty()) {
-      workers.run(new SendHoldersStage(context, List.copyOf(planned.payloads())));
-      List<Counters> sampled = Rounds.resample(workers, context, new GatherBoundStage(context));
-      rounds.addAll(sampled);
-      counters.add(workers.run(new RecordOutcomesStage(List.copyOf(sampled.get(0).payloads()))));
     }
     return counters;
   }

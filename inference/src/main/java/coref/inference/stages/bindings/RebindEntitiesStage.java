@@ -24,7 +24,9 @@ import coref.model.Model;
 import coref.model.Summary;
 import coref.model.factors.Bindings;
 import coref.model.factors.ConstraintFactor;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +55,7 @@ record RebindEntitiesStage(RoundContext context, RoundContext rescoring) impleme
   static final class Sender {
     private final Map<Target, Long> deltas = new LinkedHashMap<>();
     private final Map<Integer, ShardLookup> generations = new TreeMap<>();
+    private final LongSet toCheck = new LongLinkedOpenHashSet();
     private final int live;
     private final Shard shard;
     private final Exchange exchange;
@@ -84,6 +87,11 @@ record RebindEntitiesStage(RoundContext context, RoundContext rescoring) impleme
       long[] before = ConstraintFactor.bindingsIn(constraints);
       count(handle, bindings, LongList.of(before), 1);
       count(handle, before, LongList.of(bindings), -1);
+      toCheck.addAll(LongList.of(bindings));
+      if (ConstraintFactor.pairEnds(constraints).length > 0
+          && !LongList.of(bindings).containsAll(LongList.of(before))) {
+        recheck(handle, handle, true); // The decision that has ended may have contradicted its own.
+      }
     }
 
     private void count(long handle, long[] ends, LongList except, long sign) {
@@ -120,6 +128,9 @@ record RebindEntitiesStage(RoundContext context, RoundContext rescoring) impleme
     }
 
     void flush() {
+      toCheck.forEach(
+          (long end) ->
+              exchange.send(MessageChannels.CONSTRAINTS, DecisionStore.FIRST_KEY).fixed64(end));
       deltas.forEach(
           (target, mentions) ->
               exchange

@@ -7,14 +7,9 @@ import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.inference.context.RoundContext;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
-import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.factors.ConstraintFactor;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 
 /**
  * Gives the mentions that this pass has released their bindings back, wherever the search has put
@@ -27,7 +22,6 @@ record RestoreBindingsStage(RoundContext context) implements Stage {
     // A refit summarizes a released mention anew in any case.
     RebindEntitiesStage.Sender sender =
         new RebindEntitiesStage.Sender(context, null, shard, exchange);
-    LongSet toCheck = new LongLinkedOpenHashSet();
     shard.scan(
         InferenceTables.PREVIOUS_CONSTRAINTS,
         (handle, row) -> {
@@ -38,13 +32,9 @@ record RestoreBindingsStage(RoundContext context) implements Stage {
               && !BoundMentions.isNamed(
                   ConstraintFactor.withBindings(new ByteReader(row).longs(), bindings))) {
             sender.rebindInPlace(handle, bindings);
-            toCheck.addAll(LongList.of(bindings));
           }
           return true;
         });
     sender.flush();
-    toCheck.forEach(
-        (long end) ->
-            exchange.send(MessageChannels.CONSTRAINTS, DecisionStore.FIRST_KEY).fixed64(end));
   }
 }

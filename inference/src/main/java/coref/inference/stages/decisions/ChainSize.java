@@ -61,18 +61,28 @@ public record ChainSize(long chain, long ends) {
     }
   }
 
-  /** Takes the mentions of whole chains, and all decisions that stand on them. */
-  static void store(List<String> mentions, List<Decision> standing, Shard shard) {
+  private static Map<String, Integer> numbered(List<String> mentions) {
     Map<String, Integer> numbers = new HashMap<>();
-    for (int i = 0; i < mentions.size(); i++) {
-      numbers.put(mentions.get(i), i);
-    }
+    mentions.forEach(mention -> numbers.put(mention, numbers.size()));
+    return numbers;
+  }
+
+  /** Joins the mentions, by their indexes, along each "same" among these decisions on pairs. */
+  static UnionFind chains(List<String> mentions, List<Decision> pairs) {
+    Map<String, Integer> numbers = numbered(mentions);
     UnionFind chains = new UnionFind(mentions.size());
-    for (Decision link : standing) {
+    for (Decision link : pairs) {
       if (link.kind() == Decision.Kind.SAME && numbers.keySet().containsAll(link.mentions())) {
         chains.union(numbers.get(link.first()), numbers.get(link.second()));
       }
     }
+    return chains;
+  }
+
+  /** Takes the mentions of whole chains, and all decisions on pairs that stand on them. */
+  static void store(List<String> mentions, List<Decision> standing, Shard shard) {
+    Map<String, Integer> numbers = numbered(mentions);
+    UnionFind chains = chains(mentions, standing);
     long[] ends = new long[mentions.size()];
     standing.stream()
         .flatMap(decision -> decision.mentions().stream())

@@ -17,7 +17,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 /**
  * The stages that derive the decision store's indexes and each mention's constraints from the
  * decision states. Nothing is judged again, but a decision that the assignment breaks is left to
- * the next pass as stale: older versions let strong evidence outweigh one.
+ * the next pass as stale: older versions let strong evidence outweigh one. That pass also checks
+ * every decision on entities, since older versions broke some.
  */
 final class ConstraintRebuild {
   private ConstraintRebuild() {}
@@ -28,17 +29,13 @@ final class ConstraintRebuild {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.clear(InferenceTables.DECISIONS_BY_MENTION);
       shard.clear(InferenceTables.CONTRADICTED_DECISIONS);
+      shard.clear(InferenceTables.RETIRED_OBSTRUCTED);
       DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
       shard.scan(
           InferenceTables.DECISION_STATES,
           (key, row) -> {
             DecisionState state = DecisionState.fromRow(row);
             writer.index(key, state);
-            if (state.decision().isOnEntities()
-                && state.status() == DecisionState.Status.CONTRADICTED) {
-              new BindingQueue(shard)
-                  .add(state.decision().number()); // No export says what it waits for.
-            }
             if (state.isActive()) {
 
               state.decision().mentions().forEach(id -> send(id, key, state, exchange));
@@ -46,6 +43,7 @@ final class ConstraintRebuild {
             return true;
           });
       writer.finish();
+      writer.store().forEachOnEntities(new BindingQueue(shard)::add);
     }
 
     /**

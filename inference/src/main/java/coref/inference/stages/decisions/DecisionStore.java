@@ -1,14 +1,19 @@
 package coref.inference.stages.decisions;
 
 import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.InferenceTables;
 import coref.model.Decision;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /**
  * Reads the decisions. People make them, so they are few, and one shard has them all: a chain of
@@ -26,6 +31,34 @@ public record DecisionStore(RowReader rows) {
 
   static long keyOf(String mention) {
     return Sharding.colocatedKey(FIRST_KEY, Hashes.of(mention));
+  }
+
+  static boolean isAt(Shard shard) {
+    return shard.sharding().shardOf(FIRST_KEY) == shard.index();
+  }
+
+  /** Gives the number of each decision on entities that stands. It reads all decisions. */
+  void forEachOnEntities(LongConsumer consumer) {
+    rows.scan(
+        InferenceTables.DECISION_STATES,
+        (key, row) -> {
+          DecisionState state = DecisionState.fromRow(row);
+          if (state.isActive() && state.decision().isOnEntities()) {
+            consumer.accept(state.decision().number());
+          }
+          return true;
+        });
+  }
+
+  /** The mentions of each "same" that is not in force. It leaves no trace at their shards. */
+  List<String> overruledMentions() {
+    LongList keys = new LongArrayList();
+    rows.scan(InferenceTables.CONTRADICTED_DECISIONS, (key, row) -> keys.add(key));
+    return keys.longStream()
+        .mapToObj(this::state)
+        .filter(state -> !state.inForce())
+        .flatMap(state -> state.decision().mentions().stream())
+        .toList();
   }
 
   public DecisionState state(long key) {

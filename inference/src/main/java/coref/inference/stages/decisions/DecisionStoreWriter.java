@@ -100,9 +100,6 @@ public final class DecisionStoreWriter {
 
   private void count(long key, DecisionState before, DecisionState after) {
     counters.add(DecisionStages.ACTIVE, Boolean.compare(after.isActive(), before.isActive()));
-    if (before.isActive() && !after.isActive()) {
-      new BindingQueue(shard).wake(before.decision().number());
-    }
     int contradicted =
         Boolean.compare(
             after.status() == Status.CONTRADICTED, before.status() == Status.CONTRADICTED);

@@ -35,7 +35,6 @@ public final class ErasedBindings {
                   writer.replace(
                       found.getKey(), found.getValue(), found.getValue().afterErasure()));
       queue.add(number);
-      queue.wake(number);
     }
   }
 }

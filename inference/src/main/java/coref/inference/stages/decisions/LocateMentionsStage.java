@@ -8,61 +8,83 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.CounterNames;
 import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.FindBoundStage.Holding;
 import coref.model.mentions.Mention;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Tells the decision store the type and the entity of each mention that is being rechecked, and the
- * entity of each <em>bystander</em>: another mention that one of them is "different" from.
+ * Tells the decision store the type, the entity and the constraints of each mention that it has
+ * asked for, and passes on what {@link FindBoundStage} has found. {@link LocatedBatch} reads it
+ * all.
  */
 record LocateMentionsStage(int generation) implements Stage {
+  /** Why a mention is asked for. */
+  enum Role {
+    /** Its decisions are judged, and it is taken out of its entity and placed anew. */
+    REGROUPED,
+    /** Its decisions are judged, and it moves only if they require that. */
+    CHECKED,
+    /** It is outside the batch, but may turn out to belong in it. */
+    BYSTANDER;
+
+    private static final List<Role> ALL = List.of(values());
+
+    ByteWriter writeTo(ByteWriter out) {
+      return out.varint(ALL.indexOf(this));
+    }
+
+    static Role read(ByteReader in) {
+      return ALL.get(in.count());
+    }
+  }
+
   /** Its constraints are those that its entity has for it, and the bytes those of its text. */
   record LocatedMention(
+      Role role,
       String id,
       long handle,
       boolean person,
       long entity,
       long[] constraints,
       int bytes,
-      long[] bindings) {
-    static List<LocatedMention> receive(Exchange exchange, Map<String, Long> bystanders) {
-      List<LocatedMention> all = new ArrayList<>();
-      exchange.forEach(
-          MessageChannels.LOCATED_MENTIONS,
-          (storeKey, in) -> {
-            String id = in.string();
-            long entity = in.fixed64();
-            if (in.varint() == BYSTANDER) {
-              bystanders.put(id, entity);
-            } else {
-              all.add(
-                  new LocatedMention(
-                      id,
-                      in.fixed64(),
-                      in.varint() == 1,
-                      entity,
-                      in.longs(),
-                      in.count(),
-                      in.longs()));
-            }
-          });
-      return all;
+      long[] bindings,
+      boolean quarantined) {
+    static LocatedMention read(ByteReader in) {
+      return new LocatedMention(
+          Role.read(in),
+          in.string(),
+          in.fixed64(),
+          in.varint() == 1,
+          in.fixed64(),
+          in.longs(),
+          in.count(),
+          in.longs(),
+          in.varint() == 1);
+    }
+
+    ConstraintResolver.Node node() {
+      return new ConstraintResolver.Node(id, person, FindBoundStage.sorted(bindings.clone()));
+    }
+
+    boolean has(long[] wanted) {
+      return new LongOpenHashSet(constraints).equals(new LongOpenHashSet(wanted));
     }
   }
 
-  static final int RECHECKED = 0;
-  static final int BYSTANDER = 1;
+  static void ask(String id, Role role, Exchange exchange) {
+    role.writeTo(
+        exchange.send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id)).string(id));
+  }
 
-  static void ask(String id, int role, Exchange exchange) {
-    exchange
-        .send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id))
-        .string(id)
-        .varint(role);
+  static boolean isPerson(byte[] body) {
+    return Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON;
   }
 
   @Override
@@ -70,46 +92,59 @@ record LocateMentionsStage(int generation) implements Stage {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
     exchange.forEach(
         MessageChannels.MENTIONS_TO_LOCATE,
-        (key, in) -> locate(in.string(), in.count(), lookup, shard, exchange, counters));
-  }
-
-  private static ByteWriter reply(String id, Assignment assignment, int role, Exchange exchange) {
-    return exchange
-        .send(MessageChannels.LOCATED_MENTIONS, DecisionStore.FIRST_KEY)
-        .string(id)
-        .fixed64(assignment.entity())
-        .varint(role);
+        (key, in) -> locate(in.string(), Role.read(in), lookup, shard, exchange, counters));
+    Map<Holding, Long> counts = new LinkedHashMap<>();
+    exchange.forEach(
+        MessageChannels.BOUND_MENTIONS,
+        (entity, in) -> counts.merge(Holding.read(in), in.varint(), Long::sum));
+    counts.forEach(
+        (holding, mentions) ->
+            holding
+                .writeTo(exchange.send(MessageChannels.BOUND_MENTIONS, DecisionStore.FIRST_KEY))
+                .varint(mentions));
+    exchange.forEachKey(
+        MessageChannels.ENTITY_REQUESTS,
+        in -> true,
+        (entity, requests) -> {
+          byte[] row = shard.get(lookup.tables().entities(), entity);
+          exchange
+              .send(MessageChannels.EXTRACTED_ENTITIES, DecisionStore.FIRST_KEY)
+              .fixed64(entity)
+              .varint(EntityMembers.readFrom(new ByteReader(row)).size())
+              .varint(row.length);
+        });
   }
 
   private static void locate(
-      String id, int role, ShardLookup lookup, Shard shard, Exchange exchange, Counters counters) {
+      String id, Role role, ShardLookup lookup, Shard shard, Exchange exchange, Counters counters) {
     long handle = lookup.handleOf(id);
     Assignment assignment = lookup.assignment(handle);
-    if (role == BYSTANDER) {
-      if (assignment != null) {
-        reply(id, assignment, role, exchange);
-      }
-    } else if (lookup.isErased(handle)) {
+    if (role != Role.BYSTANDER && lookup.isErased(handle)) {
       if (shard.get(InferenceTables.ERASING, handle) == null) {
         // The decision came after the erasure, perhaps after its purge, and its note is in the log.
         counters.add(CounterNames.RESENT_ERASED, 1);
       }
       exchange.send(MessageChannels.ERASED_MENTIONS, DecisionStore.FIRST_KEY).string(id);
-    } else if (lookup.isQuarantined(handle)) {
-      // It stays alone. The row of constraints has its decisions judged again when it is released.
-      MentionConstraints.replace(shard, handle, new long[0]);
-      exchange.send(MessageChannels.QUARANTINED_MENTIONS, DecisionStore.FIRST_KEY).string(id);
-    } else if (assignment == null) {
-      // A gateway lets no unknown mention through, but a salvage may have given this one up since.
-      exchange.send(MessageChannels.MISSING_MENTIONS, DecisionStore.FIRST_KEY).string(id);
-    } else {
+    } else if (assignment != null) {
+      boolean quarantined = lookup.isQuarantined(handle);
+      if (quarantined && role == Role.REGROUPED) {
+        // It stays alone. The row of constraints has its decisions judged again when it is
+        // released.
+        MentionConstraints.replace(shard, handle, new long[0]);
+      }
       byte[] body = shard.get(InferenceTables.MENTIONS, handle);
-      reply(id, assignment, role, exchange)
+      role.writeTo(exchange.send(MessageChannels.LOCATED_MENTIONS, DecisionStore.FIRST_KEY))
+          .string(id)
           .fixed64(handle)
-          .varint(Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON ? 1 : 0)
+          .varint(isPerson(body) ? 1 : 0)
+          .fixed64(assignment.entity())
           .longs(MentionConstraints.current(shard, handle))
           .varint(body.length)
-          .longs(MentionConstraints.bindings(shard, handle));
+          .longs(MentionConstraints.bindings(shard, handle))
+          .varint(quarantined ? 1 : 0);
+    } else if (role != Role.BYSTANDER) {
+      // A gateway lets no unknown mention through, but a salvage may have given this one up since.
+      exchange.send(MessageChannels.MISSING_MENTIONS, DecisionStore.FIRST_KEY).string(id);
     }
   }
 }

@@ -11,6 +11,7 @@ import coref.inference.schema.InferenceTables;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -19,7 +20,8 @@ import java.util.Set;
 
 /**
  * Takes as many {@linkplain InferenceTables#STALE_DECISIONS stale} mentions as can be rechecked at
- * one time, and hands them to {@link LocateMentionsStage}. An unfinished batch comes first.
+ * one time, and hands them to {@link LocateMentionsStage}. An unfinished batch comes first. Once
+ * none is left to regroup, it takes the mentions to check, and some of the {@link BindingQueue}.
  */
 record RecheckStaleDecisionsStage() implements Stage {
   /** The row of a batch that takes further steps. */
@@ -28,32 +30,63 @@ record RecheckStaleDecisionsStage() implements Stage {
   /** The row of its {@link Progress}. */
   private static final long PROGRESS = UNFINISHED + 1;
 
+  /** The row of the mentions that are only checked. */
+  private static final long TO_CHECK = PROGRESS + 1;
+
+  private static final int BATCH_DECISIONS = 4096;
+
   /** How many steps a batch has taken, and the mentions whose groups they have completed. */
   record Progress(int steps, Set<String> finished) {}
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
-    MustLinkComponents components = new MustLinkComponents(new DecisionStore(shard));
+    if (!DecisionStore.isAt(shard)) {
+      return;
+    }
+    DecisionBatch batch = new DecisionBatch(new DecisionStore(shard));
     LongList keys = new LongArrayList();
     shard.scan(InferenceTables.STALE_DECISIONS, (key, row) -> keys.add(key) && key != UNFINISHED);
+    keys.rem(TO_CHECK);
+    if (keys.isEmpty()) {
+      mentionsAt(TO_CHECK, shard).forEach(id -> batch.add(id, LocateMentionsStage.Role.CHECKED));
+      shard.delete(InferenceTables.STALE_DECISIONS, TO_CHECK);
+      Arrays.stream(new BindingQueue(shard).take(BATCH_DECISIONS)).forEach(batch::addOnEntities);
+    }
     for (long key : keys) {
-      if (components.hasRoom()) {
-        mentionsAt(key, shard).forEach(components::add);
+      if (batch.hasRoom()) {
+        mentionsAt(key, shard).forEach(batch::add);
         byte[] state = shard.get(InferenceTables.DECISION_STATES, key);
         if (state != null) {
-          DecisionState.fromRow(state).decision().mentions().forEach(components::add);
+          DecisionState.fromRow(state).decision().mentions().forEach(batch::add);
         }
         shard.delete(InferenceTables.STALE_DECISIONS, key);
       }
     }
-    components.sendToLocate(exchange);
+    batch.sendToLocate(exchange, counters);
   }
 
   /** Has one later batch recheck all of these, even if the decisions between them are deleted. */
   static void markStale(Collection<String> mentions, Shard shard) {
     // In the lower half of the keys. Those of the decision states begin at the top.
     long hash = Hashes.of(mentions.iterator().next());
-    long key = Math.max(PROGRESS + 1, Long.remainderUnsigned(hash, DecisionStore.LAST_KEY / 2));
+    long key = Math.max(TO_CHECK + 1, Long.remainderUnsigned(hash, DecisionStore.LAST_KEY / 2));
+    append(key, mentions, shard);
+  }
+
+  /** Has the decisions on these judged again, once no mention is left to regroup. */
+  static void markToCheck(Collection<String> mentions, Shard shard) {
+    if (!mentions.isEmpty()) {
+      append(TO_CHECK, mentions, shard);
+    }
+  }
+
+  static boolean hasStale(Shard shard) {
+    Counters counts = new Counters();
+    DecisionStages.countStale(shard, counts);
+    return counts.get(DecisionStages.STALE) > 0;
+  }
+
+  private static void append(long key, Collection<String> mentions, Shard shard) {
     Set<String> all = new LinkedHashSet<>(mentionsAt(key, shard));
     all.addAll(mentions);
     put(key, all, shard);

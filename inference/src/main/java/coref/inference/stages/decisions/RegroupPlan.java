@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 import coref.dataflow.Exchange;
 import coref.inference.schema.EntityIds;
 import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
+import coref.model.Decision;
 import coref.model.factors.Bindings;
 import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -40,7 +41,9 @@ final class RegroupPlan {
 
   private final List<LocatedMention> mentions;
   private final List<long[]> constraints;
-  private final ConstraintResolver resolver;
+
+  /** The chains of "same" on two mentions. The {@link GatherPlan} joins those that merges link. */
+  private final UnionFind groups;
 
   /** For each group. */
   private final long[] anchors;
@@ -62,16 +65,16 @@ final class RegroupPlan {
   RegroupPlan(
       List<LocatedMention> mentions,
       List<long[]> constraints,
-      ConstraintResolver resolver,
+      List<Decision> inForce,
       Set<String> finished,
       long stepBytes,
       long chainBytes) {
     this.mentions = mentions;
     this.constraints = constraints;
-    this.resolver = resolver;
+    this.groups = ChainSize.chains(mentions.stream().map(LocatedMention::id).toList(), inForce);
     for (int i = 0; i < mentions.size(); i++) {
       if (Arrays.stream(mentions.get(i).bindings()).anyMatch(Bindings::isSetApart)) {
-        setApart.add(resolver.groupOf(i));
+        setApart.add(groups.find(i));
       }
     }
     Map<Part, Long> parts = bytesOfParts();
@@ -79,7 +82,7 @@ final class RegroupPlan {
     Map<Integer, IntList> toMove = new LinkedHashMap<>();
     for (int i = 0; i < mentions.size(); i++) {
       if (!finished.contains(mentions.get(i).id()) && !isInPlace(i)) {
-        toMove.computeIfAbsent(resolver.groupOf(i), group -> new IntArrayList()).add(i);
+        toMove.computeIfAbsent(groups.find(i), group -> new IntArrayList()).add(i);
       }
     }
     long inStep = 0;
@@ -107,8 +110,8 @@ final class RegroupPlan {
     Map<Part, Long> bytes = new LinkedHashMap<>();
     for (int i = 0; i < mentions.size(); i++) {
       if (ConstraintFactor.pairEnds(constraints.get(i)).length > 0
-          && !setApart.contains(resolver.groupOf(i))) {
-        Part part = new Part(resolver.groupOf(i), mentions.get(i).entity());
+          && !setApart.contains(groups.find(i))) {
+        Part part = new Part(groups.find(i), mentions.get(i).entity());
         bytes.merge(part, (long) mentions.get(i).bytes(), Long::sum);
       }
     }
@@ -134,12 +137,11 @@ final class RegroupPlan {
 
   private boolean isInPlace(int mention) {
     return anchorOf(mention) == mentions.get(mention).entity()
-        && new LongOpenHashSet(constraints.get(mention))
-            .equals(new LongOpenHashSet(mentions.get(mention).constraints()));
+        && mentions.get(mention).has(constraints.get(mention));
   }
 
   private long anchorOf(int mention) {
-    return anchors[resolver.groupOf(mention)];
+    return anchors[groups.find(mention)];
   }
 
   /** The mentions whose groups are anchored, and the entities in which they have to end. */
@@ -160,7 +162,7 @@ final class RegroupPlan {
   /** The mentions whose groups are complete after this step. */
   Set<String> finished() {
     return IntStream.range(0, mentions.size())
-        .filter(mention -> !unfinishedGroups.contains(resolver.groupOf(mention)))
+        .filter(mention -> !unfinishedGroups.contains(groups.find(mention)))
         .mapToObj(mention -> mentions.get(mention).id())
         .collect(toCollection(LinkedHashSet::new));
   }
@@ -173,13 +175,13 @@ final class RegroupPlan {
       for (long entity : entitiesOf(i)) {
         centers.union(i, entities.computeIfAbsent(entity, first -> i));
       }
-      centers.union(i, resolver.groupOf(i));
+      centers.union(i, groups.find(i));
     }
     Map<Integer, Long> centerOf = new HashMap<>();
     for (int i : extracted) {
       LocatedMention mention = mentions.get(i);
       long center = centerOf.computeIfAbsent(centers.find(i), root -> entitiesOf(i).get(0));
-      int group = resolver.groupOf(i);
+      int group = groups.find(i);
       new RegroupRequest(
               mention.handle(),
               constraints.get(i),

@@ -24,7 +24,7 @@ import java.util.Optional;
 record RepeatDecisionsStage(byte[] events, Map<String, Boolean> requested) implements Stage {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
-    if (shard.sharding().shardOf(DecisionStore.FIRST_KEY) != shard.index()) {
+    if (!DecisionStore.isAt(shard)) {
       return;
     }
     Map<Decision, Long> keys = new HashMap<>();

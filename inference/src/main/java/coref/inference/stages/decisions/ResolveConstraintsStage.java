@@ -5,7 +5,9 @@ import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
+import coref.inference.stages.decisions.ConstraintResolver.Node;
 import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
+import coref.inference.stages.decisions.LocateMentionsStage.Role;
 import coref.inference.stages.decisions.RecheckStaleDecisionsStage.Progress;
 import coref.model.Decision;
 import coref.model.factors.ConstraintFactor;
@@ -17,13 +19,27 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Judges the decisions on the rechecked mentions, and gives each of those its {@link
- * RegroupRequest}, unless the {@link RegroupPlan} leaves it where it is.
+ * Judges the decisions of a batch, and requests the next moves towards obeying them: those of a
+ * {@link RegroupPlan} if the batch has mentions to regroup, and otherwise those of a {@link
+ * GatherPlan}. The batch's decisions on entities are queued again until nothing has to move.
+ *
+ * <p>If the batch lacks something that its decisions connect, it only asks for a wider one.
+ *
+ * @param onEntities the numbers of the batch's decisions on entities
+ * @param widenings how often the batch has been widened
  */
-record ResolveConstraintsStage(long stepBytes, long chainBytes) implements Stage {
+@SuppressWarnings("ArrayRecordComponent")
+record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntities, int widenings)
+    implements Stage {
+  /** Each takes three stages, so after so many a batch takes in all decisions on entities. */
+  private static final int MAX_WIDENINGS = 8;
+
   /** Steps grow after so many, so that they are certain to end. */
   private static final int STEPS_TO_GROW = 256;
 
@@ -32,64 +48,160 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes) implements Stage
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
-    Map<String, Long> bystanders = new HashMap<>();
-    List<LocatedMention> mentions = LocatedMention.receive(exchange, bystanders);
+    if (!DecisionStore.isAt(shard)) {
+      return;
+    }
+    LocatedBatch batch = new LocatedBatch(onEntities, exchange);
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
+    endDecisionsOnAbsent(batch, writer, shard, exchange, counters);
+    List<ActiveDecision> standing =
+        activeOn(
+            Stream.concat(
+                    batch.mentions.keySet().stream(),
+                    Arrays.stream(onEntities).mapToObj(Decision::subjectOf))
+                .toList(),
+            writer.store());
+    List<Decision> decisions = standing.stream().map(ActiveDecision::decision).toList();
+    List<LocatedMention> toRegroup = batch.toRegroup();
+    Optional<DecisionBatch> wider =
+        batch.widened(
+            writer.store(),
+            toRegroup.isEmpty() ? batch.bystandersInConflict(decisions) : List.of());
+    if (wider.isPresent()) {
+      if (widenings == MAX_WIDENINGS) {
+        writer.store().forEachOnEntities(wider.get()::addOnEntities);
+      }
+      wider.get().sendToLocate(exchange, counters);
+      counters.add(DecisionStages.WIDENED, 1);
+      return;
+    }
+
+    Map<Node, Map<Long, Long>> places = batch.places(decisions);
+    ConstraintResolver resolver = new ConstraintResolver(places.keySet(), decisions);
+    storeOutcomes(standing, resolver, new EntityOutcomes(batch), writer);
+    List<Decision> pairs = decisions.stream().filter(one -> !one.isOnEntities()).toList();
+    ChainSize.store(List.copyOf(batch.mentions.keySet()), pairs, shard);
+    List<Decision> inForce = pairs.stream().filter(resolver::isInForce).toList();
+    Map<String, long[]> constraints = constraintsOf(batch, inForce);
+    for (LocatedMention mention : batch.mentions.values()) {
+      if (mention.role() == Role.CHECKED
+          && !mention.quarantined()
+          && !mention.has(constraints.get(mention.id()))) {
+        RecheckStaleDecisionsStage.markStale(List.of(mention.id()), shard);
+      }
+    }
+
+    Progress progress = RecheckStaleDecisionsStage.takeProgress(shard);
+    boolean checksAgain = true;
+    if (!toRegroup.isEmpty()) {
+      counters.add(DecisionStages.REGROUPS, 1);
+      regroup(batch, inForce, constraints, progress, shard, exchange, counters);
+    } else if (onEntities.length > 0 && !RecheckStaleDecisionsStage.hasStale(shard)) {
+      // Only now does every summary have its constraints, by which the sampler keeps groups whole.
+      GatherPlan plan = new GatherPlan(batch, places, resolver, decisions, chainBytes);
+      checksAgain = !plan.isEmpty();
+      if (checksAgain) {
+        counters.add(DecisionStages.GATHERS, 1);
+        counters.add(DecisionStages.MOVES_LEFT, plan.sendRequests(exchange, counters) ? 0 : 1);
+        RecheckStaleDecisionsStage.markToCheck(batch.mentions.keySet(), shard);
+      }
+    }
+    if (checksAgain) {
+      Arrays.stream(onEntities).forEach(new BindingQueue(shard)::add);
+    }
+    DecisionStages.countStale(shard, counters);
+  }
+
+  private static void endDecisionsOnAbsent(
+      LocatedBatch batch,
+      DecisionStoreWriter writer,
+      Shard shard,
+      Exchange exchange,
+      Counters counters) {
     exchange.forEach(
         MessageChannels.ERASED_MENTIONS, (storeKey, in) -> writer.deleteAllOn(in.string()));
     exchange.forEach(
         MessageChannels.MISSING_MENTIONS,
         (storeKey, in) -> revokeAllOn(in.string(), writer, counters));
-    List<String> ids = new ArrayList<>(mentions.stream().map(LocatedMention::id).toList());
-    exchange.forEach(MessageChannels.QUARANTINED_MENTIONS, (storeKey, in) -> ids.add(in.string()));
-    List<ActiveDecision> standing = activeOn(ids, writer.store());
-    List<Decision> decisions = standing.stream().map(ActiveDecision::decision).toList();
-    ConstraintResolver resolver = new ConstraintResolver(mentions, decisions, writer.store());
-    ChainSize.store(ids, decisions, shard);
-    Map<String, LongArrayList> constraints = new LinkedHashMap<>();
-    mentions.forEach(mention -> constraints.put(mention.id(), new LongArrayList(1)));
+    if (counters.get(DecisionStages.ACTIVE) < 0) {
+      // A bystander that no decision names any more returns to its class.
+      batch.bystanders.values().stream()
+          .flatMapToLong(one -> Arrays.stream(one.bindings()))
+          .distinct()
+          .forEach(new BindingQueue(shard)::add);
+    }
+  }
+
+  private static void storeOutcomes(
+      List<ActiveDecision> standing,
+      ConstraintResolver resolver,
+      EntityOutcomes outcomes,
+      DecisionStoreWriter writer) {
     for (ActiveDecision one : standing) {
       Decision decision = one.decision;
       DecisionState before = writer.store().state(one.key);
       DecisionState after =
-          before.withOutcome(resolver.isInForce(decision), resolver.against(decision));
-      if (!after.equals(before)) {
+          decision.isOnEntities()
+              ? outcomes.update(before, resolver.against(decision))
+              : before.withOutcome(resolver.isInForce(decision), resolver.against(decision));
+      if (decision.isOnEntities() && after.extent().mentions() == 0) {
+        writer.delete(one.key, before); // All of its mentions are erased.
+      } else if (!after.equals(before)) {
         writer.replace(one.key, before, after);
       }
-      for (String mention : decision.mentions()) {
-        if (after.inForce() && constraints.containsKey(mention)) {
-          constraints.get(mention).add(decision.constraintEnd(mention));
-        }
-      }
     }
-    Progress progress = RecheckStaleDecisionsStage.takeProgress(shard);
+    writer.finish();
+  }
+
+  /** What the summary of each of the batch's mentions has to carry. */
+  private static Map<String, long[]> constraintsOf(LocatedBatch batch, List<Decision> inForce) {
+    Map<String, LongArrayList> ends = new HashMap<>();
+    for (Decision pair : inForce) {
+      pair.mentions()
+          .forEach(
+              id ->
+                  ends.computeIfAbsent(id, absent -> new LongArrayList(1))
+                      .add(pair.constraintEnd(id)));
+    }
+    Map<String, long[]> constraints = new HashMap<>();
+    batch.mentions.forEach(
+        (id, mention) ->
+            constraints.put(
+                id,
+                ConstraintFactor.withBindings(
+                    ends.getOrDefault(id, new LongArrayList(0)).toLongArray(),
+                    mention.bindings())));
+    return constraints;
+  }
+
+  private void regroup(
+      LocatedBatch batch,
+      List<Decision> inForce,
+      Map<String, long[]> constraints,
+      Progress progress,
+      Shard shard,
+      Exchange exchange,
+      Counters counters) {
+    List<LocatedMention> mentions = batch.toRegroup();
+    List<long[]> ends = mentions.stream().map(one -> constraints.get(one.id())).toList();
     Set<String> finished = progress.finished();
-    List<long[]> ends =
-        mentions.stream()
-            .map(
-                one ->
-                    ConstraintFactor.withBindings(
-                        constraints.get(one.id()).toLongArray(), one.bindings()))
-            .toList();
-    mentions.stream()
-        .flatMapToLong(one -> Arrays.stream(one.bindings()))
-        .distinct()
-        .forEach(new BindingQueue(shard)::add);
     long bytes = stepBytes * (1 + progress.steps() / STEPS_TO_GROW);
-    RegroupPlan plan = new RegroupPlan(mentions, ends, resolver, finished, bytes, chainBytes);
+    RegroupPlan plan = new RegroupPlan(mentions, ends, inForce, finished, bytes, chainBytes);
     plan.sendRequests(exchange);
     if (!plan.isLastStep()) {
       RecheckStaleDecisionsStage.markUnfinished(
-          ids, new Progress(progress.steps() + 1, plan.finished()), shard);
+          mentions.stream().map(LocatedMention::id).toList(),
+          new Progress(progress.steps() + 1, plan.finished()),
+          shard);
       counters.add(DecisionStages.UNFINISHED, 1);
     }
     Map<String, Long> anchors = plan.anchors();
     anchors.keySet().removeAll(finished);
-    mentions.stream()
-        .filter(mention -> finished.contains(mention.id()))
-        .forEach(mention -> bystanders.put(mention.id(), mention.entity()));
-    markBrokenByAnchors(decisions, anchors, bystanders, shard);
-    DecisionStages.countStale(shard, counters);
+    Map<String, Long> bystanders =
+        Stream.concat(batch.bystanders.values().stream(), batch.mentions.values().stream())
+            .filter(one -> one.role() != Role.REGROUPED || finished.contains(one.id()))
+            .collect(Collectors.toMap(LocatedMention::id, LocatedMention::entity));
+    markBrokenByAnchors(inForce, anchors, bystanders, shard);
   }
 
   /**
@@ -121,11 +233,11 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes) implements Stage
   }
 
   /** The oldest first. */
-  private static List<ActiveDecision> activeOn(List<String> mentions, DecisionStore store) {
+  private static List<ActiveDecision> activeOn(List<String> subjects, DecisionStore store) {
     Map<Long, ActiveDecision> found = new LinkedHashMap<>();
-    for (String mention : mentions) {
+    for (String subject : subjects) {
       store
-          .statesOn(mention)
+          .statesOn(subject)
           .forEach(
               (key, state) -> {
                 if (state.isActive()) {

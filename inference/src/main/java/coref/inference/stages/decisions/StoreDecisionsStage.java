@@ -18,9 +18,9 @@ import java.util.Set;
 
 /**
  * Enters the decision events in the {@link DecisionStore}, and finds the mentions whose decisions
- * have to be rechecked: the {@link MustLinkComponents} of those that were decided on, revised or
- * erased. What does not fit into one batch is marked as {@linkplain InferenceTables#STALE_DECISIONS
- * stale}, for further ones.
+ * have to be rechecked: the {@link DecisionBatch} of those that were decided on, revised or erased.
+ * What does not fit into one batch is marked as {@linkplain InferenceTables#STALE_DECISIONS stale},
+ * for further ones.
  *
  * <p>Its payloads are the decisions on entities that begin or cease to stand, as events.
  */
@@ -44,7 +44,7 @@ record StoreDecisionsStage() implements Stage {
     writer.finish();
 
     ErasedBindings.apply(shard, exchange, counters);
-    MustLinkComponents batch = new MustLinkComponents(writer.store());
+    DecisionBatch batch = new DecisionBatch(writer.store());
     if (counters.get(DecisionStages.REBOUND) > 0) {
       batch.close(); // The bindings have to change first.
     }
@@ -68,7 +68,7 @@ record StoreDecisionsStage() implements Stage {
             RecheckStaleDecisionsStage.markStale(List.of(id), shard);
           }
         });
-    counters.add(DecisionStages.RECHECKED, batch.sendToLocate(exchange));
+    counters.add(DecisionStages.RECHECKED, batch.sendToLocate(exchange, counters));
     DecisionStages.countStale(shard, counters);
   }
 
@@ -122,6 +122,9 @@ record StoreDecisionsStage() implements Stage {
           bind(event.firstSide(), decision.number(), exchange);
         }
       }
+    } else {
+      // Once the bindings are gone, nothing leads to the decisions that it has overruled.
+      RecheckStaleDecisionsStage.markToCheck(writer.store().overruledMentions(), shard);
     }
   }
 

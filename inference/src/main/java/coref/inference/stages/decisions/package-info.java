@@ -7,6 +7,8 @@
  * concerned out of their entities, and starts them in groups that obey it; no move may break a
  * constraint. The stages are {@link SendDecisionsStage}, {@link StoreDecisionsStage}, {@link
  * LocateMentionsStage}, {@link ResolveConstraintsStage}, {@link ExtractConstrainedStage} and {@link
- * RegroupConstrainedStage}.
+ * RegroupConstrainedStage}. Where decisions on entities are concerned, {@link FindBoundStage},
+ * {@link SendHoldersStage} and {@link GatherBoundStage} move their mentions by the class. {@link
+ * ConstraintResolver} alone says which mentions belong together.
  */
 package coref.inference.stages.decisions;

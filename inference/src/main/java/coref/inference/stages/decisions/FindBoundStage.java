@@ -1,0 +1,105 @@
+package coref.inference.stages.decisions;
+
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import coref.model.factors.Bindings;
+import coref.model.factors.ConstraintFactor;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Counts the mentions that some decisions on entities bind, by class and entity. The counts go by
+ * way of the entities' homes, where {@link LocateMentionsStage} adds the entities' sizes.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record FindBoundStage(int generation, long[] onEntities) implements Stage {
+  /** The mentions of one class in one entity. A quarantined one stays alone. */
+  record Holding(ConstraintResolver.Node node, long entity, boolean quarantined) {
+    ByteWriter writeTo(ByteWriter out) {
+      return out.varint(node.person() ? 1 : 0)
+          .longs(node.bindings().toLongArray())
+          .fixed64(entity)
+          .varint(quarantined ? 1 : 0);
+    }
+
+    static Holding read(ByteReader in) {
+      return new Holding(
+          new ConstraintResolver.Node("", in.varint() == 1, LongList.of(in.longs())),
+          in.fixed64(),
+          in.varint() == 1);
+    }
+  }
+
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+    exchange.forEach(
+        MessageChannels.MENTIONS_TO_LOCATE,
+        (key, in) -> {
+          String id = in.string();
+          LocateMentionsStage.ask(id, LocateMentionsStage.Role.read(in), exchange);
+          Assignment assignment = lookup.assignment(lookup.handleOf(id));
+          if (assignment != null) {
+            exchange.send(MessageChannels.ENTITY_REQUESTS, assignment.entity());
+          }
+        });
+    LongSet wanted = new LongOpenHashSet(onEntities);
+    Map<Holding, Long> counts = new LinkedHashMap<>();
+    Map<Long, Boolean> persons = new LinkedHashMap<>();
+    shard.scan(
+        InferenceTables.BINDINGS,
+        (handle, row) -> {
+          LongList bindings = sorted(new ByteReader(row).longs());
+          if (bindings.longStream().map(Bindings::decisionOf).anyMatch(wanted::contains)) {
+            long entity = lookup.assignment(handle).entity();
+            boolean person =
+                persons.computeIfAbsent(
+                    entity,
+                    absent ->
+                        LocateMentionsStage.isPerson(shard.get(InferenceTables.MENTIONS, handle)));
+            counts.merge(
+                new Holding(
+                    new ConstraintResolver.Node("", person, bindings),
+                    entity,
+                    lookup.isQuarantined(handle)),
+                1L,
+                Long::sum);
+            reportIfNamed(handle, bindings, lookup, exchange);
+          }
+          return true;
+        });
+    counts.forEach(
+        (holding, mentions) ->
+            holding
+                .writeTo(exchange.send(MessageChannels.BOUND_MENTIONS, holding.entity))
+                .varint(mentions));
+    persons.keySet().forEach(entity -> exchange.send(MessageChannels.ENTITY_REQUESTS, entity));
+  }
+
+  static LongList sorted(long[] bindings) {
+    Arrays.sort(bindings);
+    return LongList.of(bindings);
+  }
+
+  /** The decision store needs the id of a mention that is set apart, or that a pair names. */
+  private static void reportIfNamed(
+      long handle, LongList bindings, ShardLookup lookup, Exchange exchange) {
+    if (bindings.longStream().anyMatch(Bindings::isSetApart)
+        || ConstraintFactor.pairEnds(MentionConstraints.current(lookup.rows(), handle)).length
+            > 0) {
+      LocateMentionsStage.ask(lookup.idAt(handle), LocateMentionsStage.Role.BYSTANDER, exchange);
+    }
+  }
+}
