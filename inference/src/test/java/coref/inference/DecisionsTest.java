@@ -339,6 +339,19 @@ final class DecisionsTest {
   }
 
   @Test
+  void aNamesakeWhoComesInTheEpochOfAnErasureDoesNotGetTheErasedEntitysId() {
+    add("old", 2, "Maria Okafor", MARIA);
+    long id = epoch(false).get("old0");
+    published = (home, entity) -> entity == id ? 2 : 0;
+
+    erase("old0");
+    erase("old1");
+    add("new", 1, "Maria Okafor", MARIA);
+
+    assertThat(epoch(false).get("new0")).isNotEqualTo(id);
+  }
+
+  @Test
   void anEntityThatIsMergedAwayAndPartsAgainInOneEpochKeepsItsId() {
     add("a", 6, "Maria Okafor", MARIA);
     add("s", 1, "Wei Dorsen", Map.of());
