@@ -69,7 +69,13 @@ final class ConstraintEnforcer {
   /** The counters say what is left. */
   private Counters enforceBatch(Counters taken) {
     boolean samples = totals.get(DecisionStages.GATHERS) < MAX_SAMPLED_GATHERINGS;
-    Counters counters = DecisionStages.enforceBatch(workers, context, taken, samples, rounds);
+    // An expansion releases decided mentions. If putting them back called for another, none would
+    // end.
+    RoundContext search =
+        totals.get(DecisionStages.RELEASED) > 0
+            ? context.with(RoundContext.Marks.TRANSFERS)
+            : context;
+    Counters counters = DecisionStages.enforceBatch(workers, search, taken, samples, rounds);
     totals.add(counters);
     return counters;
   }
