@@ -85,9 +85,14 @@ public final class DecisionEndpoints implements AutoCloseable {
           .<DecisionInEpoch, Set<Long>>build()
           .asMap();
 
-  /** A decision event that has no ticket yet. */
+  /** A decision event, and its request's place in the order, which may not be drawn yet. */
   private record DecisionDraft(
-      Decision decision, List<String> apart, boolean revokes, String author, String note) {
+      Decision decision,
+      List<String> apart,
+      boolean revokes,
+      String author,
+      String note,
+      CompletableFuture<Long> place) {
     /** How many authors and notes a decision may have before this one is refused. */
     int limit() {
       return note.isEmpty() ? MAX_AUTHORS : MAX_NOTES;
@@ -116,6 +121,8 @@ public final class DecisionEndpoints implements AutoCloseable {
   }
 
   public CompletableFuture<ApiResponse> create(ApiRequest request) {
+    // Before the body is read, since a slow one must not outrank the requests that begin meanwhile.
+    CompletableFuture<Long> place = drawPlace(request);
     return uploads
         .receiveSmall(request, MAX_BYTES)
         .thenApply(DecisionJson::parse)
@@ -129,15 +136,24 @@ public final class DecisionEndpoints implements AutoCloseable {
                       asked.apart(),
                       false,
                       author(request, text(json, "author", AUTHOR_LENGTH)),
-                      text(json, "note", NOTE_LENGTH)));
+                      text(json, "note", NOTE_LENGTH),
+                      place));
             });
   }
 
   public CompletableFuture<ApiResponse> revoke(ApiRequest request) {
     String author = author(request, checked(request.parameter("author"), "author", AUTHOR_LENGTH));
     return Decision.withId(request.argument())
-        .map(decision -> submit(request, new DecisionDraft(decision, List.of(), true, author, "")))
+        .map(
+            decision ->
+                submit(
+                    request,
+                    new DecisionDraft(decision, List.of(), true, author, "", drawPlace(request))))
         .orElseGet(() -> get(request));
+  }
+
+  private CompletableFuture<Long> drawPlace(ApiRequest request) {
+    return tickets.call(() -> new Tickets(deployment, tickets).placeOfDecision(request));
   }
 
   /** A shared token belongs to nobody, so its holder may say who they are. */
@@ -213,8 +229,9 @@ public final class DecisionEndpoints implements AutoCloseable {
       }
       isNew = texts.add(text);
     }
-    return completedFuture(draft)
-        .thenCompose(it -> tickets.call(() -> attribute(request, draft, snapshot)))
+    return draft
+        .place
+        .thenApply(place -> attribute(draft, place, snapshot))
         .thenCompose(
             event -> record(request, draft).thenCompose(done -> storeIfWanted(request, event)))
         .whenComplete(
@@ -293,9 +310,7 @@ public final class DecisionEndpoints implements AutoCloseable {
     return audit.record(request, draft.revokes ? "revoke_decision" : "decide", details);
   }
 
-  private DecisionEvent attribute(ApiRequest request, DecisionDraft draft, Manifest snapshot)
-      throws IOException {
-    long place = new Tickets(deployment, tickets).placeOfDecision(request);
+  private static DecisionEvent attribute(DecisionDraft draft, long place, Manifest snapshot) {
     long ticket = place + snapshot.provenance().ticketOffset();
     return new DecisionEvent(
         draft.decision,

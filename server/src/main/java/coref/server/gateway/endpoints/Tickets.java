@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Puts changes in the order in which their clients began them. A client draws a ticket before its
  * first try, and sends it with every try. So a try that was held up on its way cannot undo what
- * came after it. A request without a ticket is given one when it is carried out.
+ * came after it. A request without a ticket is given one by the gateway.
  */
 public record Tickets(Deployment deployment, BoundedThreadPool blocking) {
   private static final int TIMEOUT_SECONDS = 10;
