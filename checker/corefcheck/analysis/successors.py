@@ -8,12 +8,15 @@ from .history import Violation
 ERASED = None
 """The successor of an entity whose mentions were all erased."""
 
+UNMERGED = "unmerged"
+"""The successor of an id whose merge may have been revoked. It then follows its mentions, which the feed does not list."""
+
 
 def retired_ids_lead_to_most_of_their_mentions(history):
     read, merges = _feed(history)
     for exchange in history.answers("entity"):
         wanted, epoch, answered = exchange["id"], exchange["epoch"], exchange["body"]["id"]
-        if epoch in read and answered not in (allowed := _successors(merges, wanted, 0, epoch)):
+        if epoch in read and not {answered, UNMERGED} & (allowed := _successors(merges, wanted, 0, epoch)):
             yield Violation("entity-ids", f"{wanted} leads to {answered} in epoch {epoch}, not to {allowed}", exchange)
 
 
@@ -32,7 +35,7 @@ def leads_to_an_erased_entity(history):
     def test(exchange):
         if exchange["epoch"] not in read:
             return bool(history.erasures) and history.last_epoch is None
-        return ERASED in _successors(merges, exchange["id"], 0, exchange["epoch"])
+        return bool({ERASED, UNMERGED} & _successors(merges, exchange["id"], 0, exchange["epoch"]))
 
     return test
 
@@ -47,6 +50,11 @@ def _feed(history):
                 most = max((share["mentions"] for share in change["into"]), default=0)
                 targets = [share["entity"] for share in change["into"] if share["mentions"] == most]
                 merges[change["entity"]][change["epoch"]] = [ERASED] if change.get("kind") == "erased" else targets
+    for request in history.entity_rulings:
+        if request["op"] == "revoke-entities" and request["binding"]["kind"] == "same":
+            for entity in request["binding"]["entities"]:
+                for targets in merges.get(entity, {}).values():
+                    targets.append(UNMERGED)
     return read, merges
 
 

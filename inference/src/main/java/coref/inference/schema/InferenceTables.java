@@ -107,12 +107,15 @@ public record InferenceTables(
   /** The numbers of the decisions on entities that this epoch has still to check, under a hash. */
   public static final Table BINDINGS_TO_CHECK = new Table(55, "bindings to check", Kind.PACKED);
 
-  /** Older records have rows under this id. Nothing reads them, and a rebuild deletes them. */
-  public static final Table RETIRED_OBSTRUCTED = new Table(56, "obstructed", Kind.PACKED);
+  /**
+   * Handle to the ids of the entities in which the mention was merged, for a sample of those that
+   * this epoch's revocations have freed. It is empty in every snapshot. Older records have other
+   * rows under its id, which a rebuild deletes.
+   */
+  public static final Table UNMERGED = new Table(56, "unmerged", Kind.PACKED);
 
   /** They belong to the record, though their ids lie among those of the query index. */
-  public static final List<Table> OF_BINDINGS =
-      List.of(BINDINGS, BINDINGS_TO_CHECK, RETIRED_OBSTRUCTED);
+  public static final List<Table> OF_BINDINGS = List.of(BINDINGS, BINDINGS_TO_CHECK, UNMERGED);
 
   private static final List<InferenceTables> GENERATIONS = List.of(declare(0), declare(1));
 

@@ -16,10 +16,12 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.ErasedBindings;
 import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.stages.ids.UnmergedIds;
 import coref.model.Decision;
 import coref.model.factors.Bindings;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -60,10 +62,10 @@ final class BindMentions {
   /** The mentions that this entity had in the epoch get the end. */
   private record Side(long entity, long epoch, long end) {}
 
-  private static List<Side> sidesOf(List<Change> changes) {
+  private static List<Side> sidesOf(List<Change> changes, boolean revoked) {
     List<Side> sides = new ArrayList<>();
     for (Change change : changes) {
-      for (int side = 0; side < change.entities.size() && !change.revokes; side++) {
+      for (int side = 0; side < change.entities.size() && change.revokes == revoked; side++) {
         sides.add(
             new Side(
                 change.entities.get(side),
@@ -104,7 +106,8 @@ final class BindMentions {
           MessageChannels.BOUND_MENTIONS,
           (key, in) ->
               bind(lookup.handleOf(in.string()), in.fixed64(), lookup, shard, exchange, counters));
-      for (long entity : sidesOf(changes).stream().mapToLong(Side::entity).distinct().toArray()) {
+      for (long entity :
+          sidesOf(changes, false).stream().mapToLong(Side::entity).distinct().toArray()) {
         EntityMembers members =
             shard.sharding().shardOf(entity) == shard.index() ? lookup.members(entity) : null;
         if (members != null) {
@@ -141,10 +144,11 @@ final class BindMentions {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, context.tables());
-      List<Side> sides = sidesOf(changes);
+      List<Side> sides = sidesOf(changes, false);
       if (!sides.isEmpty()) {
         bindMembers(sides, lookup, shard, exchange, counters);
       }
+      noteUnmerged(shard);
       LongSet changed = LongOpenHashSet.toSet(changes.stream().mapToLong(Change::number));
       LongSet revoked =
           LongOpenHashSet.toSet(changes.stream().filter(Change::revokes).mapToLong(Change::number));
@@ -154,6 +158,24 @@ final class BindMentions {
         sender.rebind(handle, BoundMentions.unbind(shard, handle, revoked));
       }
       sender.flush();
+    }
+
+    private void noteUnmerged(Shard shard) {
+      Map<Long, Long> entities =
+          sidesOf(changes, true).stream()
+              .filter(side -> Bindings.isOfSame(side.end))
+              .collect(Collectors.toMap(Side::end, Side::entity));
+      Long2LongOpenHashMap noted = new Long2LongOpenHashMap();
+      if (!entities.isEmpty()) {
+        BoundMentions.forEach(
+            shard,
+            entities::containsKey,
+            (handle, end) -> {
+              if (noted.addTo(end, 1) < UnmergedIds.SAMPLED_MENTIONS) {
+                UnmergedIds.add(handle, entities.get(end), shard);
+              }
+            });
+      }
     }
 
     private void bindMembers(
