@@ -155,6 +155,24 @@ class EntityDecisionEndpointsTest {
   }
 
   @Test
+  void afterARestoreItStillBindsNoMentionThatCameLater() throws Exception {
+    ExportContents export = ExportContents.from(fixture.client(), folder);
+    try (GatewayFixture other =
+        new GatewayFixture(folder.resolve("other"), GatewayLimits.DEFAULT)) {
+      CorefClient client = other.client();
+      new RestoreClient(client, line -> {})
+          .restore(List.of(export.folder()), ExportContents.verifier(folder), 100);
+      String request = same(client, epochOf(client), "a0", "b0");
+      other.resolve(person("a", 30, 5, "Maria Okafor", 1961));
+
+      String same = decide(client, request);
+      other.resolve(GatewayFixture.mentions(500, 1));
+
+      assertThat(client.get("/v1/decisions/" + same).path("bound").asInt()).isEqualTo(70);
+    }
+  }
+
+  @Test
   void whatHasChangedOrCannotBeIsRefused() throws Exception {
     CorefClient client = fixture.client();
     List<String> outdated =

@@ -189,7 +189,6 @@ final class BindMentions {
       EarlierEntities.scan(
           shard,
           since,
-          context.epoch(),
           entry -> {
             if (byEntity.containsKey(entry.was())) {
               arrived.put(entry.handle(), 0);
@@ -206,7 +205,7 @@ final class BindMentions {
               }
             }
           };
-      EarlierEntities.scan(shard, since, context.epoch(), endOfStay);
+      EarlierEntities.scan(shard, since, endOfStay);
       for (long handle : arrived.keySet().toLongArray()) {
         long entity = Assignment.entityOf(lookup.assignment(handle));
         endOfStay.visit(new MentionLog.Entry(handle, Long.MAX_VALUE, entity, false));
