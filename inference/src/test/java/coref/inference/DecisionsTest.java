@@ -435,9 +435,16 @@ final class DecisionsTest {
     assertThat(List.of("m0", "m1", "m2")).noneMatch(this::isChainFull);
   }
 
+  private static boolean isOverLimit(Decision decision, RowReader store) {
+    return ChainSize.isOverLimit(
+        decision.kind(),
+        ChainSize.of(decision.first(), store),
+        ChainSize.of(decision.second(), store));
+  }
+
   private boolean isChainFull(String mention) {
     RowReader store = resolver.shardFor(DecisionStore.FIRST_KEY).rows();
-    return ChainSize.isOverLimit(new Decision(SAME, mention, "m3"), store);
+    return isOverLimit(new Decision(SAME, mention, "m3"), store);
   }
 
   @Test
@@ -459,12 +466,11 @@ final class DecisionsTest {
 
     RowReader store = resolver.shardFor(DecisionStore.FIRST_KEY).rows();
     Decision further = new Decision(SAME, "m5", "m30009");
-    assertThat(ChainSize.isOverLimit(further, store)).isTrue();
-    assertThat(ChainSize.isOverLimit(new Decision(SAME, "m10002", "m30009"), store)).isFalse();
+    assertThat(isOverLimit(further, store)).isTrue();
+    assertThat(isOverLimit(new Decision(SAME, "m10002", "m30009"), store)).isFalse();
     revoke(new Decision(SAME, "m0", "m1"));
     advance(false);
-    assertThat(ChainSize.isOverLimit(further, resolver.shardFor(DecisionStore.FIRST_KEY).rows()))
-        .isFalse();
+    assertThat(isOverLimit(further, resolver.shardFor(DecisionStore.FIRST_KEY).rows())).isFalse();
   }
 
   /** With so little memory, a few mentions are a long chain and fill a step. */

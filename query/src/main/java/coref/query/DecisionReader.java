@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Reads one snapshot's decisions. */
 public final class DecisionReader {
@@ -26,6 +27,7 @@ public final class DecisionReader {
   private static final long LISTING = -2;
 
   private static final int LINES = 256;
+  private static final int PAIRS_PER_REQUEST = 1024;
 
   private final ShardClient client;
 
@@ -44,9 +46,17 @@ public final class DecisionReader {
                 found.states().stream().filter(one -> one.decision().equals(decision)).findAny());
   }
 
-  /** Whether its mentions' chains of "same" have too many decisions to take this one. */
-  public CompletableFuture<Boolean> isOverChainLimit(Decision decision) {
-    return client.query(new ChainLimitQuery(decision));
+  /**
+   * Those of these decisions on pairs that do not stand, with the chains that they would add to.
+   */
+  public CompletableFuture<List<ChainLimitQuery.Link>> chains(List<Decision> pairs) {
+    return CompletableFutures.all(
+            IntStream.iterate(0, from -> from < pairs.size(), from -> from + PAIRS_PER_REQUEST)
+                .mapToObj(
+                    from -> pairs.subList(from, Math.min(pairs.size(), from + PAIRS_PER_REQUEST)))
+                .map(some -> client.query(new ChainLimitQuery(some)))
+                .toList())
+        .thenApply(parts -> parts.stream().flatMap(List::stream).toList());
   }
 
   /**

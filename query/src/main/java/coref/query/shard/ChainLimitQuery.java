@@ -6,9 +6,19 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.ChainSize;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.model.Decision;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Whether a decision would extend a chain that is {@linkplain ChainSize over its limit}. */
-public record ChainLimitQuery(Decision decision) implements ShardQuery<Boolean> {
+/**
+ * The {@linkplain ChainSize chains} that some decisions on pairs would add to. Those that stand
+ * already are left out.
+ */
+public record ChainLimitQuery(List<Decision> decisions)
+    implements ShardQuery<List<ChainLimitQuery.Link>> {
+  /** A decision, and the chains of its two mentions. */
+  public record Link(Decision decision, ChainSize first, ChainSize second) {}
+
   @Override
   public Kind kind() {
     return Kind.CHAIN_LIMIT;
@@ -21,20 +31,35 @@ public record ChainLimitQuery(Decision decision) implements ShardQuery<Boolean> 
 
   @Override
   public void writeTo(ByteWriter out) {
-    decision.writeTo(out);
+    out.varint(decisions.size());
+    decisions.forEach(decision -> decision.writeTo(out));
   }
 
   static ChainLimitQuery readFrom(ByteReader in) {
-    return new ChainLimitQuery(Decision.readFrom(in));
+    return new ChainLimitQuery(
+        Stream.generate(() -> Decision.readFrom(in)).limit(in.count()).toList());
   }
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
-    out.varint(ChainSize.isOverLimit(decision, shard.rows()) ? 1 : 0);
+    DecisionStore store = new DecisionStore(shard.rows());
+    List<Decision> further =
+        decisions.stream().filter(decision -> !store.stands(decision)).toList();
+    out.varint(further.size());
+    for (Decision decision : further) {
+      decision.writeTo(out);
+      for (String mention : decision.mentions()) {
+        ChainSize size = ChainSize.of(mention, shard.rows());
+        out.fixed64(size.chain()).varint(size.ends());
+      }
+    }
   }
 
   @Override
-  public Boolean readAnswer(ByteReader in) {
-    return in.varint() == 1;
+  public List<Link> readAnswer(ByteReader in) {
+    Supplier<ChainSize> size = () -> new ChainSize(in.fixed64(), in.varint());
+    return Stream.generate(() -> new Link(Decision.readFrom(in), size.get(), size.get()))
+        .limit(in.count())
+        .toList();
   }
 }

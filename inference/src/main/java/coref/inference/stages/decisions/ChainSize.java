@@ -23,16 +23,14 @@ public record ChainSize(long chain, long ends) {
   /** A chain with more decisions than this takes no further one. */
   public static final int MAX_DECISIONS = 10_000;
 
-  /** Whether the decision's chains are too long for it already. */
-  public static boolean isOverLimit(Decision decision, RowReader store) {
-    ChainSize one = of(decision.first(), store);
-    ChainSize other = of(decision.second(), store);
-    boolean joins = decision.kind() == Decision.Kind.SAME && one.chain != other.chain;
+  /** Whether these chains of its two mentions are too long for a further decision already. */
+  public static boolean isOverLimit(Decision.Kind kind, ChainSize one, ChainSize other) {
+    boolean joins = kind == Decision.Kind.SAME && one.chain != other.chain;
     return (joins ? one.ends + other.ends : Math.max(one.ends, other.ends)) > 2 * MAX_DECISIONS;
   }
 
   /** A mention's row names its chain. Only the row under that name has the count. */
-  private static ChainSize of(String mention, RowReader store) {
+  public static ChainSize of(String mention, RowReader store) {
     long chain = at(DecisionStore.keyOf(mention), store).chain;
     return new ChainSize(chain, at(chain, store).ends);
   }

@@ -9,6 +9,7 @@ import coref.inference.schema.InferenceTables;
 import coref.model.Decision;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,15 @@ public record DecisionStore(RowReader rows) {
       }
     }
     return states;
+  }
+
+  /** Whether this decision on two mentions was made, and not revoked since. */
+  public boolean stands(Decision pair) {
+    long[] ofFirst = keysOn(pair.first());
+    return Arrays.stream(keysOn(pair.second()))
+        .filter(key -> Arrays.binarySearch(ofFirst, key) >= 0)
+        .mapToObj(this::state)
+        .anyMatch(state -> state.decision().equals(pair) && state.isActive());
   }
 
   /** The decision on entities that has this end, and its key. */

@@ -23,6 +23,7 @@ import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.decisions.ChainLimit;
 import coref.server.gateway.decisions.DecisionRequest;
 import coref.server.gateway.decisions.EntityDecisionCheck;
 import coref.server.gateway.endpoints.QueryEndpoints.SnapshotQuery;
@@ -75,6 +76,7 @@ public final class DecisionEndpoints implements AutoCloseable {
   private final IngestEndpoint ingest;
   private final QueryEndpoints queries;
   private final AuditTrail audit;
+  private final ChainLimit chainLimit = new ChainLimit();
   private final BoundedThreadPool tickets = new BoundedThreadPool("tickets", 4);
 
   /** Hashes of each author and note that this gateway took while an epoch was the newest. */
@@ -271,15 +273,15 @@ public final class DecisionEndpoints implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Limits are judged here, by a snapshot, since nothing that was acknowledged may be dropped. */
-  private static CompletableFuture<Optional<ProblemException>> exceededLimit(
+  /** Limits are judged here, since nothing that was acknowledged may be dropped. */
+  private CompletableFuture<Optional<ProblemException>> exceededLimit(
       DecisionDraft draft, DecisionReader decisions, long epoch) {
     return decisions
         .state(draft.decision)
         .thenCombine(
-            decisions.isOverChainLimit(draft.decision),
-            (state, overLimit) -> {
-              if (overLimit && state.filter(DecisionState::isActive).isEmpty()) {
+            chainLimit.admit(draft.decision, epoch, decisions::chains),
+            (state, admitted) -> {
+              if (!admitted) {
                 return Optional.of(CHAIN_TOO_LONG.formatted(epoch, ChainSize.MAX_DECISIONS));
               }
               return state.filter(one -> hasNoRoomFor(draft, one)).map(one -> TOO_MANY_NOTES);
