@@ -5,6 +5,7 @@ import coref.dataflow.FusingWorkers;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.stages.bindings.BindingStages;
+import coref.inference.stages.constraints.ConstraintStages;
 import coref.inference.stages.decisions.DecisionStages;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,14 +69,14 @@ final class ConstraintEnforcer {
 
   /** The counters say what is left. */
   private Counters enforceBatch(Counters taken) {
-    boolean samples = totals.get(DecisionStages.GATHERS) < MAX_SAMPLED_GATHERINGS;
+    boolean samples = totals.get(ConstraintStages.GATHERS) < MAX_SAMPLED_GATHERINGS;
     // An expansion releases decided mentions. If putting them back called for another, none would
     // end.
     RoundContext search =
         totals.get(DecisionStages.RELEASED) > 0
             ? context.with(RoundContext.Marks.TRANSFERS)
             : context;
-    Counters counters = DecisionStages.enforceBatch(workers, search, taken, samples, rounds);
+    Counters counters = ConstraintStages.enforceBatch(workers, search, taken, samples, rounds);
     totals.add(counters);
     return counters;
   }

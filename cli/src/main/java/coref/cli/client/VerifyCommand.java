@@ -18,7 +18,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "verify",
     description = {
-      "Checks an export offline: every mention exactly once, and the score recomputed from raw mentions.",
+      "Checks an export offline: every mention exactly once, every decision in force obeyed,"
+          + " and the score recomputed from raw mentions.",
       "Exits with 1, and says what is wrong, if the export is not what it claims."
     })
 public final class VerifyCommand implements Callable<Integer> {

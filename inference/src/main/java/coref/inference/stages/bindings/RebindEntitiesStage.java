@@ -18,6 +18,7 @@ import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.ErasedBindings;
 import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.stages.decisions.RecheckStaleDecisionsStage;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Model;
@@ -177,7 +178,7 @@ record RebindEntitiesStage(RoundContext context, RoundContext rescoring) impleme
             batches.computeIfAbsent(batch, absent -> new ArrayList<>()).add(id);
           }
         });
-    batches.values().forEach(ids -> DecisionStages.markStale(ids, shard));
+    batches.values().forEach(ids -> RecheckStaleDecisionsStage.markStale(ids, shard));
   }
 
   /** Returns the change in its score. */

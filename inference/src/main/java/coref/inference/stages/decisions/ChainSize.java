@@ -66,7 +66,7 @@ public record ChainSize(long chain, long ends) {
   }
 
   /** Joins the mentions, by their indexes, along each "same" among these decisions on pairs. */
-  static UnionFind chains(List<String> mentions, List<Decision> pairs) {
+  public static UnionFind chains(List<String> mentions, List<Decision> pairs) {
     Map<String, Integer> numbers = numbered(mentions);
     UnionFind chains = new UnionFind(mentions.size());
     for (Decision link : pairs) {
@@ -78,7 +78,7 @@ public record ChainSize(long chain, long ends) {
   }
 
   /** Takes the mentions of whole chains, and all decisions on pairs that stand on them. */
-  static void store(List<String> mentions, List<Decision> standing, Shard shard) {
+  public static void store(List<String> mentions, List<Decision> standing, Shard shard) {
     Map<String, Integer> numbers = numbered(mentions);
     UnionFind chains = chains(mentions, standing);
     long[] ends = new long[mentions.size()];

@@ -3,7 +3,6 @@ package coref.inference.stages.decisions;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteWriter;
-import coref.inference.stages.decisions.LocateMentionsStage.Role;
 import coref.model.Decision;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -20,17 +19,17 @@ import java.util.Set;
  * two mentions. Only the mentions' shards know what else a decision on entities connects, so {@link
  * LocatedBatch} widens it until it has that too.
  */
-final class DecisionBatch {
+public final class DecisionBatch {
   /** A batch ends with the chains that reach this many mentions. */
   private static final int BATCH_MENTIONS = 10_000;
 
   private final DecisionStore store;
   private int capacity = BATCH_MENTIONS;
-  private final Map<String, Role> mentions = new LinkedHashMap<>();
+  private final Map<String, MentionRole> mentions = new LinkedHashMap<>();
   private final Set<String> bystanders = new LinkedHashSet<>();
   private final LongSet onEntities = new LongLinkedOpenHashSet();
 
-  DecisionBatch(DecisionStore store) {
+  public DecisionBatch(DecisionStore store) {
     this.store = store;
   }
 
@@ -49,11 +48,11 @@ final class DecisionBatch {
 
   /** Has the mention regrouped, with its chain. */
   void add(String mention) {
-    add(mention, Role.REGROUPED);
+    add(mention, MentionRole.REGROUPED);
   }
 
   /** A chain keeps the role with which it was first added. */
-  void add(String mention, Role role) {
+  public void add(String mention, MentionRole role) {
     Queue<String> reached =
         new ArrayDeque<>(
             mentions.putIfAbsent(mention, role) == null ? List.of(mention) : List.of());
@@ -69,22 +68,22 @@ final class DecisionBatch {
     }
   }
 
-  void addOnEntities(long number) {
+  public void addOnEntities(long number) {
     onEntities.add(number);
   }
 
   /**
-   * Hands the mentions to {@link LocateMentionsStage}, and returns how many they are. A payload has
+   * Hands the mentions to the stage that locates them, and returns how many they are. A payload has
    * the numbers of the decisions on entities, if there are any.
    */
-  int sendToLocate(Exchange exchange, Counters counters) {
+  public int sendToLocate(Exchange exchange, Counters counters) {
     if (!onEntities.isEmpty()) {
       counters.addPayload(new ByteWriter().longs(onEntities.toLongArray()).toBytes());
       bystanders.addAll(store.overruledMentions());
     }
-    mentions.forEach((id, role) -> LocateMentionsStage.ask(id, role, exchange));
+    mentions.forEach((id, role) -> MentionRole.ask(id, role, exchange));
     bystanders.removeAll(mentions.keySet());
-    bystanders.forEach(id -> LocateMentionsStage.ask(id, Role.BYSTANDER, exchange));
+    bystanders.forEach(id -> MentionRole.ask(id, MentionRole.BYSTANDER, exchange));
     return mentions.size();
   }
 }

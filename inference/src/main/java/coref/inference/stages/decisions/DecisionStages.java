@@ -3,18 +3,12 @@ package coref.inference.stages.decisions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.KeyRange;
 import coref.dataflow.Shard;
-import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.inference.context.InferenceSettings;
 import coref.inference.context.RecoveryPass;
-import coref.inference.context.RoundContext;
 import coref.inference.schema.InferenceTables;
-import coref.inference.stages.rounds.Rounds;
 import coref.model.Decision;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -62,20 +56,12 @@ public final class DecisionStages {
   /** Decisions that the epoch revoked by itself, since a salvage had given up their mention. */
   public static final String ORPHANED = "orphaned_decisions";
 
-  // What ResolveConstraintsStage has requested.
-  static final String WIDENED = "batches_widened";
-  static final String REGROUPS = "regroupings";
-  public static final String GATHERS = "gatherings";
-
-  /** Positive if a step of gathering makes only some of the moves that are needed. */
-  static final String MOVES_LEFT = "moves_left";
-
   /** Begins a payload that names a mention for which its chain's entity has no room. */
   private static final byte[] TURNED_AWAY = "turned away".getBytes(UTF_8);
 
   private DecisionStages() {}
 
-  static void reportTurnedAway(long handle, Counters counters) {
+  public static void reportTurnedAway(long handle, Counters counters) {
     counters.addPayload(
         ByteBuffer.allocate(TURNED_AWAY.length + Long.BYTES)
             .put(TURNED_AWAY)
@@ -108,73 +94,6 @@ public final class DecisionStages {
     Counters counters = workers.run(new SendDecisionsStage());
     counters.add(workers.run(new StoreDecisionsStage()));
     return counters;
-  }
-
-  /**
-   * Judges the batch that the stage before has taken, and makes the next moves that it needs. It
-   * counts {@link #STALE}, {@link #TO_CHECK} and {@link #UNFINISHED}.
-   *
-   * @param taken what {@link #takeStaleDecisions} has returned; empty after {@link #storeDecisions}
-   * @param samplesGathered whether entities are sampled once they have been put together
-   * @param rounds takes the counters of any sampling
-   */
-  public static Counters enforceBatch(
-      FusingWorkers workers,
-      RoundContext context,
-      Counters taken,
-      boolean samplesGathered,
-      List<Counters> rounds) {
-    Counters resolved = resolveConstraints(workers, context, taken);
-    Counters counters = new Counters();
-    resolved.sums().forEach(counters::add);
-    Stage moves;
-    if (resolved.get(REGROUPS) > 0) {
-      workers.run(new ExtractConstrainedStage(context));
-      moves = new RegroupConstrainedStage(context);
-    } else if (resolved.get(GATHERS) > 0) {
-      counters.add(workers.run(new SendHoldersStage(context, List.copyOf(resolved.payloads()))));
-      counters.add(UNFINISHED, Long.signum(counters.get(MOVES_LEFT)));
-      moves = new GatherBoundStage(context, samplesGathered && counters.get(UNFINISHED) == 0);
-      context = samplesGathered ? context : context.withoutRounds();
-    } else {
-      return counters;
-    }
-    // A round would mend the groups that are still in pieces by undoing the step.
-    RoundContext search = counters.get(UNFINISHED) > 0 ? context.withoutRounds() : context;
-    rounds.addAll(Rounds.resample(workers, search, moves));
-    return counters;
-  }
-
-  /** The payloads are those of the last stage. */
-  private static Counters resolveConstraints(
-      Workers workers, RoundContext context, Counters taken) {
-    InferenceSettings settings = context.settings();
-    Counters counters = new Counters();
-    Counters last = taken;
-    for (int widenings = 0; ; widenings++) {
-      long[] onEntities =
-          last.payloads().stream()
-              .flatMapToLong(some -> Arrays.stream(new ByteReader(some).longs()))
-              .toArray();
-      if (onEntities.length > 0) {
-        workers.run(new FindBoundStage(context.generation(), onEntities));
-      }
-      workers.run(new LocateMentionsStage(context.generation())).sums().forEach(counters::add);
-      last =
-          workers.run(
-              new ResolveConstraintsStage(
-                  settings.movableBytes(), settings.chainBytes(), onEntities, widenings));
-      if (last.get(WIDENED) == 0) {
-        counters.add(last);
-        return counters;
-      }
-      last.sums().forEach(counters::add);
-    }
-  }
-
-  /** Has one later batch of this epoch regroup these mentions. For the decision store's shard. */
-  public static void markStale(List<String> mentions, Shard shard) {
-    RecheckStaleDecisionsStage.markStale(mentions, shard);
   }
 
   /** Counts {@link #STALE} and {@link #TO_CHECK} on one shard. */

@@ -34,12 +34,12 @@ public record DecisionStore(RowReader rows) {
     return Sharding.colocatedKey(FIRST_KEY, Hashes.of(mention));
   }
 
-  static boolean isAt(Shard shard) {
+  public static boolean isAt(Shard shard) {
     return shard.sharding().shardOf(FIRST_KEY) == shard.index();
   }
 
   /** Gives the number of each decision on entities that stands. It reads all decisions. */
-  void forEachOnEntities(LongConsumer consumer) {
+  public void forEachOnEntities(LongConsumer consumer) {
     rows.scan(
         InferenceTables.DECISION_STATES,
         (key, row) -> {
@@ -67,7 +67,7 @@ public record DecisionStore(RowReader rows) {
   }
 
   /** All decisions on the mention, also the revoked ones, by their keys. */
-  Map<Long, DecisionState> statesOn(String mention) {
+  public Map<Long, DecisionState> statesOn(String mention) {
     Map<Long, DecisionState> states = new LinkedHashMap<>();
     for (long key : keysOn(mention)) {
       DecisionState state = state(key);

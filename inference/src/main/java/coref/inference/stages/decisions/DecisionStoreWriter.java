@@ -76,7 +76,7 @@ public final class DecisionStoreWriter {
   }
 
   /** Deletes every decision on an erased mention, since its note may describe the mention. */
-  void deleteAllOn(String mention) {
+  public void deleteAllOn(String mention) {
     store
         .statesOn(mention)
         .forEach(

@@ -20,10 +20,10 @@ import java.util.Set;
 
 /**
  * Takes as many {@linkplain InferenceTables#STALE_DECISIONS stale} mentions as can be rechecked at
- * one time, and hands them to {@link LocateMentionsStage}. An unfinished batch comes first. Once
+ * one time, and hands them to the stage that locates them. An unfinished batch comes first. Once
  * none is left to regroup, it takes the mentions to check, and some of the {@link BindingQueue}.
  */
-record RecheckStaleDecisionsStage() implements Stage {
+public record RecheckStaleDecisionsStage() implements Stage {
   /** The row of a batch that takes further steps. */
   private static final long UNFINISHED = DecisionStore.FIRST_KEY;
 
@@ -36,7 +36,7 @@ record RecheckStaleDecisionsStage() implements Stage {
   private static final int BATCH_DECISIONS = 4096;
 
   /** How many steps a batch has taken, and the mentions whose groups they have completed. */
-  record Progress(int steps, Set<String> finished) {}
+  public record Progress(int steps, Set<String> finished) {}
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -48,7 +48,7 @@ record RecheckStaleDecisionsStage() implements Stage {
     shard.scan(InferenceTables.STALE_DECISIONS, (key, row) -> keys.add(key) && key != UNFINISHED);
     keys.rem(TO_CHECK);
     if (keys.isEmpty()) {
-      mentionsAt(TO_CHECK, shard).forEach(id -> batch.add(id, LocateMentionsStage.Role.CHECKED));
+      mentionsAt(TO_CHECK, shard).forEach(id -> batch.add(id, MentionRole.CHECKED));
       shard.delete(InferenceTables.STALE_DECISIONS, TO_CHECK);
       Arrays.stream(new BindingQueue(shard).take(BATCH_DECISIONS)).forEach(batch::addOnEntities);
     }
@@ -66,7 +66,7 @@ record RecheckStaleDecisionsStage() implements Stage {
   }
 
   /** Has one later batch recheck all of these, even if the decisions between them are deleted. */
-  static void markStale(Collection<String> mentions, Shard shard) {
+  public static void markStale(Collection<String> mentions, Shard shard) {
     // In the lower half of the keys. Those of the decision states begin at the top.
     long hash = Hashes.of(mentions.iterator().next());
     long key = Math.max(TO_CHECK + 1, Long.remainderUnsigned(hash, DecisionStore.LAST_KEY / 2));
@@ -74,13 +74,13 @@ record RecheckStaleDecisionsStage() implements Stage {
   }
 
   /** Has the decisions on these judged again, once no mention is left to regroup. */
-  static void markToCheck(Collection<String> mentions, Shard shard) {
+  public static void markToCheck(Collection<String> mentions, Shard shard) {
     if (!mentions.isEmpty()) {
       append(TO_CHECK, mentions, shard);
     }
   }
 
-  static boolean hasStale(Shard shard) {
+  public static boolean hasStale(Shard shard) {
     Counters counts = new Counters();
     DecisionStages.countStale(shard, counts);
     return counts.get(DecisionStages.STALE) > 0;
@@ -93,7 +93,7 @@ record RecheckStaleDecisionsStage() implements Stage {
   }
 
   /** Has the next batch be the same as this one. */
-  static void markUnfinished(List<String> batch, Progress progress, Shard shard) {
+  public static void markUnfinished(List<String> batch, Progress progress, Shard shard) {
     put(UNFINISHED, batch, shard);
     ByteWriter out = new ByteWriter().varint(progress.steps);
     progress.finished.forEach(out::string);
@@ -110,7 +110,7 @@ record RecheckStaleDecisionsStage() implements Stage {
     }
   }
 
-  static Progress takeProgress(Shard shard) {
+  public static Progress takeProgress(Shard shard) {
     byte[] row = shard.get(InferenceTables.STALE_DECISIONS, PROGRESS);
     if (row == null) {
       return new Progress(0, Set.of());

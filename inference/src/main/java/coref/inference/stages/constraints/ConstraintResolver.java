@@ -1,4 +1,4 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
 import coref.model.Decision;
 import coref.model.Decision.Kind;

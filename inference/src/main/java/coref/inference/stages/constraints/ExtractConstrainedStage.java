@@ -1,4 +1,4 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -11,6 +11,7 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.updates.SummaryRevision;
 import coref.model.Summary;

@@ -1,4 +1,4 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -12,8 +12,9 @@ import coref.inference.moves.WorkCounter;
 import coref.inference.sampler.Sampler;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.MessageChannels;
-import coref.inference.stages.decisions.ExtractConstrainedStage.ExtractedMention;
-import coref.inference.stages.decisions.RegroupRequest.Group;
+import coref.inference.stages.constraints.ExtractConstrainedStage.ExtractedMention;
+import coref.inference.stages.constraints.RegroupRequest.Group;
+import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
@@ -210,7 +211,11 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
                     && unit.summary().constraints().bindings().sames().findAny().isPresent());
   }
 
-  /** Moves the groups that are bound to the entity into it, unless a "different" keeps them out. */
+  /**
+   * Moves the groups that are bound to the entity into it, unless a "different" keeps them out.
+   * That is only a start: it spares most revisions a {@link GatherPlan}, and settles that plan's
+   * ties by the evidence.
+   */
   private static void takeBackBound(UnpackedEntity entity, List<UnpackedEntity> groups) {
     List<UnpackedEntity> bound = new ArrayList<>();
     groups.removeIf(group -> entity.summary().isBoundTo(group.summary()) && bound.add(group));

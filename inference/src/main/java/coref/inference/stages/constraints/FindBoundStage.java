@@ -1,4 +1,4 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -10,6 +10,8 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.stages.decisions.MentionRole;
 import coref.model.factors.Bindings;
 import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -49,7 +51,7 @@ record FindBoundStage(int generation, long[] onEntities) implements Stage {
         MessageChannels.MENTIONS_TO_LOCATE,
         (key, in) -> {
           String id = in.string();
-          LocateMentionsStage.ask(id, LocateMentionsStage.Role.read(in), exchange);
+          MentionRole.ask(id, MentionRole.read(in), exchange);
           Assignment assignment = lookup.assignment(lookup.handleOf(id));
           if (assignment != null) {
             exchange.send(MessageChannels.ENTITY_REQUESTS, assignment.entity());
@@ -99,7 +101,7 @@ record FindBoundStage(int generation, long[] onEntities) implements Stage {
     if (bindings.longStream().anyMatch(Bindings::isSetApart)
         || ConstraintFactor.pairEnds(MentionConstraints.current(lookup.rows(), handle)).length
             > 0) {
-      LocateMentionsStage.ask(lookup.idAt(handle), LocateMentionsStage.Role.BYSTANDER, exchange);
+      MentionRole.ask(lookup.idAt(handle), MentionRole.BYSTANDER, exchange);
     }
   }
 }

@@ -1,4 +1,4 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -11,6 +11,7 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Summary;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -75,7 +76,7 @@ record SendHoldersStage(RoundContext context, List<byte[]> classes) implements S
     long room = context.settings().movableBytes() / shard.sharding().shards();
     for (Long2ObjectMap.Entry<Target> leaving : leaving(lookup, exchange).long2ObjectEntrySet()) {
       if (room < 0) {
-        counters.add(DecisionStages.MOVES_LEFT, 1);
+        counters.add(ConstraintStages.MOVES_LEFT, 1);
         break;
       }
       long handle = leaving.getLongKey();

@@ -1,11 +1,14 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
 import coref.dataflow.Exchange;
 import coref.inference.schema.MessageChannels;
-import coref.inference.stages.decisions.ConstraintResolver.Node;
-import coref.inference.stages.decisions.FindBoundStage.Holding;
-import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
-import coref.inference.stages.decisions.LocateMentionsStage.Role;
+import coref.inference.stages.constraints.ConstraintResolver.Node;
+import coref.inference.stages.constraints.FindBoundStage.Holding;
+import coref.inference.stages.constraints.LocateMentionsStage.LocatedMention;
+import coref.inference.stages.decisions.DecisionBatch;
+import coref.inference.stages.decisions.DecisionState;
+import coref.inference.stages.decisions.DecisionStore;
+import coref.inference.stages.decisions.MentionRole;
 import coref.model.Decision;
 import coref.model.factors.Bindings;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
@@ -46,7 +49,8 @@ final class LocatedBatch {
         MessageChannels.LOCATED_MENTIONS,
         (storeKey, in) -> {
           LocatedMention mention = LocatedMention.read(in);
-          (mention.role() == Role.BYSTANDER ? bystanders : mentions).put(mention.id(), mention);
+          (mention.role() == MentionRole.BYSTANDER ? bystanders : mentions)
+              .put(mention.id(), mention);
         });
     bystanders.keySet().removeAll(mentions.keySet());
     exchange.forEach(
@@ -59,7 +63,7 @@ final class LocatedBatch {
 
   List<LocatedMention> toRegroup() {
     return mentions.values().stream()
-        .filter(one -> one.role() == Role.REGROUPED && !one.quarantined())
+        .filter(one -> one.role() == MentionRole.REGROUPED && !one.quarantined())
         .toList();
   }
 
@@ -87,7 +91,7 @@ final class LocatedBatch {
     }
     DecisionBatch wider = new DecisionBatch(store);
     mentions.forEach((id, mention) -> wider.add(id, mention.role()));
-    further.forEach(id -> wider.add(id, Role.CHECKED));
+    further.forEach(id -> wider.add(id, MentionRole.CHECKED));
     numbers.forEach(wider::addOnEntities);
     return Optional.of(wider);
   }

@@ -1,10 +1,12 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
 import static java.util.stream.Collectors.toCollection;
 
 import coref.dataflow.Exchange;
 import coref.inference.schema.EntityIds;
-import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
+import coref.inference.stages.constraints.LocateMentionsStage.LocatedMention;
+import coref.inference.stages.decisions.ChainSize;
+import coref.inference.stages.decisions.UnionFind;
 import coref.model.Decision;
 import coref.model.factors.Bindings;
 import coref.model.factors.ConstraintFactor;

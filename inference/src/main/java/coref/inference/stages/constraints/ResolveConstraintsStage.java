@@ -1,13 +1,21 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
-import coref.inference.stages.decisions.ConstraintResolver.Node;
-import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
-import coref.inference.stages.decisions.LocateMentionsStage.Role;
+import coref.inference.stages.constraints.ConstraintResolver.Node;
+import coref.inference.stages.constraints.LocateMentionsStage.LocatedMention;
+import coref.inference.stages.decisions.BindingQueue;
+import coref.inference.stages.decisions.ChainSize;
+import coref.inference.stages.decisions.DecisionBatch;
+import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.decisions.DecisionState;
+import coref.inference.stages.decisions.DecisionStore;
+import coref.inference.stages.decisions.DecisionStoreWriter;
+import coref.inference.stages.decisions.MentionRole;
+import coref.inference.stages.decisions.RecheckStaleDecisionsStage;
 import coref.inference.stages.decisions.RecheckStaleDecisionsStage.Progress;
 import coref.model.Decision;
 import coref.model.factors.ConstraintFactor;
@@ -72,7 +80,7 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
         writer.store().forEachOnEntities(wider.get()::addOnEntities);
       }
       wider.get().sendToLocate(exchange, counters);
-      counters.add(DecisionStages.WIDENED, 1);
+      counters.add(ConstraintStages.WIDENED, 1);
       return;
     }
 
@@ -84,7 +92,7 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
     List<Decision> inForce = pairs.stream().filter(resolver::isInForce).toList();
     Map<String, long[]> constraints = constraintsOf(batch, inForce);
     for (LocatedMention mention : batch.mentions.values()) {
-      if (mention.role() == Role.CHECKED
+      if (mention.role() == MentionRole.CHECKED
           && !mention.quarantined()
           && !mention.has(constraints.get(mention.id()))) {
         RecheckStaleDecisionsStage.markStale(List.of(mention.id()), shard);
@@ -94,15 +102,15 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
     Progress progress = RecheckStaleDecisionsStage.takeProgress(shard);
     boolean checksAgain = true;
     if (!toRegroup.isEmpty()) {
-      counters.add(DecisionStages.REGROUPS, 1);
+      counters.add(ConstraintStages.REGROUPS, 1);
       regroup(batch, inForce, constraints, progress, shard, exchange, counters);
     } else if (onEntities.length > 0 && !RecheckStaleDecisionsStage.hasStale(shard)) {
       // Only now does every summary have its constraints, by which the sampler keeps groups whole.
       GatherPlan plan = new GatherPlan(batch, places, resolver, decisions, chainBytes);
       checksAgain = !plan.isEmpty();
       if (checksAgain) {
-        counters.add(DecisionStages.GATHERS, 1);
-        counters.add(DecisionStages.MOVES_LEFT, plan.sendRequests(exchange, counters) ? 0 : 1);
+        counters.add(ConstraintStages.GATHERS, 1);
+        counters.add(ConstraintStages.MOVES_LEFT, plan.sendRequests(exchange, counters) ? 0 : 1);
         RecheckStaleDecisionsStage.markToCheck(batch.mentions.keySet(), shard);
       }
     }
@@ -199,7 +207,7 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
     anchors.keySet().removeAll(finished);
     Map<String, Long> bystanders =
         Stream.concat(batch.bystanders.values().stream(), batch.mentions.values().stream())
-            .filter(one -> one.role() != Role.REGROUPED || finished.contains(one.id()))
+            .filter(one -> one.role() != MentionRole.REGROUPED || finished.contains(one.id()))
             .collect(Collectors.toMap(LocatedMention::id, LocatedMention::entity));
     markBrokenByAnchors(inForce, anchors, bystanders, shard);
   }

@@ -1,9 +1,10 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.inference.schema.EntityIds;
-import coref.inference.stages.decisions.ConstraintResolver.Node;
+import coref.inference.stages.constraints.ConstraintResolver.Node;
+import coref.inference.stages.decisions.UnionFind;
 import coref.model.Decision;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;

@@ -1,5 +1,6 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
+import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionState.Extent;
 import coref.model.Decision;
 import coref.model.factors.Bindings;

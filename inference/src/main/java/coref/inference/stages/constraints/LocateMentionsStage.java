@@ -1,22 +1,23 @@
-package coref.inference.stages.decisions;
+package coref.inference.stages.constraints;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.CounterNames;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
-import coref.inference.stages.decisions.FindBoundStage.Holding;
+import coref.inference.stages.constraints.FindBoundStage.Holding;
+import coref.inference.stages.decisions.DecisionStore;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.stages.decisions.MentionRole;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -25,29 +26,9 @@ import java.util.Map;
  * all.
  */
 record LocateMentionsStage(int generation) implements Stage {
-  /** Why a mention is asked for. */
-  enum Role {
-    /** Its decisions are judged, and it is taken out of its entity and placed anew. */
-    REGROUPED,
-    /** Its decisions are judged, and it moves only if they require that. */
-    CHECKED,
-    /** It is outside the batch, but may turn out to belong in it. */
-    BYSTANDER;
-
-    private static final List<Role> ALL = List.of(values());
-
-    ByteWriter writeTo(ByteWriter out) {
-      return out.varint(ALL.indexOf(this));
-    }
-
-    static Role read(ByteReader in) {
-      return ALL.get(in.count());
-    }
-  }
-
   /** Its constraints are those that its entity has for it, and the bytes those of its text. */
   record LocatedMention(
-      Role role,
+      MentionRole role,
       String id,
       long handle,
       boolean person,
@@ -58,7 +39,7 @@ record LocateMentionsStage(int generation) implements Stage {
       boolean quarantined) {
     static LocatedMention read(ByteReader in) {
       return new LocatedMention(
-          Role.read(in),
+          MentionRole.read(in),
           in.string(),
           in.fixed64(),
           in.varint() == 1,
@@ -78,11 +59,6 @@ record LocateMentionsStage(int generation) implements Stage {
     }
   }
 
-  static void ask(String id, Role role, Exchange exchange) {
-    role.writeTo(
-        exchange.send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id)).string(id));
-  }
-
   static boolean isPerson(byte[] body) {
     return Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON;
   }
@@ -92,7 +68,7 @@ record LocateMentionsStage(int generation) implements Stage {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
     exchange.forEach(
         MessageChannels.MENTIONS_TO_LOCATE,
-        (key, in) -> locate(in.string(), Role.read(in), lookup, shard, exchange, counters));
+        (key, in) -> locate(in.string(), MentionRole.read(in), lookup, shard, exchange, counters));
     Map<Holding, Long> counts = new LinkedHashMap<>();
     exchange.forEach(
         MessageChannels.BOUND_MENTIONS,
@@ -116,10 +92,15 @@ record LocateMentionsStage(int generation) implements Stage {
   }
 
   private static void locate(
-      String id, Role role, ShardLookup lookup, Shard shard, Exchange exchange, Counters counters) {
+      String id,
+      MentionRole role,
+      ShardLookup lookup,
+      Shard shard,
+      Exchange exchange,
+      Counters counters) {
     long handle = lookup.handleOf(id);
     Assignment assignment = lookup.assignment(handle);
-    if (role != Role.BYSTANDER && lookup.isErased(handle)) {
+    if (role != MentionRole.BYSTANDER && lookup.isErased(handle)) {
       if (shard.get(InferenceTables.ERASING, handle) == null) {
         // The decision came after the erasure, perhaps after its purge, and its note is in the log.
         counters.add(CounterNames.RESENT_ERASED, 1);
@@ -127,7 +108,7 @@ record LocateMentionsStage(int generation) implements Stage {
       exchange.send(MessageChannels.ERASED_MENTIONS, DecisionStore.FIRST_KEY).string(id);
     } else if (assignment != null) {
       boolean quarantined = lookup.isQuarantined(handle);
-      if (quarantined && role == Role.REGROUPED) {
+      if (quarantined && role == MentionRole.REGROUPED) {
         // It stays alone. The row of constraints has its decisions judged again when it is
         // released.
         MentionConstraints.replace(shard, handle, new long[0]);
@@ -142,7 +123,7 @@ record LocateMentionsStage(int generation) implements Stage {
           .varint(body.length)
           .longs(MentionConstraints.bindings(shard, handle))
           .varint(quarantined ? 1 : 0);
-    } else if (role != Role.BYSTANDER) {
+    } else if (role != MentionRole.BYSTANDER) {
       // A gateway lets no unknown mention through, but a salvage may have given this one up since.
       exchange.send(MessageChannels.MISSING_MENTIONS, DecisionStore.FIRST_KEY).string(id);
     }
