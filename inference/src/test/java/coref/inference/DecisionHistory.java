@@ -165,8 +165,8 @@ abstract class DecisionHistory {
         .values();
   }
 
-  /** Runs one epoch on what was sent since the last, and checks all of it. */
-  void epoch(boolean refit) {
+  /** Runs one epoch on what was sent since the last. */
+  ResolutionState advance(boolean refit) {
     mentions.forEach(mention -> corpus.put(mention.id(), mention));
     corpus.keySet().removeAll(erased);
     pairs.removeIf(pair -> !Collections.disjoint(pair.mentions(), erased));
@@ -181,6 +181,12 @@ abstract class DecisionHistory {
     ResolutionState resolution = resolver.advance(source, refit, null);
     mentions.clear();
     events.clear();
+    return resolution;
+  }
+
+  /** The same, and checks all of it. */
+  void epoch(boolean refit) {
+    ResolutionState resolution = advance(refit);
     entityOf = InvariantChecker.of(resolver, corpus, pairs);
     bound.forEach(this::check);
     checkThatOnlyTheNewestGivesWay();

@@ -2,6 +2,7 @@ package coref.inference;
 
 import static coref.inference.TestPopulation.MODEL;
 import static coref.model.Decision.Kind.DIFFERENT;
+import static coref.model.Decision.Kind.SAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.batch.InMemoryResolver;
@@ -9,6 +10,7 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.sampler.SamplerSettings;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionState.Status;
 import coref.model.Decision;
 import coref.model.mentions.Mention;
@@ -18,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -136,6 +139,93 @@ final class EntityDecisionsTest extends DecisionHistory {
     }
     assertThat(sizes()).containsExactly(12_030);
     assertThat(stages).noneMatch(name -> name.contains("RegroupConstrained"));
+  }
+
+  @Test
+  void twoLargeMergesThatTheEvidenceHasJoinedArePartedInSteps() {
+    add("a", 400, "Maria Okafor", MARIA);
+    add("b", 30, "Wei Dorsen", WEI);
+    add("c", 300, "Ines Tarrant", Map.of("identifier", "55103872"));
+    add("d", 1, "Tomas Lindqvist", Map.of());
+    epoch(false);
+    join("a0", "b0");
+    join("c0", "d0");
+    epoch(false);
+    membersWith("c0")
+        .forEach(
+            id ->
+                mentions.add(
+                    new Mention(
+                        id, null, Mention.Type.PERSON, "Maria Okafor", MARIA, null, 1, Map.of())));
+    assertThat(sizes()).containsExactly(731);
+    resolver.limitTaskBytes(256 << 10);
+    List<String> stages = new ArrayList<>();
+    resolver.observe(stage -> stages.add(stage.name()));
+
+    decide(DIFFERENT, "a7", "c7");
+
+    assertThat(sizes()).containsExactlyInAnyOrder(430, 301);
+    assertThat(stages).filteredOn(name -> name.contains("GatherBound")).hasSizeGreaterThan(2);
+  }
+
+  @Test
+  void aDifferentIsSeenAcrossALongChainOfMergesAndPairs() {
+    IntStream.range(0, 60).forEach(i -> mentions.add(new TestPopulation(i).mention("p" + i, i, 0)));
+    epoch(false);
+    List<String> ids =
+        entityOf.keySet().stream()
+            .map(id -> membersWith(id).get(0))
+            .distinct()
+            .sorted()
+            .limit(50)
+            .toList();
+    for (int i = 0; i < 48; i += 2) {
+      join(ids.get(i), ids.get(i + 1));
+      decide(SAME, ids.get(i + 1), ids.get(i + 2));
+    }
+    Decision newest = join(ids.get(48), ids.get(49));
+    epoch(false);
+
+    decide(DIFFERENT, ids.get(0), ids.get(49));
+    epoch(false);
+
+    assertThat(bound.keySet()).filteredOn(one -> !stateOf(one).inForce()).containsExactly(newest);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "z"})
+  void ofTwoMentionsThatTheDecisionsTreatAlikeTheWorseFitLeavesAMerge(String stray) {
+    add("m", 5, "Maria Okafor", MARIA);
+    add(stray, 1, "Wei Dorsen", WEI);
+    epoch(false);
+    join("m0", stray + 0);
+    epoch(false);
+
+    decide(DIFFERENT, "m0", stray + 0);
+    epoch(false);
+
+    assertThat(membersWith(stray + 0)).hasSize(1);
+  }
+
+  @Test
+  void aMergeThatTheHeapCannotHoldIsNotInForceUntilItIsSentAgainWithMoreMemory() {
+    resolver.close();
+    resolver = new InMemoryResolver(4, 2, InferenceSettings.STANDARD.withWorkerHeapBytes(0), MODEL);
+    for (int i = 0; i < 100; i++) {
+      add("a" + i + "-", 1, "Maria Okafor", Map.of("identifier", "40417735", "receipt", "ra" + i));
+      add("b" + i + "-", 1, "Wei Dorsen", Map.of("identifier", "99120458", "receipt", "rb" + i));
+    }
+    epoch(false);
+    resolver.limitTaskBytes(8 << 10);
+    Decision same = join("a0-0", "b0-0");
+    advance(false);
+    assertThat(stateOf(same).inForce()).isFalse();
+
+    resolver.limitTaskBytes(1 << 30);
+    events.add(new DecisionEvent(same, false, signed("a note")));
+    epoch(false);
+
+    assertThat(stateOf(same).inForce()).isTrue();
   }
 
   /** With little memory, most entities count as large, and the work takes steps. */

@@ -1,0 +1,13 @@
+# A chain grew past its limit of 10,000 decisions
+
+**Found by** an independent stress test.
+
+**How it showed.** All of 16,000 decisions on one chain got a 200. With 30,000, an epoch took 510 s.
+
+**Cause.** The limit was judged by the newest snapshot alone.
+
+**Fix.** `ChainLimit` adds the decisions that the gateway has admitted and the snapshot lacks. Those that wait at other gateways are still not counted: that would need one place that admits them all.
+
+**Test.** `chain-outruns-its-limit`, `ChainLimitTest`.
+
+**Cost.** The first decision after each epoch asks for the chains of all that wait. The query between nodes has changed.
