@@ -1,5 +1,7 @@
 # Decisions on whole entities
 
+How these are judged and gathered has [changed since](one-solver.md).
+
 **The problem.** A decision on two mentions moves one of them. An analyst who pressed Same on two halves of 25 filings got 24 and 26.
 With 20 or more mentions on each side, 15 of 19 errors were still wrong after ten correct decisions.
 

@@ -154,7 +154,11 @@ final class MentionAttacherTest {
     assertThat(resolver.advance(PassSpec.of(MentionInput.NOTHING, PassKind.RESTORED)).settled())
         .isTrue();
     assertThat(resolver.totals().get(CounterNames.SCORED_PAIRS)).isEqualTo(offers);
+    // So does one without input, such as that of a split.
     resolver.advance();
+    assertThat(resolver.totals().get(CounterNames.SCORED_PAIRS)).isEqualTo(offers);
+
+    resolver.advance(send(List.of(corpus.get("m0"))), false);
     assertThat(resolver.totals().get(CounterNames.SCORED_PAIRS)).isGreaterThan(offers);
     InvariantChecker.of(resolver, corpus);
   }
