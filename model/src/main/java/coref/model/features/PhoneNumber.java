@@ -23,17 +23,19 @@ record PhoneNumber(String written, String digits) {
 
   /** Digits and the punctuation between them. A letter or a plus sign ends them. */
   private static final Pattern RUN =
-      Pattern.compile("\\(?[+＋]?[ (]{0,2}\\p{Nd}[^\\p{L}+＋#;|&\\n]{0,400}");
+      Pattern.compile("\\(?[+＋]?[ (]{0,2}\\p{Nd}[^\\p{L}+＋#:;|&\\n]{0,400}");
 
   private static final Pattern GROUP = Pattern.compile("\\p{Nd}+");
 
-  /** An extension, a spreadsheet's ".0", or a date in a remark. */
+  /** An extension, a spreadsheet's ".0", or a remark's digits, as in "(24h)", "9am" or a date. */
   private static final Pattern OTHER_DIGITS =
       Pattern.compile(
           "(?i)(?<=\\d)[ ,(-]{0,3}(?:x|ext\\p{L}{0,6}|#)[ .:]{0,3}\\d{1,6}(?![ -]?\\d)"
+              + "|(?<=\\d) ?\\(\\d\\d?(?:[-/:]\\d\\d?)?(?: ?\\p{L}|\\)(?![ .-]?\\d))"
+              + "|(?<= )\\d\\d?(?::\\d\\d|(?:-\\d\\d?)?[ap]m\\b)"
               + "|(?<=\\d{6})[.,]00?(?!\\.?\\d)"
-              + "|(?<=\\d.{1,40}\\p{L} )"
-              + "(?:(?:19|20)\\d\\d-\\d\\d-\\d\\d|\\d\\d?[./]\\d\\d?[./](?:19|20)\\d\\d)(?!\\d)");
+              + "|(?<=\\p{L} )"
+              + "(?:(?:19|20)\\d\\d-[01]\\d-[0-3]\\d|\\d\\d?[./]\\d\\d?[./](?:19|20)\\d\\d)(?!\\d)");
 
   private static final Pattern SCIENTIFIC = Pattern.compile("\\d[.,]\\d+[Ee]\\+?\\d\\d?");
 
@@ -45,7 +47,8 @@ record PhoneNumber(String written, String digits) {
 
   /** The numbers in a text, in their order. */
   static List<PhoneNumber> allIn(String text) {
-    boolean plain = text.chars().allMatch(c -> "0123456789 -+()".indexOf(c) >= 0);
+    boolean plain =
+        !text.endsWith(")") && text.chars().allMatch(c -> "0123456789 -+()".indexOf(c) >= 0);
     if (!plain && SCIENTIFIC.matcher(text).matches()) {
       String exact = IdentifierParser.code(text);
       return exact == null ? List.of() : List.of(new PhoneNumber(text, normalized(exact)));

@@ -6,6 +6,7 @@ import coref.model.features.AttributeValue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,6 +40,8 @@ final class AttributeTermsTest {
           phone        | 01.23.45.67.00             | +33 1 23 45 67 00    | 01 23 45 67
           phone        | 123456 (daytime)           | 12 34 56             | 654321 (daytime)
           phone        | 4960123 (since 2019-05-01) | ٤٩٦٠١٢٣              | 20190501
+          phone        | +44 (20) 7946 0958 (24/7)  | 020 7946 0958 9am-5pm | 020 7946 0958 247
+          phone        | Tel 1: 0113 496 0123       | 0113 496 0123 (9-5)  | 0114 496 0123
           email        | Ann <a@x.org>, b@x.org     | mailto:a@x.org       | c@x.org
           email        | a@x.org / b@x.org (work)   | b@x.org              | work@x.org
           address      | 1 Penn Av N.W.             | 1 Penn Avenue Northwest | 1 Penn Av NE
@@ -84,6 +87,13 @@ final class AttributeTermsTest {
     assertThat(new AttributeValue(key, value).exactForm())
         .isEqualTo(new AttributeValue(key, same).exactForm())
         .isNotEqualTo(new AttributeValue(key, other).exactForm());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"phone", "email", "address", "filing_date"})
+  @Timeout(20)
+  void aValueOfAMegabyteIsReadInLittleTime(String key) {
+    assertThat(AttributeTerms.indexed(Map.of(key, "1a 1".repeat(250_000)))).isNotEmpty();
   }
 
   /** The key is stored in another spelling than it is sought in. */
