@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import coref.query.PostingMerge.Match;
 import coref.query.SearchCursor.Position;
 import coref.query.index.EntityPreview;
-import coref.query.index.TermFilter;
+import coref.query.postings.TermFilter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

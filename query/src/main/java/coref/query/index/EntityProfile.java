@@ -9,6 +9,7 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.query.names.NameSpelling;
 import coref.query.names.TypeBit;
+import coref.query.postings.TermFilter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -16,6 +16,7 @@ import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
 import coref.query.postings.PostingRange;
 import coref.query.postings.PostingTables;
+import coref.query.postings.TermFilter;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;

@@ -10,6 +10,7 @@ import coref.dataflow.Sharding;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.IndexTables;
 import coref.query.postings.ListPlace;
+import coref.query.postings.TermFilter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;

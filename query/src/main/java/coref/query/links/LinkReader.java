@@ -8,7 +8,7 @@ import coref.model.mentions.Mention;
 import coref.query.CompletableFutures;
 import coref.query.SnapshotReader;
 import coref.query.index.EntityPreview;
-import coref.query.index.TermFilter;
+import coref.query.postings.TermFilter;
 import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
 import coref.query.shard.EntityPreviewQuery;

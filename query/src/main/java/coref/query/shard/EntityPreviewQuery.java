@@ -5,7 +5,7 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.query.index.EntityPreview;
 import coref.query.index.EntityProfile;
-import coref.query.index.TermFilter;
+import coref.query.postings.TermFilter;
 import java.util.Optional;
 
 /** An entity as a list of results shows it, if it passes the filter. */

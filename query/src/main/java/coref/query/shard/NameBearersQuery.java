@@ -4,10 +4,10 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.query.index.NamePostingList;
-import coref.query.index.TermFilter;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
 import coref.query.postings.PostingTables;
+import coref.query.postings.TermFilter;
 import java.util.ArrayList;
 import java.util.List;
 

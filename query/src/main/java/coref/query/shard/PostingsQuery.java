@@ -4,12 +4,12 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.query.index.NamePostingList;
-import coref.query.index.TermFilter;
 import coref.query.postings.ListPlace;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
 import coref.query.postings.PostingRange;
 import coref.query.postings.PostingTables;
+import coref.query.postings.TermFilter;
 
 /** The next members of a list. With terms, a name's list may leave out entities that lack one. */
 public record PostingsQuery(

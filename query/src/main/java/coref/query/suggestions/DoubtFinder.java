@@ -10,7 +10,7 @@ import coref.query.CompletableFutures;
 import coref.query.MentionScorer;
 import coref.query.SnapshotReader;
 import coref.query.index.EntityPreview;
-import coref.query.index.TermFilter;
+import coref.query.postings.TermFilter;
 import coref.query.shard.ConfidenceQueries.EntityRowQuery;
 import coref.query.shard.ConfidenceQueries.MentionIdQuery;
 import coref.query.shard.EntityMembersQuery;

@@ -1,4 +1,4 @@
-package coref.query.index;
+package coref.query.postings;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -13,7 +13,7 @@ public record TermFilter(List<Condition> conditions) {
   public static final TermFilter NONE = new TermFilter(List.of());
 
   /**
-   * It is met by any one of its {@link AttributeTerms}.
+   * It is met by any one of its terms.
    *
    * @param overlapping whether one value may have several of them
    */
