@@ -1,216 +1,151 @@
 package coref.distributor.backup;
 
-import static java.util.stream.Collectors.toSet;
-
-import coref.store.Orders;
-import coref.store.Storage;
-import coref.store.backup.AccessRestore;
 import coref.store.backup.Backup;
-import coref.store.backup.BackupState;
 import coref.store.backup.DownloadStage;
-import coref.store.backup.PointName;
-import coref.store.backup.TargetState;
-import coref.store.compaction.LostSegment;
+import coref.store.backup.LogPiece;
+import coref.store.backup.ReplayedLog;
+import coref.store.log.Cut;
+import coref.store.log.LogEntry;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
+import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
+import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import static java.util.stream.Collectors.toSet;
+import coref.distributor.backup.OwnBackups.SavedPiece;
 
 /**
- * Takes from the service's own backups what a salvage would otherwise give up or rebuild. Nothing
- * of the record is given up while a backup cannot be read.
+ * Stores, from the service's own backups, what a salvage would otherwise give up or rebuild. It
+ * serves one attempt at the epoch after a snapshot.
  */
 public final class BackupRepair {
   private static final Logger LOG = LoggerFactory.getLogger(BackupRepair.class);
 
-  private final Storage storage;
+  private final TaskEnvironment environment;
   private final EpochWorkers.Factory workers;
   private final Manifest published;
-  private final List<Backup> backups = new ArrayList<>();
+  private final DataLoss loss;
+  private final OwnBackups backups;
+  private final BackedUpLog log;
+
+  /** The lost models that a backup has, by their addresses. */
+  private final Map<String, byte[]> models = new HashMap<>();
+
+  private final List<Segment> lostSegments;
 
   /** By blob, for those that were looked for. */
   private final Map<Long, Optional<Backup>> holders = new HashMap<>();
 
   /** A segment is copied once, so that all stacks which had it still agree that they do. */
-  private final DownloadStage.Downloads copied =
-      new DownloadStage.Downloads(new HashMap<>(), new TreeMap<>());
+  private final DownloadStage.Downloads copied = new DownloadStage.Downloads();
 
-  /** The last failure to read a backup, or null. */
-  private IOException unreadable;
-
-  /** For one attempt at the epoch after this snapshot. */
-  public BackupRepair(Storage storage, EpochWorkers.Factory workers, Manifest published)
+  public BackupRepair(
+      TaskEnvironment environment, EpochWorkers.Factory workers, Manifest published, DataLoss loss)
       throws IOException {
-    this.storage = storage;
+    this.environment = environment;
     this.workers = workers;
     this.published = published;
-    BackupState state = BackupState.read(storage.pointer().requests());
-    for (TargetState target : state.targets().stream().filter(TargetState::hasBackup).toList()) {
-      try {
-        Backup backup = Backup.open(target.address());
-        if (backup.owner().startsWith(state.ownerPrefix(published.provenance()))) {
-          backups.add(backup);
-        }
-      } catch (IOException e) {
-        passOver(target.address(), e);
+    this.loss = loss;
+    this.backups = new OwnBackups(environment.storage().pointer().requests(), published.provenance());
+    this.log = new BackedUpLog(environment, backups, published, loss);
+    Set<Long> lost = loss.blobs();
+    this.lostSegments =
+        published.segments().stream().flatMap(List::stream).filter(it -> lost.contains(it.blob())).toList();
+    for (String address : published.resolution().modelAddresses()) {
+      if (lost.contains(Manifest.blobOfModel(address))) {
+        backups.model(address).ifPresent(bytes -> models.put(address, bytes));
       }
     }
   }
 
-  private void passOver(String address, IOException failure) {
-    // Any user can read this in the status, so it does not name the target.
-    unreadable =
-        new IOException(
-            "A backup may have what is lost, and cannot be read. Mend its target, or give it up with `coref backup --forget`");
-    LOG.warn("The salvage cannot read the backup in {}: {}", address, failure.toString());
+  public OwnBackups backups() {
+    return backups;
+  }
+
+  public BackedUpLog log() {
+    return log;
   }
 
   /** The part of the loss of which no backup has an intact copy. */
-  public DataLoss remainderOf(DataLoss loss) {
-    Set<Long> saved =
-        segmentsIn(loss).stream()
-            .filter(it -> holderOf(it).isPresent())
-            .map(Segment::blob)
+  public DataLoss remainder() {
+    Set<Long> blobs =
+        Stream.concat(
+                lostSegments.stream().filter(this::has).map(Segment::blob),
+                models.keySet().stream().map(Manifest::blobOfModel))
             .collect(toSet());
+    Set<Long> streams = log.completeStreams().keySet();
     return new DataLoss(
         loss.epoch(),
         loss.ledgers().stream()
-            .filter(it -> it.kind() == DataLoss.Kind.LOG || !saved.contains(it.id()))
+            .filter(it -> !(it.kind() == DataLoss.Kind.LOG ? streams : blobs).contains(it.id()))
             .toList());
   }
 
-  /** The snapshot with a copy in place of each lost segment that a backup has. */
-  public Manifest repair(DataLoss loss) throws IOException {
-    copy(segmentsIn(loss));
-    return published.withSegments(copied.substitutedIn(published.segments()));
+  /** The snapshot with a copy in place of each lost segment and model that a backup has. */
+  public Manifest repair() throws IOException {
+    copy(lostSegments);
+    return published
+        .withSegments(copied.substitutedIn(published.segments()))
+        .with(
+            BlobModelStore.withCopies(
+                published.resolution(), models, environment.storage().blobs(), published.epoch() + 1));
   }
 
-  private List<Segment> segmentsIn(DataLoss loss) {
-    Set<Long> lost =
-        loss.only(kind -> kind != DataLoss.Kind.LOG).ledgers().stream()
-            .map(DataLoss.LostLedger::id)
-            .collect(toSet());
-    return published.segments().stream()
-        .flatMap(List::stream)
-        .filter(it -> lost.contains(it.blob()))
-        .toList();
-  }
-
-  /**
-   * A segment that is newer than the backups may be a merge of files that they have. So its holes
-   * are filled from the newest backup, if more can be read of that than of the snapshot before the
-   * segment.
-   *
-   * @param earliest no older epoch may be used
-   */
-  public Map<Long, LostSegment> withOlderRecords(Map<Long, LostSegment> lost, long earliest)
-      throws IOException {
-    Optional<Manifest> saved =
-        newestSnapshot()
-            .filter(
-                it ->
-                    it.epoch() >= earliest
-                        && it.provenance().format().equals(published.provenance().format()));
-    Map<Long, LostSegment> better = saved.isEmpty() ? lost : withRecordsOf(saved.get(), lost);
-    if (unreadable != null) {
-      throw unreadable;
-    }
-    return better;
-  }
-
-  private Map<Long, LostSegment> withRecordsOf(Manifest saved, Map<Long, LostSegment> lost)
-      throws IOException {
-    List<Segment> current = published.segments().stream().flatMap(List::stream).toList();
-    Set<Long> sound =
-        current.stream().map(Segment::blob).filter(it -> !lost.containsKey(it)).collect(toSet());
-    Map<Long, LostSegment> better = new TreeMap<>();
-    for (Segment segment : current) {
-      LostSegment known = lost.get(segment.blob());
-      if (known != null && !better.containsKey(segment.blob())) {
-        List<Segment> then =
-            Segment.recordOf(saved.segments().get(saved.sharding().shardOf(segment.firstKey())));
-        List<Segment> before =
-            readableBytes(then, sound) > readableBytes(known.before(), sound)
-                ? then
-                : known.before();
-        copy(before.stream().filter(it -> !sound.contains(it.blob())).toList());
-        better.put(
-            segment.blob(),
-            new LostSegment(known.goneNodes(), copied.substitutedIn(List.of(before)).get(0)));
-      }
-    }
-    return better;
-  }
-
-  private long readableBytes(List<Segment> record, Set<Long> sound) throws IOException {
-    List<Segment> readable = new ArrayList<>();
-    for (Segment segment : record) {
-      if (sound.contains(segment.blob())
-          || holderOf(segment).isPresent()
-          || storage.blobs().hasAll(List.of(List.of(segment)))) {
-        readable.add(segment);
-      }
-    }
-    return Segment.bytesOf(readable);
-  }
-
-  private Optional<Manifest> newestSnapshot() {
-    List<Manifest> newest = new ArrayList<>();
-    for (Backup backup : backups) {
-      try {
-        List<PointName> points = backup.catalog().points();
-        if (!points.isEmpty()) {
-          newest.add(backup.manifest(points.get(points.size() - 1).epoch()));
-        }
-      } catch (IOException e) {
-        passOver(backup.address(), e);
-      }
-    }
-    return newest.stream().max(Comparator.comparingLong(Manifest::epoch));
-  }
-
-  /** Adds the erasures, decisions and revocations of the backups, for a trail that has gaps. */
-  public void addOrdersTo(Orders orders) {
-    for (Backup backup : backups) {
-      try {
-        Orders saved = new AccessRestore(backup, 0).orders(published.provenance());
-        orders.erasures().addAll(saved.erasures());
-        orders.decisions().addAll(saved.decisions());
-        saved
-            .decisions()
-            .forEach(event -> orders.requestedDecisions().remove(event.decision().id()));
-      } catch (IOException e) {
-        passOver(backup.address(), e);
-      }
-    }
+  /** Whether a backup has the segment intact. */
+  public boolean has(Segment segment) {
+    return holderOf(segment).isPresent();
   }
 
   private Optional<Backup> holderOf(Segment segment) {
-    return holders.computeIfAbsent(
-        segment.blob(),
-        blob -> List.copyOf(backups).stream().filter(it -> has(it, segment)).findFirst());
+    return holders.computeIfAbsent(segment.blob(), blob -> backups.holderOf(segment));
   }
 
-  private boolean has(Backup backup, Segment segment) {
-    try {
-      return backup.hasIntact(segment);
-    } catch (IOException e) {
-      passOver(backup.address(), e);
-      backups.remove(backup);
-      return false;
+  /** The stack with a copy in place of each segment that {@link #has} has found in a backup. */
+  public List<Segment> withCopies(List<Segment> stack) throws IOException {
+    copy(stack.stream().filter(it -> holders.containsKey(it.blob())).toList());
+    return copied.substitutedIn(List.of(stack)).get(0);
+  }
+
+  /**
+   * Stores the backups' mentions that the snapshot has taken from the log since that epoch, and
+   * maybe earlier ones. Returns their streams, as {@link ReplayedLog} reads them.
+   *
+   * @param cut of the log as it is now. A stream that it lacks was trimmed, and so was taken whole
+   */
+  public Cut mentionsPublishedAfter(long epoch, Cut cut) throws IOException {
+    SortedMap<Long, Cut.StreamPosition> streams = new TreeMap<>();
+    for (SavedPiece saved : backups.logAfter(epoch)) {
+      LogPiece piece = saved.piece();
+      long end =
+          cut.streams().containsKey(piece.stream())
+              ? Math.min(piece.end(), published.cut().of(piece.stream()).entries())
+              : piece.end();
+      OwnBackups.Read<List<LogEntry>> fetch =
+          () -> {
+            List<LogEntry> entries = new ArrayList<>();
+            ReplayedLog.fetch(piece, saved.backup(), piece.first(), end, environment.segments(), entries::add);
+            return entries;
+          };
+      if (piece.first() < end) {
+        List<LogEntry> entries = backups.read(saved.backup(), fetch).orElse(List.of());
+        streams.putAll(ReplayedLog.store(entries, environment, published.epoch() + 1));
+      }
     }
+    return new Cut(streams);
   }
 
   /** Stores those of the segments that a backup has. */

@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import coref.store.worker.BlobModelStore;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
@@ -109,15 +110,10 @@ public record BackupRestorer(
   /** The same with the models stored here. */
   private ResolutionState withOwnModels(ResolutionState saved, Backup backup, long epoch)
       throws IOException {
-    Map<String, String> addresses = new HashMap<>();
-    for (String address : Set.copyOf(saved.modelAddresses())) {
-      long blob = environment.storage().blobs().write(backup.model(address), epoch);
-      addresses.put(address, blob + address.substring(address.indexOf(':')));
+    Map<String, byte[]> models = new HashMap<>();
+    for (String address : saved.modelAddresses()) {
+      models.put(address, backup.model(address));
     }
-    UnaryOperator<ModelRef> moved =
-        model -> model == null ? null : model.withAddress(addresses.get(model.address()));
-    RefitProgress refit = saved.refit();
-    return saved.with(
-        moved.apply(saved.model()), refit == null ? null : refit.with(moved.apply(refit.model())));
+    return BlobModelStore.withCopies(saved, models, environment.storage().blobs(), epoch);
   }
 }

@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import coref.distributor.backup.OwnBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.distributor.backup.BackupRepair;
@@ -84,7 +85,7 @@ class BackupSalvageTest {
     try (LocalStorage storage = LocalStorage.open(service.folder, 2)) {
       Orders orders = Orders.read(from -> List.of(), Provenance.NEW);
 
-      new BackupRepair(storage, null, storage.newest()).addOrdersTo(orders);
+      new OwnBackups(storage.pointer().requests(), storage.newest().provenance()).addOrdersTo(orders);
 
       assertThat(orders.erasures()).containsExactly("m1");
     }

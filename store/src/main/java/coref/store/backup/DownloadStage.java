@@ -43,6 +43,10 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
    * @param log as {@link ReplayedLog} reads it
    */
   public record Downloads(Map<Long, Segment> copies, SortedMap<Long, Cut.StreamPosition> log) {
+    public Downloads() {
+      this(new HashMap<>(), new TreeMap<>());
+    }
+
     /** The same stacks, in which the copies take the places of their originals. */
     public List<List<Segment>> substitutedIn(List<List<Segment>> stacks) {
       return stacks.stream().map(stack -> stack.stream().map(this::substitute).toList()).toList();
@@ -57,7 +61,7 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
   public Downloads runOn(Workers workers) throws BackupRefusedException {
     Set<Long> seen = new HashSet<>();
     List<Segment> files = segments.stream().filter(it -> seen.add(it.blob())).toList();
-    Downloads done = new Downloads(new HashMap<>(), new TreeMap<>());
+    Downloads done = new Downloads();
     int stages = (files.size() + log.size()) / MAX_FILES + 1;
     for (int stage = 0; stage < stages; stage++) {
       DownloadStage some =

@@ -39,6 +39,18 @@ public final class ReplayedLog {
     }
   }
 
+  /** Gives the stream's entries from first up to end, once the whole piece has been checked. */
+  public static void fetch(
+      LogPiece piece, Backup backup, long first, long end, SegmentCache folder, Consumer<LogEntry> consumer)
+      throws IOException {
+    try (SegmentCache.TemporaryFile file = folder.temporaryFile();
+        InputStream in = backup.get(piece.file())) {
+      Files.copy(in, file.path());
+      piece.requireIntact(file.path());
+      LogPiece.read(file.path(), first - piece.first(), end - piece.first(), consumer);
+    }
+  }
+
   /** Returns the stream. It has to be called in a task. */
   static long store(LogPiece piece, Backup backup, long epoch) throws IOException {
     TaskEnvironment environment = TaskEnvironment.current();

@@ -1,5 +1,7 @@
 package coref.store.snapshot;
 
+import java.util.Set;
+import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.dataflow.codec.ByteWriter;
@@ -118,6 +120,11 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** The ids of those that are blobs, and not streams of the log. */
+  public Set<Long> blobs() {
+    return ledgers.stream().filter(it -> it.kind != Kind.LOG).map(LostLedger::id).collect(toSet());
   }
 
   public long count(Kind kind) {

@@ -90,6 +90,24 @@ public record ErasureState(
         purgeFailures);
   }
 
+  /**
+   * The state once a salvage has written rows anew that it took from older snapshots. Erased bytes
+   * among them need a purge again, and at once if one had removed them.
+   *
+   * @param revived how many erased mentions' bodies were among them
+   * @param oldestEpoch that of the oldest of those snapshots
+   */
+  public ErasureState afterSalvage(long revived, long oldestEpoch, long now) {
+    boolean undoesPurge = rewritten > 0 && oldestEpoch < purgedEpoch;
+    // Also without a body: a note or a replaced revision may be among the rows.
+    return undoesPurge ? afterEpoch(Math.max(1, revived), 0, 0, now).withPurgeRequested() : afterEpoch(revived, 0, 0, now);
+  }
+
+  /** The same as if a purge of all its erasures had been asked for. */
+  public ErasureState withPurgeRequested() {
+    return new ErasureState(requests, purgeRequests, applied, rewritten, rewrittenEpoch, purgedEpoch, waitingSince, false, applied, purge, purgeFailures);
+  }
+
   public ErasureState with(PurgeProgress progress, int failures) {
     return new ErasureState(
         requests,

@@ -1,5 +1,8 @@
 package coref.store.snapshot;
 
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import coref.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
 import coref.store.changelog.ChangeLogState;
@@ -115,6 +118,17 @@ public record Manifest(
 
   public Manifest with(Provenance other) {
     return new Manifest(epoch, publishedAt, cut, resolution, refitRequests, stacks, report, other);
+  }
+
+  public Manifest with(ResolutionState other) {
+    return new Manifest(epoch, publishedAt, cut, other, refitRequests, stacks, report, provenance);
+  }
+
+  /** The same with a cut that holds these streams up to these positions. */
+  public Manifest covering(Map<Long, Cut.StreamPosition> streams) {
+    SortedMap<Long, Cut.StreamPosition> all = new TreeMap<>(cut.streams());
+    all.putAll(streams);
+    return new Manifest(epoch, publishedAt, new Cut(all), resolution, refitRequests, stacks, report, provenance);
   }
 
   public Manifest withSegments(List<List<Segment>> segments) {

@@ -53,6 +53,9 @@ import java.util.TreeMap;
  */
 public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     implements Serializable {
+  /** Counts the lost mentions whose entities are listed. */
+  public static final String LISTED_MENTIONS = "listed_mentions";
+
   /** The list passes through the distributor's memory. */
   private static final long MAX_LISTED = 2_000_000;
 
@@ -218,6 +221,9 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
           (handle, body) -> {
             Assignment assignment = lookup.assignment(handle);
             if (assignment == null) {
+              assignment = takeFromOtherGeneration(handle, shard);
+            }
+            if (assignment == null) {
               repair.assignNewEntity(handle, shard, lost);
             } else if (damaged || told.add(assignment.entity())) {
               exchange
@@ -234,6 +240,17 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
       if (damaged) {
         reportLost(shard, exchange);
       }
+    }
+
+    /** Rows from before a refit or a rebuild have their assignments there. Null if it has none. */
+    private Assignment takeFromOtherGeneration(long handle, Shard shard) {
+      byte[] row = shard.get(InferenceTables.of(1 - repair.resolution.generation()).assignments(), handle);
+      if (row == null) {
+        return null;
+      }
+      Assignment older = new Assignment(Assignment.fromRow(row).entity(), EntityIds.NONE);
+      shard.put(repair.tables().assignments(), handle, older.toRow());
+      return older;
     }
 
     private void reportLost(Shard shard, Exchange exchange) {
@@ -320,6 +337,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
           MessageChannels.REPAIR_LOST, (entity, in) -> counts.mergeLong(entity, 1, Long::sum));
       LossList lost = new LossList();
       counts.forEach((entity, mentions) -> lost.add("entity", EntityIds.format(entity), mentions));
+counters.add(LISTED_MENTIONS, counts.values().longStream().sum());
       lost.addTo(counters);
     }
 

@@ -1,0 +1,159 @@
+package coref.distributor.backup;
+
+import coref.store.backup.DamagedFileException;
+import coref.store.backup.BackupCatalog;
+import coref.store.Orders;
+import coref.store.backup.AccessRestore;
+import coref.store.backup.Backup;
+import coref.store.backup.BackupRefusedException;
+import coref.store.backup.BackupState;
+import coref.store.backup.LogPiece;
+import coref.store.backup.PointName;
+import coref.store.backup.TargetState;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.OperatorRequests;
+import coref.store.snapshot.Provenance;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static java.util.stream.Collectors.toSet;
+/**
+ * Reads all of a service's backups for a salvage. A file that is absent or damaged is passed over.
+ * A target that could not be read is remembered, since it may have what is lost.
+ */
+public final class OwnBackups {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnBackups.class);
+
+  /** A piece of the log, and the backup that lists it. */
+  record SavedPiece(Backup backup, LogPiece piece) {}
+
+  /** Reads files of one target. */
+  interface Read<T> {
+    T run() throws IOException;
+  }
+
+  private final List<Backup> backups = new ArrayList<>();
+  private final Set<String> unreadable = new HashSet<>();
+  private final Provenance provenance;
+
+  public OwnBackups(OperatorRequests requests, Provenance provenance) throws IOException {
+    this.provenance = provenance;
+    BackupState state = BackupState.read(requests);
+    for (TargetState target : state.targets().stream().filter(TargetState::hasBackup).toList()) {
+      try {
+        Backup backup = Backup.open(target.address());
+        if (!backup.owner().startsWith(state.ownerPrefix(provenance))) {
+          throw new IOException("another service's backup is in its place");
+        }
+        backups.add(backup);
+      } catch (IOException e) {
+        noteUnreadable(target.address(), e);
+      }
+    }
+  }
+
+  private void noteUnreadable(String address, IOException failure) {
+    unreadable.add(address);
+    LOG.warn("The salvage cannot read the backup in {}: {}", address, failure.toString());
+  }
+
+  /** Fails if any read so far has left open what a target holds. */
+  public void requireAllRead() throws IOException {
+    if (!unreadable.isEmpty()) {
+      // Any user can read this in the status, so it does not name the target.
+      throw new IOException(
+          "A backup may have what is lost, and cannot be read. Mend its target, or give it up with `coref backup --forget`");
+    }
+  }
+
+  /** Empty if a file is absent or damaged, or the target cannot be read. */
+  <T> Optional<T> read(Backup backup, Read<T> read) {
+    try {
+      return unreadable.contains(backup.address()) ? Optional.empty() : Optional.of(read.run());
+    } catch (DamagedFileException damaged) {
+      LOG.warn("The salvage passes over a file of {}: {}", backup.address(), damaged.getMessage());
+    } catch (IOException e) {
+      noteUnreadable(backup.address(), e);
+    }
+    return Optional.empty();
+  }
+
+  private <T> Optional<T> fromAny(Function<Backup, Read<T>> read) {
+    return backups.stream().flatMap(it -> read(it, read.apply(it)).stream()).findFirst();
+  }
+
+  /** Without its catalog, nothing tells what a target holds. */
+  private List<PointName> points(Backup backup, Function<BackupCatalog, List<PointName>> which) {
+    try {
+      return unreadable.contains(backup.address()) ? List.of() : which.apply(backup.catalog());
+    } catch (IOException e) {
+      noteUnreadable(backup.address(), e);
+      return List.of();
+    }
+  }
+
+  /** Those whose snapshots are kept whole. */
+  public Set<Long> epochs() {
+    return backups.stream()
+        .flatMap(it -> points(it, BackupCatalog::wholePoints).stream())
+        .map(PointName::epoch)
+        .collect(toSet());
+  }
+
+  public Optional<Manifest> snapshot(long epoch) {
+    return fromAny(backup -> () -> backup.manifest(epoch));
+  }
+
+  Optional<byte[]> model(String address) {
+    return fromAny(backup -> () -> backup.model(address));
+  }
+
+  /** It reads the whole file. */
+  Optional<Backup> holderOf(Segment segment) {
+    return backups.stream()
+        .filter(it -> read(it, () -> it.hasIntact(segment)).orElse(false))
+        .findFirst();
+  }
+
+  /** The pieces that may hold entries which the snapshot of that epoch lacks. */
+  List<SavedPiece> logAfter(long epoch) {
+    List<SavedPiece> pieces = new ArrayList<>();
+    for (Backup backup : backups) {
+      // What waited at one epoch is in the snapshot two epochs later.
+      points(backup, BackupCatalog::points).stream()
+          .filter(name -> name.epoch() + 2 > epoch)
+          .flatMap(name -> read(backup, () -> backup.point(name)).stream())
+          .flatMap(
+              point ->
+                  point.logSincePrevious() == null || point.name().epoch() <= epoch
+                      ? point.waiting().stream()
+                      : Stream.concat(point.logSincePrevious().stream(), point.waiting().stream()))
+          .forEach(piece -> pieces.add(new SavedPiece(backup, piece)));
+    }
+    return pieces;
+  }
+
+  /** Adds the erasures, decisions and revocations of the backups, for a trail that has gaps. */
+  public void addOrdersTo(Orders orders) {
+    for (Backup backup : backups) {
+      try {
+        Orders saved = new AccessRestore(backup, 0).orders(provenance);
+        orders.erasures().addAll(saved.erasures());
+        orders.decisions().addAll(saved.decisions());
+        saved
+            .decisions()
+            .forEach(event -> orders.requestedDecisions().remove(event.decision().id()));
+      } catch (IOException e) {
+        noteUnreadable(backup.address(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package coref.distributor.rebuild;
+
+import com.google.common.collect.Iterables;
+
+import coref.store.snapshot.ErasureState;
+import com.google.common.collect.Iterables;
+import coref.dataflow.Counters;
+import coref.dataflow.Sharding;
+import coref.distributor.backup.BackupRepair;
+import coref.distributor.backup.OwnBackups;
+import coref.inference.context.InferenceSettings;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.decisions.DecisionStore;
+import coref.inference.stages.rebuild.BodyImporter;
+import coref.inference.stages.rebuild.ErasureRepair;
+import coref.inference.stages.rebuild.RecordRepair;
+import coref.model.mentions.Mention;
+import coref.query.index.QueryIndex;
+import coref.store.Orders;
+import coref.store.backup.ReplayedLog;
+import coref.store.compaction.LostSegment;
+import coref.store.log.Cut;
+import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.FormatVersions;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.TaskEnvironment;
+import coref.store.worker.WriteSegmentsStage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import static java.util.stream.Collectors.toSet;
+/** One attempt to write the record anew without its lost segments. A rebuild must follow. */
+final class RecordSalvager {
+  private final TaskEnvironment environment;
+  private final EpochWorkers.Factory workers;
+  private final InferenceSettings settings;
+  private final BackupRepair fromBackups;
+
+  /** The segments of older snapshots on which it counts. */
+  private final List<Segment> retained = new ArrayList<>();
+
+  RecordSalvager(TaskEnvironment environment, EpochWorkers.Factory workers, InferenceSettings settings, BackupRepair fromBackups) {
+    this.environment = environment;
+    this.workers = workers;
+    this.settings = settings;
+    this.fromBackups = fromBackups;
+  }
+
+  /**
+   * @param cut of the log as it is now
+   * @param listParts takes the parts of the {@link coref.inference.schema.LossList}, and the repair's counts
+   */
+  Manifest run(Manifest published, DataLoss dataLoss, Orders orders, Cut cut, Counters listParts) throws IOException {
+    Set<Long> lost = dataLoss.blobs();
+    OwnBackups backups = fromBackups.backups();
+    OlderRecords older = new OlderRecords(published, dataLoss, this::isIntact);
+    older.search(environment.storage().pointer(), backups.epochs(), backups::snapshot);
+    Cut savedMentions = fromBackups.mentionsPublishedAfter(older.completeEpoch(), cut);
+    backups.requireAllRead();
+
+    boolean allEntitiesSurvive = true;
+    Map<Integer, List<Segment>> damaged = new TreeMap<>();
+    List<List<Segment>> stacks = new ArrayList<>();
+    for (List<Segment> stack : published.segments()) {
+      // With one of its segments lost, a family may give rows that are out of date.
+      Set<TableFamily> broken =
+          stack.stream()
+              .filter(it -> lost.contains(it.blob()))
+              .map(Segment::family)
+              .collect(toSet());
+      allEntitiesSurvive &= broken.stream().noneMatch(TableFamily::isGeneration);
+      if (broken.contains(TableFamily.RECORD)) {
+        damaged.put(stacks.size(), Segment.recordOf(stack));
+      }
+      // An earlier attempt may have taken the directory's room. In the first format it has history.
+      boolean keepsDirectory = published.provenance().format().equals(FormatVersions.FIRST);
+      stacks.add(
+          stack.stream()
+              .filter(it -> !broken.contains(it.family()))
+              .filter(it -> keepsDirectory || it.family() != TableFamily.DIRECTORY)
+              .toList());
+    }
+
+    List<List<Segment>> rewritten = rewrite(published.withSegments(stacks), damaged, older, listParts);
+    List<List<Segment>> whole =
+        IntStream.range(0, stacks.size())
+            .mapToObj(
+                shard -> {
+                  List<Segment> stack = new ArrayList<>(rewritten.get(shard));
+                  stack.addAll(stacks.get(shard));
+                  return List.copyOf(stack);
+                })
+            .toList();
+
+    RebuildPassExecutor passes =
+        new RebuildPassExecutor(environment, workers, settings, published.withSegments(whole));
+    RecordRepair repair = new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()));
+    admit(savedMentions, published.sharding(), repair.damaged(), passes);
+Set<String> requested = new TreeSet<>(orders.requestedErasures());
+    requested.removeAll(orders.erasures());
+    ErasureRepair erasures =
+        new ErasureRepair(
+            orders.erasures(), requested, allEntitiesSurvive, !orders.gaps().isEmpty());
+    boolean decisionsDamaged =
+        damaged.containsKey(published.sharding().shardOf(DecisionStore.FIRST_KEY));
+    List<DecisionEvent> decisions = decisionsDamaged ? orders.decisions() : List.of();
+    Map<String, Boolean> asked = decisionsDamaged ? orders.requestedDecisions() : Map.of();
+    listParts.add(
+        passes.run(
+            pipeline -> {
+              QueryIndex.recoverRedirects(pipeline, repair.damaged());
+              return repair.run(pipeline, erasures, decisions, asked);
+            }));
+    ErasureState state =
+        published.erasures().afterSalvage(listParts.get(ErasureRepair.REVIVED), older.oldestEpoch(), System.currentTimeMillis());
+    return passes.result(published.resolution(), published.provenance().with(state));
+  }
+
+
+  /** A backup's copy is preferred, since an older snapshot may expire meanwhile. */
+  private boolean isIntact(Segment segment) throws IOException {
+    if (fromBackups.has(segment)) {
+      return true;
+    }
+    if (!environment.storage().blobs().hasAll(List.of(List.of(segment)))) {
+      return false;
+    }
+    try {
+      environment.segments().withIntactFile(segment, file -> retained.add(segment));
+      return true;
+    } catch (IOException e) {
+      return false; // What survives of it is still read. This only has older snapshots added.
+    }
+  }
+
+  /** For each shard, the segments that replace its record, or none if that is not damaged. */
+  private List<List<Segment>> rewrite(
+      Manifest readable, Map<Integer, List<Segment>> damaged, OlderRecords older, Counters listParts) throws IOException {
+    Map<Long, LostSegment> lost = older.found();
+    for (var one : lost.entrySet()) {
+      one.setValue(new LostSegment(one.getValue().goneNodes(), fromBackups.withCopies(one.getValue().before())));
+    }
+    Counters notes;
+    try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
+      notes = running.run(new RewriteRecordStage(readable.epoch() + 1, damaged, lost, Set.of()));
+    }
+    if (!environment.storage().blobs().hasAll(retained.stream().map(List::of).toList())) {
+      throw new IOException("An older snapshot has expired, so the salvage begins again");
+    }
+    notes.payloads().forEach(note -> listParts.addPayload(RewriteRecordStage.listIn(note)));
+    return WriteSegmentsStage.rewrittenStacks(notes);
+  }
+
+  /** Stores the damaged shards' mentions among these. A pass takes a stream for each shard. */
+  private void admit(Cut mentions, Sharding sharding, Set<Integer> damaged, RebuildPassExecutor passes) {
+    for (List<Long> streams : Iterables.partition(mentions.streams().keySet(), sharding.shards())) {
+      MentionInput input = new SavedMentions(List.copyOf(streams), mentions, sharding, damaged);
+      passes.run(pipeline -> new BodyImporter(pipeline, settings).mentions(input));
+    }
+  }
+
+  /** Erasures and decisions are left out, since the {@link Orders} have them. */
+  private record SavedMentions(List<Long> streams, Cut ends, Sharding sharding, Set<Integer> shards) implements MentionInput {
+    @Override
+    public void read(int part, int parts, Consumer<Mention> consumer) {
+      Consumer<Mention> ifWanted =
+          mention -> {
+            if (!mention.isTombstone() && shards.contains(sharding.shardOf(MentionInput.keyOf(mention)))) {
+              consumer.accept(mention);
+            }
+          };
+      try {
+        for (int at = part; at < streams.size(); at += parts) {
+          long stream = streams.get(at);
+          ReplayedLog.read(stream, 0, ends.of(stream).entries(), entry -> entry.forEach(ifWanted, event -> {}));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}
