@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.store.snapshot.Provenance;
 import coref.dataflow.KeyRange;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
@@ -22,7 +23,9 @@ final class AttemptInput {
   private final long expectedCorpus;
   private final long mentions;
   private final Optional<BaseLoad> baseLoad;
-  private final PassPlan plan;
+  private final PassPlan ownPlan;
+private final PassPlan replayPlan;
+private boolean replaying;
   private boolean isolated;
   private boolean closing;
 
@@ -34,14 +37,15 @@ final class AttemptInput {
     this.cut = cut;
     this.draft = draft;
     this.expectedCorpus = expectedCorpus;
-    Cut replay = base.provenance().replay();
-    this.mentions = cut.mentionsSince(base.cut()) + replay.mentionsSince(Cut.EMPTY);
+    Provenance.Replay replay = base.provenance().replay();
+    LogMentionInput replayed = LogMentionInput.between(Cut.EMPTY, replay.mentions());
+    this.mentions = cut.mentionsSince(base.cut()) + replayed.mentions() + replay.orders().mentionsSince(Cut.EMPTY);
+    this.replayPlan = PassPlan.of(replayed, /* sorted= */ false, shared.search(), base.sharding().shards());
+    this.replaying = !replayed.isEmpty();
     LogMentionInput log = LogMentionInput.between(base.cut(), cut);
     this.baseLoad =
         BaseLoad.of(base, log, environment.storage(), shared.attempts().current().failures());
-    this.plan =
-        PassPlan.of(
-            log.withReplay(replay),
+    this.ownPlan = PassPlan.of(log.withReplay(replay.orders()),
             baseLoad.isPresent(),
             shared.search(),
             base.sharding().shards());
@@ -53,7 +57,16 @@ final class AttemptInput {
   }
 
   PassPlan plan() {
-    return plan;
+    return replaying ? replayPlan : ownPlan;
+  }
+
+  /** Whether the passes take a backup's mentions, which come before all else. */
+  boolean isReplaying() {
+    return replaying;
+  }
+
+  void endReplay() {
+    replaying = false;
   }
 
   /** Whether the pass that was last specified closes a recovery. */
@@ -88,7 +101,7 @@ final class AttemptInput {
     if (scope.kind() == PassScope.Kind.RETRIED || scope.kind() == PassScope.Kind.CONFIRMED) {
       return MentionInput.NOTHING;
     }
-    MentionInput byPlace = plan.mentionsOf(scope);
+    MentionInput byPlace = plan().mentionsOf(scope);
     return scope.keys().equals(KeyRange.ALL) ? byPlace : byPlace.within(scope.keys());
   }
 

@@ -125,8 +125,11 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     tentative = tentativeCut.orElse(null);
     long start = System.nanoTime();
     prelude.runIn(this);
-    new PassPlanner(this, attempts)
-        .run(input.plan().passes(), draft.resolution().quarantine().pending() > 0);
+    if (input.isReplaying()) {
+      new PassPlanner(this, attempts).runWithoutClosing(input.plan().passes());
+      input.endReplay();
+    }
+    new PassPlanner(this, attempts).run(input.plan().passes(), draft.resolution().quarantine().pending() > 0);
     runFurtherPasses(
         ErasedBodies.LEFT,
         workers -> workers.run(ErasedBodies.deleteMore(search)).get(ErasedBodies.LEFT));

@@ -84,6 +84,7 @@ final class PassPlanner {
   private int completed;
   private int failuresAtControl;
   private boolean quarantineShrank;
+private boolean closes = true;
 
   PassPlanner(PassRunner runner, AttemptLog log) {
     this.runner = runner;
@@ -100,10 +101,16 @@ final class PassPlanner {
     for (int pass = 0; pass < passes; pass++) {
       queue.add(new PassScope(Kind.ORDINARY, KeyRange.ALL, pass, passes));
     }
-    if (!takeAll()) {
+    if (!takeAll() && closes) {
       queue.add(PassScope.of(Kind.CLOSING, KeyRange.NONE));
       takeAll();
     }
+  }
+
+  /** Takes input that the epoch's other passes will follow, so that none of these is its last. */
+  void runWithoutClosing(int passes) throws IOException {
+    closes = false;
+    run(passes, /* anyPending= */ false);
   }
 
   /** Empties the queue. Returns whether the epoch's last pass has run. */
@@ -149,7 +156,7 @@ final class PassPlanner {
 
   /** Returns whether this was the epoch's last pass, and succeeded. */
   private boolean attempt(PassScope scope, boolean onTrial) throws IOException {
-    boolean last = queue.isEmpty() && mayBeLast(scope.kind());
+    boolean last = closes && queue.isEmpty() && mayBeLast(scope.kind());
     log.running(onTrial ? scope : null);
     try {
       if (!runUnlessTooLarge(scope, last)) {

@@ -1,5 +1,13 @@
 package coref.distributor.backup;
 
+import coref.inference.context.CounterNames;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.model.Model;
+import coref.model.tuning.Tuning;
+import coref.store.backup.BackupRefusedException;
+import coref.store.log.LogEntry;
+import java.util.ArrayList;
+import java.util.TreeMap;
 import coref.store.worker.BlobModelStore;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
@@ -49,7 +57,7 @@ public record BackupRestorer(
     LOG.info("epoch {}: restoring epoch {} from {}", epoch, plan.base().epoch(), plan.address());
     Backup backup = Backup.open(plan.address());
     Manifest saved = backup.manifest(plan.base().epoch());
-    Provenance newest = backup.manifest(plan.newest().epoch()).provenance();
+    Manifest newest = backup.manifest(plan.newest().epoch());
 
     DownloadStage.Downloads downloads;
     try (EpochWorkers running = workers.begin(empty, saved.resolution().mentions())) {
@@ -72,11 +80,15 @@ public record BackupRestorer(
       var requester =
           AccessRestore.Requester.fromBytes(
               submission.chunksOf(StagedChunk.REQUESTER).get(0).read(storage.blobs()));
-      staging.submit(submission.plus(access.stage(staging, newest, plan.time(), requester)));
+      staging.submit(submission.plus(access.stage(staging, newest.provenance(), plan.time(), requester)));
     }
-    downloads
-        .log()
-        .putAll(ReplayedLog.store(access.erasuresAndRevocations(newest), environment, epoch));
+    List<LogEntry> orders = new ArrayList<>(access.erasuresAndRevocations(newest.provenance()));
+    new ReplayedDecisions(environment, workers, plan, epoch).of(empty, downloads, newest).forEach(event -> orders.add(LogEntry.of(event)));
+    Provenance.Replay replay =
+        new Provenance.Replay(
+            new Cut(downloads.log()),
+            new Cut(new TreeMap<>(ReplayedLog.store(orders, environment, epoch))),
+            plan.log().isEmpty() && !saved.needsUpgrade());
 
     Provenance old = saved.provenance();
     Provenance.RestoreInfo restore =
@@ -87,7 +99,7 @@ public record BackupRestorer(
                 access.lastTicket(),
                 old.restoredRevision())
             .after(new RestoredAccess(storage).storedEarlier(staged.submissions()))
-            .ofBackup(old.knownEpochs(saved.epoch()), new Cut(downloads.log()));
+            .ofBackup(old.knownEpochs(saved.epoch()), replay);
     ErasureState pending =
         empty
             .erasures()
@@ -96,15 +108,62 @@ public record BackupRestorer(
                 0,
                 0,
                 old.erasures().waitingSince());
-    return new Manifest(
-        epoch - 1,
+    Manifest base = new Manifest(epoch - 1,
         saved.publishedAt(),
         empty.cut(),
         resolution,
         empty.refitRequests(),
         new SegmentStacks(downloads.substitutedIn(saved.segments())),
         EpochReport.NONE,
-        old.restoredAs(restore).after(/* last= */ null).withPins(List.of()).with(pending));
+        old.restoredAs(restore).after(/* last= */ null).withPins(List.of()).with(old.erasures().purgeRequested() ? pending.withPurgeRequested() : pending).withTuning(tuningOf(plan, backup)));
+    return withTuningDue(base);
+  }
+
+  /** The one that was wanted at the plan's time. A point knows of it before any epoch does. */
+  private static String tuningOf(RestorePlan plan, Backup backup) throws IOException {
+    return backup.point(plan.base()).tuning();
+  }
+
+  /** The snapshot must not count as settled while its model lacks the tuning that is wanted. */
+  private Manifest withTuningDue(Manifest base) throws IOException {
+    ModelRef model = base.resolution().model();
+    if (model == null || base.provenance().format().model() != Model.format()) {
+      return base; // The model that is going to be fitted gets it.
+    }
+    Storage storage = environment.storage();
+    Tuning inForce = BlobModelStore.load(storage.blobs(), model.address()).tuning();
+    Tuning wanted = storage.pointer().requests().tuningFor(base).orElse(inForce);
+    Manifest wanting = base.with(base.provenance().wanting(wanted));
+    return wanted.equals(inForce) || base.resolution().refit() != null
+        ? wanting
+        : wanting.with(base.resolution().with(model, new RefitProgress(RefitPhase.OWED, null, null, 0)));
+  }
+
+  /**
+   * Refuses an epoch that had nothing new to apply to a settled backup, and yet differs from it.
+   *
+   * @param base what {@link #run} has returned. Any other snapshot passes
+   */
+  public static void requireAsBackedUp(Manifest base, Manifest restored) throws BackupRefusedException {
+    ResolutionState before = base.resolution();
+    ResolutionState after = restored.resolution();
+    boolean hadNothingNew =
+        base.provenance().replay().isExact()
+            && before.settled()
+            && restored.cut().mentionsSince(base.cut()) == 0
+            && restored.refitRequests() == base.refitRequests()
+            && after.quarantine().retryRequests() == before.quarantine().retryRequests()
+            && restored.report().totals().getOrDefault(CounterNames.ERASED, 0L) == 0
+            && after.decisions() == before.decisions();
+    if (hadNothingNew
+        && (after.score() != before.score()
+            || after.mentions() != before.mentions()
+            || after.entities() != before.entities()
+            || !restored.changeLog().totals().equals(base.changeLog().totals()))) {
+      throw new BackupRefusedException(
+          "The backup has %d mentions in %d entities with the score %d, but restoring it has changed them, to %d in %d with %d. This is a fault in coref: keep the backup, and report it."
+              .formatted(before.mentions(), before.entities(), before.score(), after.mentions(), after.entities(), after.score()));
+    }
   }
 
   /** The same with the models stored here. */

@@ -1,5 +1,7 @@
 package coref.distributor.maintenance;
 
+import coref.distributor.maintenance.MaintenanceTask.NextEpoch;
+import coref.distributor.maintenance.MaintenanceTask.Turn;
 import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.distributor.rebuild.SnapshotRebuilder.RebuildJob;
 import coref.store.snapshot.Manifest;
@@ -23,7 +25,10 @@ final class RebuildTask implements MaintenanceTask {
 
   @Override
   public Manifest step(Turn turn, NextEpoch epoch) throws IOException, InterruptedException {
-    return PurgeTask.restartedAfterRebuild(epoch.buildOn(job.orElseThrow().run()));
+    Manifest base = job.orElseThrow().run();
+    Manifest next = epoch.buildOn(base);
+    rebuilder.checkRestore(base, next);
+    return PurgeTask.restartedAfterRebuild(next);
   }
 
   @Override

@@ -95,6 +95,20 @@ public final class SnapshotRebuilder {
     }
   }
 
+  /** Gives up the restore of a backup if the epoch that was built on it has changed it. */
+  public void checkRestore(Manifest base, Manifest next) throws IOException {
+    try {
+      BackupRestorer.requireAsBackedUp(base, next);
+    } catch (BackupRefusedException e) {
+      throw refused(e);
+    }
+  }
+
+  private BackupRefusedException refused(BackupRefusedException reason) throws IOException {
+    staging.refuse(reason.getMessage() + " Nothing was restored.");
+    return reason;
+  }
+
   /**
    * Fails for the first epoch of a restore that was aborted, since mentions are taken again. If it
    * returns, no abort is confirmed until the next {@link #jobFor}, and the export's trail and
@@ -135,8 +149,7 @@ public final class SnapshotRebuilder {
       Manifest restored = new BackupRestorer(environment, workers, staging).run(empty, staged);
       return restored.needsUpgrade() ? upgrade(restored) : restored;
     } catch (BackupRefusedException e) {
-      staging.refuse(e.getMessage() + " Nothing was restored.");
-      throw e;
+      throw refused(e);
     } catch (Restorer.InconsistentExportException e) {
       staging.refuse(e.getMessage());
       throw e;

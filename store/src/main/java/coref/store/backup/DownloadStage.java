@@ -1,5 +1,9 @@
 package coref.store.backup;
 
+import java.util.function.Consumer;
+import coref.store.log.LogEntry;
+import java.util.LinkedHashSet;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -31,6 +35,7 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
   private static final int REFUSAL = 0;
   private static final int SEGMENT = 1;
   private static final int PIECE = 2;
+private static final int DECISION = 3;
   private static final int MAX_TRIES = 4;
 
   /** A stage is sent to every worker, so it names no more files than this. */
@@ -40,11 +45,12 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
    * What was stored.
    *
    * @param copies by the blob that each had in the backup
-   * @param log as {@link ReplayedLog} reads it
+   * @param log its mentions, as {@link ReplayedLog} reads them
+   * @param decisions the log's other entries
    */
-  public record Downloads(Map<Long, Segment> copies, SortedMap<Long, Cut.StreamPosition> log) {
+  public record Downloads(Map<Long, Segment> copies, SortedMap<Long, Cut.StreamPosition> log, Set<DecisionEvent> decisions) {
     public Downloads() {
-      this(new HashMap<>(), new TreeMap<>());
+      this(new HashMap<>(), new TreeMap<>(), new LinkedHashSet<>());
     }
 
     /** The same stacks, in which the copies take the places of their originals. */
@@ -73,7 +79,8 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
           case SEGMENT -> done.copies.put(in.fixed64(), Segment.read(in).get(0));
           case PIECE ->
               done.log.put(in.fixed64(), new Cut.StreamPosition(in.varint(), in.varint()));
-          default -> throw new BackupRefusedException(in.string());
+          case DECISION -> new LogEntry(1, in.bytes()).forEach(mention -> {}, done.decisions::add);
+default -> throw new BackupRefusedException(in.string());
         }
       }
     }
@@ -125,13 +132,12 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
           counters.addPayload(note.toBytes());
         }
       }
+      Consumer<LogEntry> report =
+          decision -> counters.addPayload(new ByteWriter().varint(DECISION).bytes(decision.bytes()).toBytes());
       for (LogPiece piece : shareOf(log, shard.index(), shard.sharding().shards())) {
-        ByteWriter note =
-            new ByteWriter()
-                .varint(PIECE)
-                .fixed64(withRetries(() -> ReplayedLog.store(piece, backup, epoch)));
-        counters.addPayload(
-            note.varint(piece.end() - piece.first()).varint(piece.mentions()).toBytes());
+        var stream = withRetries(() -> ReplayedLog.store(piece, backup, epoch, report));
+        ByteWriter note = new ByteWriter().varint(PIECE).fixed64(stream.getKey());
+        counters.addPayload(note.varint(stream.getValue().entries()).varint(stream.getValue().mentions()).toBytes());
       }
     } catch (BackupRefusedException e) {
       counters.addPayload(new ByteWriter().varint(REFUSAL).string(e.getMessage()).toBytes());

@@ -1,5 +1,6 @@
 package coref.store.backup;
 
+import java.util.LongSummaryStatistics;
 import coref.store.BlobStore;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
@@ -51,14 +52,30 @@ public final class ReplayedLog {
     }
   }
 
-  /** Returns the stream. It has to be called in a task. */
-  static long store(LogPiece piece, Backup backup, long epoch) throws IOException {
+  /**
+   * Stores the piece's mentions, and gives its decisions to the consumer. Returns the stream and
+   * its end. It has to be called in a task.
+   */
+  static Map.Entry<Long, Cut.StreamPosition> store(
+      LogPiece piece, Backup backup, long epoch, Consumer<LogEntry> decisions) throws IOException {
     TaskEnvironment environment = TaskEnvironment.current();
-    try (SegmentCache.TemporaryFile file = environment.segments().temporaryFile();
-        InputStream in = backup.get(piece.file())) {
-      Files.copy(in, file.path());
-      piece.requireIntact(file.path());
-      return ~environment.storage().blobs().put(file.path(), epoch);
+    LongSummaryStatistics stored = new LongSummaryStatistics();
+    LogPiece.EntrySource mentions =
+        out ->
+            fetch(piece, backup, piece.first(), piece.end(), environment.segments(),
+                entry -> {
+                  if (entry.hasMentions()) {
+                    stored.accept(entry.mentions());
+                    out.accept(entry);
+                  } else {
+                    decisions.accept(entry);
+                  }
+                });
+    try (SegmentCache.TemporaryFile file = environment.segments().temporaryFile()) {
+      LogPiece.write(mentions, file.path());
+      return Map.entry(
+          ~environment.storage().blobs().put(file.path(), epoch),
+          new Cut.StreamPosition(stored.getCount(), stored.getSum()));
     }
   }
 

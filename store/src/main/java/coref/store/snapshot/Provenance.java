@@ -53,7 +53,7 @@ public record Provenance(
    * @param salt random, since the service that was exported may have gone on with the same seeds
    * @param earlier what this attempt has taken over. A manifest of an older version has none
    * @param inherited the epochs whose changes a backup has brought along, the oldest first
-   * @param replay what the restored epoch has still to read of a backup's log, or null
+   * @param replay what the restored epoch has still to read of a backup, or null
    */
   public record RestoreInfo(
       String export,
@@ -64,7 +64,7 @@ public record Provenance(
       long salt,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TrailRun> earlier,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<InheritedEpochs> inherited,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Cut replay) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Replay replay) {
     public RestoreInfo {
       inherited = inherited == null ? List.of() : List.copyOf(inherited);
       earlier = earlier == null ? List.of() : List.copyOf(earlier);
@@ -95,7 +95,7 @@ public record Provenance(
           export, emptyEpoch, epoch, lastTicket, highestRevision, salt, stored, inherited, replay);
     }
 
-    public RestoreInfo ofBackup(List<InheritedEpochs> epochs, Cut log) {
+    public RestoreInfo ofBackup(List<InheritedEpochs> epochs, Replay log) {
       return new RestoreInfo(
           export, emptyEpoch, epoch, lastTicket, highestRevision, salt, earlier, epochs, log);
     }
@@ -108,6 +108,17 @@ public record Provenance(
           .map(TrailRun::salt)
           .orElse(salt);
     }
+  }
+
+  /**
+   * What the epoch that restores a backup reads beside the service's own log.
+   *
+   * @param mentions they are resolved first, so that no decision is read before its mentions
+   * @param orders the decisions, and all erasures and revocations
+   * @param isExact whether the epoch has to keep its base's ids and score, unless an order is new
+   */
+  public record Replay(Cut mentions, Cut orders, boolean isExact) {
+    static final Replay NONE = new Replay(Cut.EMPTY, Cut.EMPTY, false);
   }
 
   /**
@@ -250,8 +261,8 @@ public record Provenance(
   }
 
   /** What the next epoch reads beside the log. Only the base of a restored epoch has any. */
-  public Cut replay() {
-    return restore == null || restore.replay == null ? Cut.EMPTY : restore.replay;
+  public Replay replay() {
+    return restore == null || restore.replay == null ? Replay.NONE : restore.replay;
   }
 
   /** The same once an epoch has read that. */
