@@ -46,6 +46,7 @@ def test_a_backup_in_s3_outlives_every_node_and_follows_a_purge(request, store, 
         assert "another service" in new.run("backup", "--to", target, expect=2).stderr
         assert "no bucket" in new.run("backup", "--to", "s3://mistyped/x", expect=2).stderr
         assert "99 mentions" in new.run("restore", target).stdout
+        Client(new.url, new.token, retry_for=300).confirm_tokens()
         ana = Client(new.url, token, retry_for=300)
         assert (dict(ana.assignments()), ana.snapshot().score) == (assignments, score)
         with pytest.raises(Erased):

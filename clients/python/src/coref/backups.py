@@ -1,6 +1,7 @@
 """The calls of `Client` that make and restore backups. The service's nodes read and write the target."""
 
 import json
+import logging
 import os
 import time
 from dataclasses import dataclass
@@ -89,7 +90,10 @@ class Backups(Reader):
         keep_shared_tokens: bool = False,
         timeout: float | None = None,
     ) -> Snapshot:
-        """Fills an empty service from a backup, as of the time `at` if that is given, or raises `BackupFailed`."""
+        """Fills an empty service from a backup, as of the time `at` if that is given, or raises `BackupFailed`.
+
+        It logs a warning with the times that the backup reaches. Personal tokens stay suspended until `confirm_tokens`.
+        """
         body = {"from": _address(target), "time": at and at.isoformat(), "keep_shared_tokens": keep_shared_tokens}
         asked = self._transport.send("POST", "/v1/backups/restore", body=json.dumps(body).encode()).confirm("state")
         began = time.monotonic()
@@ -100,7 +104,17 @@ class Backups(Reader):
             _pause(began, timeout)
         if state["state"] != "restored" or state["export"] != asked.get("export"):
             raise BackupFailed(state.get("detail", "The restore was aborted, or other mentions came first."))
+        logging.getLogger("coref").warning(
+            "Restored the mentions and decisions up to %s, and the erasures and revocations up to %s."
+            " Repeat later ones, and then call confirm_tokens: until then personal tokens are suspended",
+            asked["mentions_until"],
+            asked["erasures_until"],
+        )
         return parse(Snapshot, self._get("/v1/snapshots/latest"))
+
+    def confirm_tokens(self) -> None:
+        """Lets the personal tokens work again that a restore has suspended."""
+        self._transport.send("POST", "/v1/token-confirmations").confirm("status", "confirmed")
 
 
 def _address(target: str | os.PathLike[str]) -> str:

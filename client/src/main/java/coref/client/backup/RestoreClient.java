@@ -159,6 +159,11 @@ public final class RestoreClient {
     JsonNode restored = outcome.await(state.path("export").asText(), above);
     new RestrictionsClient(client).enforceAfterBackup(keepSharedTokens, progress);
     progress.accept(
+        "It has the mentions and decisions up to %s, and the erasures and revocations up to %s. Repeat later ones."
+            .formatted(state.path("mentions_until").asText(), state.path("erasures_until").asText()));
+    progress.accept(
+        "Personal tokens are suspended. Remove the users, rights and tokens that were taken away after that, and then run `coref token confirm`.");
+    progress.accept(
         "This service has no backup of its own yet. Run `coref backup` with a new target.");
     return restored;
   }

@@ -91,7 +91,7 @@ record RestrictionsClient(CorefClient client) {
     enforce(new Restrictions(Set.of(), false), keepSharedTokens, progress);
     if (!keepSharedTokens) {
       progress.accept(
-          "The shared read and write tokens are revoked with the restore. Personal tokens work as before.");
+          "The shared read and write tokens are revoked with the restore.");
     }
   }
 

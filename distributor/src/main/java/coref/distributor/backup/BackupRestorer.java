@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import coref.store.backup.LastRestore;
 import coref.inference.context.CounterNames;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.model.Model;
@@ -116,12 +117,14 @@ public record BackupRestorer(
         new SegmentStacks(downloads.substitutedIn(saved.segments())),
         EpochReport.NONE,
         old.restoredAs(restore).after(/* last= */ null).withPins(List.of()).with(old.erasures().purgeRequested() ? pending.withPurgeRequested() : pending).withTuning(tuningOf(plan, backup)));
-    return withTuningDue(base);
+    new LastRestore(plan.newest().number(), epoch, System.currentTimeMillis()).writeTo(backup);
+return withTuningDue(base);
   }
 
   /** The one that was wanted at the plan's time. A point knows of it before any epoch does. */
   private static String tuningOf(RestorePlan plan, Backup backup) throws IOException {
-    return backup.point(plan.base()).tuning();
+    boolean isOfBase = plan.reached().epoch() == plan.base().epoch() && plan.base().takenAt() <= plan.time();
+    return isOfBase ? backup.point(plan.base()).tuning() : plan.reached().tuning();
   }
 
   /** The snapshot must not count as settled while its model lacks the tuning that is wanted. */
@@ -132,8 +135,9 @@ public record BackupRestorer(
     }
     Storage storage = environment.storage();
     Tuning inForce = BlobModelStore.load(storage.blobs(), model.address()).tuning();
-    Tuning wanted = storage.pointer().requests().tuningFor(base).orElse(inForce);
-    Manifest wanting = base.with(base.provenance().wanting(wanted));
+    // An older version's backup has its tuning only in the model.
+    Manifest wanting = base.provenance().tuning() == null ? base.with(base.provenance().wanting(inForce)) : base;
+    Tuning wanted = storage.pointer().requests().tuningFor(wanting).orElseThrow();
     return wanted.equals(inForce) || base.resolution().refit() != null
         ? wanting
         : wanting.with(base.resolution().with(model, new RefitProgress(RefitPhase.OWED, null, null, 0)));

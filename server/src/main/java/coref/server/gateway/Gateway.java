@@ -203,7 +203,7 @@ public final class Gateway implements AutoCloseable {
             Route.post(
                 "/v1/backups/restore",
                 ADMIN,
-                request -> restores.submitBackup(request, users.secret().fingerprint())),
+                restores::submitBackup),
             Route.get("/v1/salvage", ANY, salvage::status),
             Route.post("/v1/salvage", ADMIN, salvage::salvage),
             Route.post("/v1/salvage/orders", ADMIN, salvage::addOrders),

@@ -1,5 +1,16 @@
 package coref.server.gateway;
 
+import coref.store.FolderIdentity;
+import java.util.Set;
+import coref.distributor.backup.BackupScheduler;
+import coref.distributor.backup.BackupSource;
+import coref.distributor.disk.GarbageCollector;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import coref.server.shards.BackupUploader;
+import coref.store.backup.BackupState;
+import coref.store.log.LogEntry;
+import coref.store.lsm.SegmentCache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,6 +96,40 @@ final class BackupFixture implements AutoCloseable {
 
   JsonNode restore(Path target, String time) throws Exception {
     return new RestoreClient(client, line -> {}).restoreBackup(target.toString(), time, 0);
+  }
+
+  void confirmTokens() throws Exception {
+    client.post("/v1/token-confirmations", "");
+  }
+
+  /** Stops the service. Its log has a mention that no epoch has taken, and so has the target. */
+  void stopWithWaitingMentionBackedUp(Path target, String id) throws Exception {
+    backUp(Map.of("to", target.toString(), "every_seconds", 1));
+    close();
+    try (LocalStorage storage = LocalStorage.open(folder, 3);
+        SegmentCache segments = new SegmentCache(folder.resolve("cache"), storage.blobs());
+        BackupUploader uploader = new BackupUploader(segments, storage.log());
+        BackupScheduler withoutEpochs =
+            new BackupScheduler(
+                storage, new BackupSource(
+                    folder.toRealPath().toString(),
+                    () -> Set.of(FolderIdentity.of(folder, folder.resolve("epochs"))),
+                    "",
+                    uploader))) {
+      byte[] line = GatewayFixture.mention(id, "Ada King").getBytes(UTF_8);
+      Mention waiting = MentionJson.parse(line, 0, line.length);
+      storage.log().appender().append(LogEntry.of(List.of(waiting)).get(0)).join();
+      long acknowledged = System.currentTimeMillis();
+      withoutEpochs.start(new GarbageCollector(storage, Duration.ZERO, System::nanoTime));
+      GatewayFixture.await(
+          () ->
+              BackupState.read(storage.pointer().requests()).targets().get(0).contents().takenAt()
+                  > acknowledged);
+    }
+  }
+
+  String entityOf(String mention) throws Exception {
+    return client.get("/v1/mentions/" + mention).path("entity").asText();
   }
 
   JsonNode health() throws Exception {

@@ -104,7 +104,9 @@ class BackupRestoreTest {
                 .valueStream()
                 .filter(it -> ((ObjectNode) it).remove("imported") != null))
         .isEqualTo(trail);
-    assertThat(fresh.clientWith(token).get("/v1/search?name=Person").path("entities")).isNotEmpty();
+    assertThatThrownBy(() -> fresh.clientWith(token).get("/v1/me")).hasMessageContaining("suspended");
+fresh.confirmTokens();
+assertThat(fresh.clientWith(token).get("/v1/search?name=Person").path("entities")).isNotEmpty();
 
     String sinceBackup = "/v1/changes?from=" + snapshot.path("published_at").asText();
     assertThat(fresh.client.get(sinceBackup).path("from")).isEqualTo(snapshot.path("epoch"));
@@ -156,6 +158,7 @@ class BackupRestoreTest {
     assertThat(fresh.client.get("/v1/decisions/" + standing).toString())
         .contains("held", "seen together");
     assertThat(fresh.export().lines(ExportFile.DECISIONS)).noneMatch(line -> line.contains(later));
+fresh.confirmTokens();
     assertThat(
             fresh.clientWith(kept.path("token").asText()).get("/v1/me").path("rights").toString())
         .isEqualTo("[\"read\"]");
@@ -180,7 +183,8 @@ class BackupRestoreTest {
 
     fresh.restore(target, null);
 
-    assertThat(fresh.client.isErased("m5")).isTrue();
+    fresh.confirmTokens();
+assertThat(fresh.client.isErased("m5")).isTrue();
     assertThatThrownBy(() -> fresh.clientWith(token.path("token").asText()).get("/v1/me"))
         .hasMessageContaining("was revoked");
   }
@@ -237,29 +241,7 @@ class BackupRestoreTest {
 
   @Test
   void mentionsThatWaitForAnEpochAreInTheBackup() throws Exception {
-    old.backUp(Map.of("to", target.toString(), "every_seconds", 1));
-    old.close();
-    try (LocalStorage storage = LocalStorage.open(old.folder, 3);
-        SegmentCache segments = new SegmentCache(folder.resolve("cache"), storage.blobs());
-        BackupUploader uploader = new BackupUploader(segments, storage.log());
-        BackupScheduler withoutEpochs =
-            new BackupScheduler(
-                storage,
-                new BackupSource(
-                    old.folder.toRealPath().toString(),
-                    () -> Set.of(FolderIdentity.of(old.folder, old.folder.resolve("epochs"))),
-                    "",
-                    uploader))) {
-      byte[] line = GatewayFixture.mention("waiting", "Ada King").getBytes(UTF_8);
-      Mention waiting = MentionJson.parse(line, 0, line.length);
-      storage.log().appender().append(LogEntry.of(List.of(waiting)).get(0)).join();
-      long acknowledged = System.currentTimeMillis();
-      withoutEpochs.start(new GarbageCollector(storage, Duration.ZERO, System::nanoTime));
-      GatewayFixture.await(
-          () ->
-              BackupState.read(storage.pointer().requests()).targets().get(0).contents().takenAt()
-                  > acknowledged);
-    }
+    old.stopWithWaitingMentionBackedUp(target, "waiting");
 
     assertThat(fresh.restore(target, null).path("mentions").asLong()).isEqualTo(101);
   }

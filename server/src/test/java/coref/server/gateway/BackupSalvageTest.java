@@ -1,5 +1,9 @@
 package coref.server.gateway;
 
+import java.util.Collections;
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.dataflow.Sharding;
+import coref.inference.schema.ShardLookup;
 import coref.distributor.backup.OwnBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,9 +47,24 @@ class BackupSalvageTest {
     service.close();
   }
 
+  private Path manifestFile(long epoch) {
+    return service.folder.resolve("epochs/" + epoch + ".manifest");
+  }
+
   private Manifest manifest(long epoch) throws IOException {
-    return Manifest.fromBytes(
-        Files.readAllBytes(service.folder.resolve("epochs/" + epoch + ".manifest")));
+    return Manifest.fromBytes(Files.readAllBytes(manifestFile(epoch)));
+  }
+
+  private static List<String> inLostShard(int first, int end) {
+    return IntStream.range(first, end).mapToObj(i -> "m" + i).filter(id -> new Sharding(2).shardOf(ShardLookup.keyOf(id)) == 1).toList();
+  }
+
+  /** Returns what it has given up. */
+  private JsonNode salvage(long after) throws Exception {
+    GatewayFixture.await(() -> service.client.get("/v1/status").at("/epochs/cause").asText().equals("LostLedgers"));
+    service.client.request("/v1/salvage");
+    GatewayFixture.await(() -> service.client.get("/v1/salvage").at("/lost/last_salvage/epoch").asLong() > after);
+    return service.client.get("/v1/salvage").at("/lost/last_salvage");
   }
 
   /** Of all retained epochs, as when a shard's three nodes are gone. Returns the newest epoch. */
@@ -53,7 +72,7 @@ class BackupSalvageTest {
     long newest = service.client.latest().path("epoch").asLong();
     service.close();
     Path blobs = service.folder.resolve("blobs");
-    for (long epoch = 0; epoch <= newest; epoch++) {
+    for (long epoch = newest; Files.exists(manifestFile(epoch)); epoch--) {
       for (Segment segment : manifest(epoch).segments().get(1)) {
         for (String name : DurableFiles.names(blobs, segment.blob() + "-.*")) {
           Files.delete(blobs.resolve(name));
@@ -74,6 +93,58 @@ class BackupSalvageTest {
     GatewayFixture.await(() -> service.client.latest().path("epoch").asLong() > epoch);
     assertThat(service.export().lines(ExportFile.ASSIGNMENTS)).isEqualTo(before);
     GatewayFixture.await(() -> service.client.get("/v1/salvage").at("/lost/ledgers").isEmpty());
+    assertThat(service.client.get("/v1/salvage").at("/lost/last_salvage").isNull()).isTrue();
+  }
+
+  @Test
+  void aBackupFromBeforeAPurgeGivesMentionsAndIdsAndItsErasedBytesArePurgedAgain() throws Exception {
+    Files.move(folder.resolve("backup"), folder.resolve("unmounted"));
+    String erased = inLostShard(0, 100).get(0);
+    service.client.erase(erased);
+    service.settle();
+    service.client.request("/v1/purge");
+    GatewayFixture.await(() -> service.client.get("/v1/status").path("erasures_pending").asLong() == 0);
+    service.settle();
+    Set<String> before = service.export().lines(ExportFile.ASSIGNMENTS);
+    long epoch = loseShard();
+    Files.move(folder.resolve("unmounted"), folder.resolve("backup"));
+
+    assertThat(salvage(epoch).path("mentions").asLong()).isZero();
+
+    GatewayFixture.await(() -> manifest(service.client.latest().path("epoch").asLong()).erasures().rewrittenEpoch() > epoch + 1);
+    GatewayFixture.await(() -> service.client.get("/v1/status").path("erasures_pending").asLong() == 0);
+    assertThat(service.export().lines(ExportFile.ASSIGNMENTS)).isEqualTo(before);
+    assertThat(service.client.isErased(erased)).isTrue();
+  }
+
+  @Test
+  void whatTheNewestBackupHasLostComesFromAnOlderOneAndTheLogBetweenThem() throws Exception {
+    List<Path> ofFirst = BackupFixture.filesIn(folder.resolve("backup/segments"));
+    service.resolve(100, 20);
+    service.client.erase(inLostShard(100, 120).get(0));
+    service.settle();
+    service.backUp(folder.resolve("backup"));
+    Set<String> before = service.export().lines(ExportFile.MENTIONS);
+    for (Path file : BackupFixture.filesIn(folder.resolve("backup/segments"))) {
+      if (!ofFirst.contains(file)) {
+        Files.delete(file);
+      }
+    }
+
+    assertThat(salvage(loseShard()).path("mentions").asLong()).isZero();
+
+    assertThat(service.export().lines(ExportFile.MENTIONS)).isEqualTo(before);
+  }
+
+  @Test
+  void aLostLogComesBackUnasked() throws Exception {
+    service.stopWithWaitingMentionBackedUp(folder.resolve("backup"), "waiting");
+    Path log = service.folder.resolve("log");
+    Files.delete(log.resolve(Collections.max(DurableFiles.names(log, "[0-9]+\\.log"))));
+
+    service = new BackupFixture(service.folder, 2);
+
+    GatewayFixture.await(() -> service.client.latest().path("mentions").asLong() == 101);
     assertThat(service.client.get("/v1/salvage").at("/lost/last_salvage").isNull()).isTrue();
   }
 

@@ -1,5 +1,7 @@
 package coref.store.backup;
 
+import java.time.Instant;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -28,9 +30,8 @@ public final class AccessRestore {
    * What the gateway knows of a restore.
    *
    * @param importer who asked for it, as an {@link ImportMark} says that
-   * @param issuer the fingerprint of the new service's secret
    */
-  public record Requester(JsonNode importer, String issuer) {
+  public record Requester(JsonNode importer) {
     public byte[] toBytes() throws IOException {
       return Backup.JSON.writeValueAsBytes(this);
     }
@@ -62,6 +63,16 @@ public final class AccessRestore {
   /** No decision in the backup has a higher ticket. */
   public long lastTicket() {
     return last.head().lastTicket();
+  }
+
+  /** When the newest entry of the last file was made, if it has one of the service's own. */
+  public Optional<Instant> lastEntryTime(Provenance provenance) {
+    return last.records().stream()
+        .flatMap(record -> record.entries(provenance).lines())
+        .map(AccessRestore::parse)
+        .filter(entry -> !entry.has("imported") && entry.path("time").isTextual())
+        .map(entry -> Instant.parse(entry.path("time").textValue()))
+        .reduce((earlier, later) -> later);
   }
 
   /**
@@ -117,7 +128,7 @@ public final class AccessRestore {
       }
       chunks.add(staging.upload(StagedChunk.TRAIL, lines.toString().getBytes(UTF_8)));
     }
-    chunks.add(staging.upload(StagedChunk.USERS, users.toBytes(requester.issuer)));
+    chunks.add(staging.upload(StagedChunk.USERS, users.toBytes()));
     chunks.add(
         staging.upload(
             StagedChunk.RESTRICTIONS,

@@ -75,12 +75,13 @@ final class RestoredUsers {
   }
 
   /**
-   * The table for a service with this fingerprint. A token is valid there if it was at the old one.
+   * The table for the new service. A token that was valid may have been revoked after the backup last
+   * heard from the old service, so it is suspended until an administrator confirms it.
    */
-  byte[] toBytes(String newIssuer) throws IOException {
+  byte[] toBytes() throws IOException {
     for (JsonNode token : table.path("tokens")) {
       if (issuer.equals(token.path("issuer").textValue())) {
-        ((ObjectNode) token).put("issuer", newIssuer);
+        ((ObjectNode) token).putNull("issuer");
       } else if (token.hasNonNull("issuer")) {
         ((ObjectNode) token).put("revoked", true);
       }

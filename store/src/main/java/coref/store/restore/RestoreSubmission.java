@@ -47,8 +47,8 @@ public record RestoreSubmission(
           "no epoch can follow the export's, %d; restore it with --renumber"
               .formatted(snapshot.epoch()));
     }
-    // A slip of the finger must not use up the numbers that are left.
-    long highest = ((renumber ? 0 : snapshot.epoch()) + EpochNumbers.LAST) / 2;
+    
+    long highest = highestAbove(renumber ? 0 : snapshot.epoch());
     if (above < 0 || above > highest) {
       throw new BadInputException("the epoch to go on from is not between 0 and " + highest);
     }
@@ -57,6 +57,11 @@ public record RestoreSubmission(
   public RestoreSubmission(
       SnapshotClaim snapshot, int part, int parts, long above, List<StagedChunk> chunks) {
     this(snapshot, part, parts, above, chunks, false, false, null, null);
+  }
+
+  /** A slip of the finger must not use up the numbers that are left after this epoch. */
+  public static long highestAbove(long epoch) {
+    return (epoch + EpochNumbers.LAST) / 2;
   }
 
   public List<StagedChunk> chunksOf(String kind) {

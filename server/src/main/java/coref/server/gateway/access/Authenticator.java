@@ -144,7 +144,7 @@ public final class Authenticator {
     }
     if (token.awaitsConfirmation()) {
       throw ProblemException.unauthorized(
-          "The token %s of %s is suspended since the upgrade; an administrator restores it with `coref token confirm`."
+          "The token %s of %s is suspended since a restore or an upgrade; an administrator lifts that with `coref token confirm`."
               .formatted(id, token.user()));
     }
     if (token.isOfAnotherSecret(sharedTokens)) {

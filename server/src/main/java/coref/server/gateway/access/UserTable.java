@@ -62,7 +62,7 @@ public record UserTable(
    * @param sha256 of the whole token. That has 256 random bits, so a slow hash would add nothing
    * @param readOnly whether it has, of its user's rights, only the right to read
    * @param issuer the {@link AccessTokens#fingerprint} under which it is valid. It is null in a
-   *     token from before format 5, until an administrator confirms that
+   *     token from before format 5 or from a backup, until an administrator confirms that
    * @param source the only one whose mentions it may send, or null. Of its user's other rights,
    *     such a token has only that to read
    */
@@ -79,7 +79,7 @@ public record UserTable(
       return issuer != null && !issuer.equals(secret.fingerprint());
     }
 
-    /** Whether it is suspended, since nothing tells under which secret it was made. */
+    /** Whether it is suspended, since nothing tells under which secret it was made, or whether it was revoked after a backup. */
     public boolean awaitsConfirmation() {
       return issuer == null && !revoked;
     }

@@ -1,5 +1,12 @@
 package coref.server.gateway.backup;
 
+import coref.store.backup.LastRestore;
+import coref.store.backup.PointName;
+import coref.store.restore.EpochGap;
+import coref.store.snapshot.Provenance;
+import java.time.Duration;
+import java.util.Collections;
+import coref.store.snapshot.Manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -30,17 +37,18 @@ import java.util.TreeSet;
  * A request to restore a backup, as a submission that takes the same way as an export's.
  *
  * @param details for the audit trail
+ * @param mentionsUntil the restore gives the mentions and decisions up to this time
+ * @param erasuresUntil and the erasures and revocations up to this one, at least
  */
-public record BackupRestoreRequest(RestoreSubmission submission, Map<String, Object> details) {
+public record BackupRestoreRequest(RestoreSubmission submission, Map<String, Object> details, Instant mentionsUntil, Instant erasuresUntil) {
 
   /**
    * It reads the target, and so blocks.
    *
    * @param importer who asks, as restored entries of the audit trail will say
-   * @param issuer the fingerprint of this service's secret
    */
   public static BackupRestoreRequest stage(
-      ApiRequest request, InputStream in, JsonNode importer, String issuer, RestoreStaging staging)
+      ApiRequest request, InputStream in, JsonNode importer,  RestoreStaging staging)
       throws IOException {
     BodyFields body =
         BodyFields.parse(
@@ -54,10 +62,17 @@ public record BackupRestoreRequest(RestoreSubmission submission, Map<String, Obj
             : new TreeSet<>(Set.of(TokenRole.READ.label(), TokenRole.WRITE.label()));
     RestorePlan plan;
     BackupPoint base;
+Instant lastHeard;
     try {
       Backup backup = Backup.open(address);
       plan = RestorePlan.of(backup, time);
       base = backup.point(plan.base());
+      Manifest newest = backup.manifest(plan.newest().epoch());
+      lastHeard = lastHeard(backup, plan.newest(), newest.provenance());
+      // A number below the backup's own epochs cannot be the old service's last.
+      if (above == 0 || above < newest.epoch()) {
+        above = Math.min(lastPossiblyUsed(backup, plan.newest(), newest, lastHeard), RestoreSubmission.highestAbove(base.snapshot().epoch()));
+      }
     } catch (BackupRefusedException e) {
       throw new BadInputException(e.getMessage());
     } catch (IOException e) {
@@ -74,27 +89,35 @@ public record BackupRestoreRequest(RestoreSubmission submission, Map<String, Obj
         List.of(
             staging.upload(StagedChunk.BACKUP, plan.toBytes()),
             staging.upload(
-                StagedChunk.REQUESTER, new AccessRestore.Requester(importer, issuer).toBytes()),
+                StagedChunk.REQUESTER, new AccessRestore.Requester(importer).toBytes()),
             staging.upload(
                 StagedChunk.RESTRICTIONS,
                 new StagedRestrictions(new Restrictions(revoked, false), entries.toString())
                     .toBytes()));
-    // A number below the backup's own epochs cannot be the old service's last.
     RestoreSubmission submission =
-        new RestoreSubmission(
-            base.snapshot(),
-            0,
-            1,
-            above >= plan.newest().epoch() ? above : 0,
-            chunks,
-            false,
-            false,
-            null,
-            Instant.ofEpochMilli(base.ownEpoch().publishedAt()).toString());
+        new RestoreSubmission(base.snapshot(), 0, 1, above, chunks);
     return new BackupRestoreRequest(
         submission,
         time == RestorePlan.NEWEST
             ? Map.of("target", address)
-            : Map.of("target", address, "time", Instant.ofEpochMilli(time).toString()));
+            : Map.of("target", address, "time", Instant.ofEpochMilli(time).toString()),
+        Instant.ofEpochMilli(Math.min(time, plan.newest().takenAt())), lastHeard);
+  }
+
+  /** The last time at which the target is known to have been up to date with the audit trail. */
+  private static Instant lastHeard(Backup backup, PointName newest, Provenance provenance) {
+    Instant taken = Instant.ofEpochMilli(newest.takenAt());
+    try {
+      return new AccessRestore(backup, 0).lastEntryTime(provenance).filter(taken::isBefore).orElse(taken);
+    } catch (IOException e) {
+      return taken; // The restore reads the trail again, and fails unless it reaches so far.
+    }
+  }
+
+  /** By the old service, or by one that was restored before. It does not depend on the base. */
+  private static long lastPossiblyUsed(Backup backup, PointName point, Manifest newest, Instant lastHeard) throws IOException {
+    Instant now = Collections.max(List.of(Instant.now(), lastHeard)); // This clock may be behind.
+    Duration age = Duration.between(Instant.ofEpochMilli(newest.publishedAt()), now);
+    return Math.max(EpochGap.lastPossiblyUsed(newest.epoch(), age), LastRestore.lastPossiblyUsed(backup, point, now));
   }
 }

@@ -140,11 +140,12 @@ public final class RestoreEndpoints implements AutoCloseable {
         body -> {
           RestoreSubmission slice = RestoreStaging.parse(body.readAllBytes());
           slice.chunks().forEach(chunk -> requireOfExport(chunk.kind()));
-          return submit(request, slice, Map.of("slice", slice.part()));
+          submit(request, slice, Map.of("slice", slice.part()));
+return describe(epochs.lastSeen(), Map.of()).withStatus(202);
         });
   }
 
-  private ApiResponse submit(
+  private void submit(
       ApiRequest request, RestoreSubmission given, Map<String, Object> details) throws IOException {
     RestoreSubmission slice = given.skippingUsedEpochs(Instant.now());
     RestoreStaging.StagingState before = staging.state();
@@ -157,18 +158,18 @@ public final class RestoreEndpoints implements AutoCloseable {
     audit.record(request, "restore", entry).join();
     staging.submit(slice);
     deployment.wake();
-    return describe(epochs.lastSeen()).withStatus(202);
   }
 
-  /** The issuer is the fingerprint of this service's secret. */
-  public CompletableFuture<ApiResponse> submitBackup(ApiRequest request, String issuer) {
+  
+  public CompletableFuture<ApiResponse> submitBackup(ApiRequest request) {
     return withBody(
         request,
         body -> {
           var staged =
               BackupRestoreRequest.stage(
-                  request, body, AuditEndpoints.importerOf(request), issuer, staging);
-          return submit(request, staged.submission(), staged.details());
+                  request, body, AuditEndpoints.importerOf(request), staging);
+          submit(request, staged.submission(), staged.details());
+          return describe(epochs.lastSeen(), Map.of("mentions_until", staged.mentionsUntil(), "erasures_until", staged.erasuresUntil())).withStatus(202);
         });
   }
 
@@ -194,7 +195,7 @@ public final class RestoreEndpoints implements AutoCloseable {
                 "The restore is just being published. Try again, to hear whether it was.");
           }
           Manifest newest = deployment.storage().pointer().latest();
-          return newest.provenance().restore() == null ? describe(newest) : notEmpty();
+          return newest.provenance().restore() == null ? describe(newest, Map.of()) : notEmpty();
         });
   }
 
@@ -207,7 +208,7 @@ public final class RestoreEndpoints implements AutoCloseable {
   }
 
   public CompletableFuture<ApiResponse> state(ApiRequest request) {
-    return epochs.readLatest(snapshot -> pool.call(() -> describe(snapshot)));
+    return epochs.readLatest(snapshot -> pool.call(() -> describe(snapshot, Map.of())));
   }
 
   private CompletableFuture<ApiResponse> withBody(ApiRequest request, BodyReader reader) {
@@ -240,7 +241,7 @@ public final class RestoreEndpoints implements AutoCloseable {
     return snapshot.isEmpty() && ingest.waiting(snapshot) == 0;
   }
 
-  private ApiResponse describe(Manifest snapshot) throws IOException {
+  private ApiResponse describe(Manifest snapshot, Map<String, Instant> times) throws IOException {
     RestoreStaging.StagingState staged = snapshot.isEmpty() ? staging.state() : null;
     return ApiResponse.object(
         json -> {
@@ -253,6 +254,9 @@ public final class RestoreEndpoints implements AutoCloseable {
             json.writeStringField("state", "not_empty");
           } else {
             write(staged, json);
+          }
+          for (var time : new TreeMap<>(times).entrySet()) {
+            json.writeStringField(time.getKey(), time.getValue().toString());
           }
         });
   }

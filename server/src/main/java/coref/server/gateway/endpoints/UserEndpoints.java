@@ -247,7 +247,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
     return source;
   }
 
-  /** The administrator vouches that the suspended tokens were made under the present secret. */
+  /** The administrator vouches that the suspended tokens are still to be trusted. */
   public CompletableFuture<ApiResponse> confirmTokens(ApiRequest request) {
     return update(
             request,
