@@ -118,29 +118,13 @@ public record BackupRestorer(
         EpochReport.NONE,
         old.restoredAs(restore).after(/* last= */ null).withPins(List.of()).with(old.erasures().purgeRequested() ? pending.withPurgeRequested() : pending).withTuning(tuningOf(plan, backup)));
     new LastRestore(plan.newest().number(), epoch, System.currentTimeMillis()).writeTo(backup);
-return withTuningDue(base);
+return base;
   }
 
   /** The one that was wanted at the plan's time. A point knows of it before any epoch does. */
   private static String tuningOf(RestorePlan plan, Backup backup) throws IOException {
     boolean isOfBase = plan.reached().epoch() == plan.base().epoch() && plan.base().takenAt() <= plan.time();
     return isOfBase ? backup.point(plan.base()).tuning() : plan.reached().tuning();
-  }
-
-  /** The snapshot must not count as settled while its model lacks the tuning that is wanted. */
-  private Manifest withTuningDue(Manifest base) throws IOException {
-    ModelRef model = base.resolution().model();
-    if (model == null || base.provenance().format().model() != Model.format()) {
-      return base; // The model that is going to be fitted gets it.
-    }
-    Storage storage = environment.storage();
-    Tuning inForce = BlobModelStore.load(storage.blobs(), model.address()).tuning();
-    // An older version's backup has its tuning only in the model.
-    Manifest wanting = base.provenance().tuning() == null ? base.with(base.provenance().wanting(inForce)) : base;
-    Tuning wanted = storage.pointer().requests().tuningFor(wanting).orElseThrow();
-    return wanted.equals(inForce) || base.resolution().refit() != null
-        ? wanting
-        : wanting.with(base.resolution().with(model, new RefitProgress(RefitPhase.OWED, null, null, 0)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import coref.store.snapshot.EpochPointer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.inference.schema.ResolutionState;
@@ -161,6 +162,10 @@ final class BackupRun {
    */
   private void expire(Manifest snapshot, long number, BackupInventory stored)
       throws IOException, DeposedException {
+    EpochPointer pointer = storage.pointer();
+    if (!pointer.progress().dataLoss().ifCurrentAt(pointer.latest()).irreplaceable().isEmpty()) {
+      throw new IOException("Nothing expires while the service has lost files, since a salvage may need the earlier backups.");
+    }
     boolean checks = target.isCheckRequested();
     BackupCatalog before = writer.currentCatalog(backup);
     BackupCheck check =

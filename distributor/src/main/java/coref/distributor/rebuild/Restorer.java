@@ -66,6 +66,7 @@ final class Restorer {
   private final RebuildPassExecutor passes;
   private long lastTicket;
   private long erased;
+private Tuning tuning = Tuning.NONE;
 
   Restorer(
       TaskEnvironment environment,
@@ -108,7 +109,7 @@ final class Restorer {
     ResolutionState restored;
     try {
       restored =
-          new DerivedTableRebuild(passes.models(), settings, passes, Tuning.NONE)
+          new DerivedTableRebuild(passes.models(), settings, passes, tuning)
               .run(ResolutionState.EMPTY, model);
     } catch (DerivedTableRebuild.IncompleteRecordException e) {
       throw new InconsistentExportException(e.getMessage());
@@ -138,7 +139,7 @@ final class Restorer {
         restored,
         new Provenance(FormatVersions.CURRENT, restore)
             .with(erasures)
-            .wanting(model == null ? null : model.tuning()));
+            .wanting(tuning));
   }
 
   /** Goes on counting towards the next refit where the exported service had got to. */
@@ -163,7 +164,8 @@ final class Restorer {
     Optional<StagedChunk> chunk = chunks(StagedChunk.MODEL).stream().findFirst();
     byte[] bytes = chunk.isEmpty() ? new byte[0] : chunk.get().read(environment.storage().blobs());
     try {
-      return Model.formatOf(bytes) == Model.format() ? Model.fromBytes(bytes) : null;
+      if (Model.formatOf(bytes) <= Model.format()) { tuning = Model.tuningOf(bytes); }
+return Model.formatOf(bytes) == Model.format() ? Model.fromBytes(bytes) : null;
     } catch (BadInputException e) {
       throw new InconsistentExportException(e.getMessage());
     }

@@ -73,7 +73,7 @@ public final class SnapshotRebuilder {
    */
   public Optional<RebuildJob> jobFor(Manifest published, boolean mentionsWait) throws IOException {
     if (published.needsUpgrade()) {
-      return Optional.of(() -> upgrade(published));
+      return Optional.of(() -> upgrade(RestoredTuning.appliedTo(published, environment.storage())));
     }
     if (published.isEmpty() && (mentionsWait || System.nanoTime() - nextPollAt >= 0)) {
       withdrawClaims();
@@ -143,10 +143,10 @@ public final class SnapshotRebuilder {
 
   private Manifest restore(Manifest empty, RestoreStaging.StagingState staged) throws IOException {
     try {
-      if (!staged.slices().get(0).namesBackup()) {
-        return new Restorer(environment, workers, settings, empty, staged).run();
-      }
-      Manifest restored = new BackupRestorer(environment, workers, staging).run(empty, staged);
+      Manifest restored = RestoredTuning.appliedTo(
+          staged.slices().get(0).namesBackup()
+              ? new BackupRestorer(environment, workers, staging).run(empty, staged)
+              : new Restorer(environment, workers, settings, empty, staged).run(), environment.storage());
       return restored.needsUpgrade() ? upgrade(restored) : restored;
     } catch (BackupRefusedException e) {
       throw refused(e);
