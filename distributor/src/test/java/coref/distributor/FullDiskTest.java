@@ -224,10 +224,10 @@ final class FullDiskTest {
   void derivedTablesThatAreLostAreMadeAgainWhereTheyDoNotFitTwice() throws Exception {
     DataLoss loss = loseADerivedSegment();
     disk.leave(derivedBytes() * 3 / 4);
-    assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss))
+    assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss, base -> base))
         .hasStackTraceContaining("No space left");
     collector.discardAttempts();
-    snapshot = builder.salvager().salvage(snapshot, loss);
+    snapshot = builder.salvager().salvage(snapshot, loss, base -> base);
     publish();
     requireWholeAndExact();
   }
@@ -258,7 +258,7 @@ final class FullDiskTest {
     DataLoss loss = ofTheRecord ? loseASegmentOfTheRecord() : loseADerivedSegment();
     disk.leave(RebuildReserve.onEachDisk(snapshot, 1, 1));
 
-    snapshot = builder.salvager().salvage(snapshot, loss);
+    snapshot = builder.salvager().salvage(snapshot, loss, base -> base);
 
     sent = (int) resolution().mentions();
     publish();
@@ -271,10 +271,10 @@ final class FullDiskTest {
     disk.leave(derivedBytes() * 6 / 5); // It needs room for a shard's record too, and for merges.
 
     try {
-      snapshot = builder.salvager().salvage(snapshot, loss);
+      snapshot = builder.salvager().salvage(snapshot, loss, base -> base);
     } catch (IOException | UncheckedIOException e) {
       collector.discardAttempts();
-      snapshot = builder.salvager().salvage(snapshot, loss);
+      snapshot = builder.salvager().salvage(snapshot, loss, base -> base);
     }
 
     sent = (int) resolution().mentions();
@@ -302,7 +302,7 @@ final class FullDiskTest {
                     cut.streams().lastKey(), DataLoss.Kind.LOG, null, (long) DAY, List.of())));
 
     failsForLackOfRoom(loss);
-    snapshot = builder.salvager().salvage(snapshot, loss);
+    snapshot = builder.salvager().salvage(snapshot, loss, base -> base);
 
     publish();
     requireWholeAndExact();
@@ -344,7 +344,7 @@ final class FullDiskTest {
   }
 
   private void failsForLackOfRoom(DataLoss loss) throws Exception {
-    assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss))
+    assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss, base -> base))
         .hasStackTraceContaining("No space left");
     collector.discardAttempts();
   }

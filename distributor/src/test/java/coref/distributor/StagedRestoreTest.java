@@ -256,7 +256,7 @@ final class StagedRestoreTest {
     builder.rebuilder().claimRestore(firstEpoch());
     assertThat(gateway.clear()).isFalse();
 
-    Manifest salvaged = builder.salvager().salvage(empty, lossOfTheLog());
+    Manifest salvaged = builder.salvager().salvage(empty, lossOfTheLog(), base -> base);
 
     assertThat(gateway.clear()).isTrue();
     assertThat(salvaged.provenance().restore()).isNull();
@@ -275,7 +275,7 @@ final class StagedRestoreTest {
         new DataLoss(
             0, List.of(new DataLoss.LostLedger(stream, DataLoss.Kind.LOG, null, 1L, List.of())));
 
-    Manifest salvaged = builder.salvager().salvage(empty, dataLoss);
+    Manifest salvaged = builder.salvager().salvage(empty, dataLoss, base -> base);
     Cut cut = local.storage.log().cut(salvaged.cut());
     Manifest next = builder.build(salvaged, cut, 0);
 

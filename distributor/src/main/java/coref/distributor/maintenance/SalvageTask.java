@@ -1,5 +1,8 @@
 package coref.distributor.maintenance;
 
+import coref.distributor.maintenance.MaintenanceTask.NextEpoch;
+import coref.distributor.maintenance.MaintenanceTask.Problem;
+import coref.distributor.maintenance.MaintenanceTask.Turn;
 import coref.distributor.rebuild.ReadableParts;
 import coref.distributor.rebuild.Salvager;
 import coref.store.Storage;
@@ -76,7 +79,7 @@ final class SalvageTask implements MaintenanceTask {
     }
     monitor.confirmForSalvage(loss);
     ReadableParts readable = new ReadableParts(storage, loss, turn.published().cut(), turn.cut());
-    Manifest next = epoch.buildOn(salvager.get().salvage(turn.published(), loss));
+    Manifest next = salvager.get().salvage(turn.published(), loss, epoch::buildOn);
     monitor.confirmForSalvage(loss);
     readable.requireNoMore(restarts);
     return PurgeTask.restartedAfterRebuild(next);

@@ -87,25 +87,44 @@ public final class Salvager {
   }
 
   /**
-   * As {@link #salvage}, for a loss to which nobody has agreed. It fails rather than give anything
+   * The base of the next epoch, after a loss to which nobody has agreed. It fails rather than give anything
    * up.
    */
   public Manifest repair(Manifest published, DataLoss dataLoss) throws IOException {
     BackupRepair fromBackups = new BackupRepair(environment, workers, published, dataLoss);
     if (!fromBackups.remainder().irreplaceable().isEmpty()) {
-      throw new IOException("The backups no longer give all that is lost");
-    }
-    return withBackedUpLog(withoutLosses(fromBackups), fromBackups.log());
+      throw new IOException("The backups no longer give all that is lost"); } return withBackedUpLog(withoutLosses(fromBackups, new HashSet<>()), fromBackups.log());
   }
 
-  /** The log has to be cut again afterwards, since what survives of it has been appended anew. */
-  public Manifest salvage(Manifest published, DataLoss dataLoss) throws IOException {
+  /** Builds the next epoch. It has to cut the log again, since survivors were appended anew. */
+  public interface NextEpoch {
+    Manifest buildOn(Manifest base) throws IOException, InterruptedException;
+  }
+
+  /** Returns the next epoch, with the list of what it has given up. */
+  public Manifest salvage(Manifest published, DataLoss dataLoss, NextEpoch epoch) throws IOException, InterruptedException {
     // An upload that waits would be dropped once the log's survivors are published.
     Optional<SnapshotRebuilder.RebuildJob> restore =
         published.isEmpty() ? rebuilder.jobFor(published, true) : Optional.empty();
     Manifest base = restore.isEmpty() ? published : restore.get().run();
     BackupRepair fromBackups = new BackupRepair(environment, workers, base, dataLoss);
-    return withBackedUpLog(withoutLosses(fromBackups), fromBackups.log());
+    Set<DecisionEvent> waiting = new HashSet<>();
+    Manifest next = epoch.buildOn(withBackedUpLog(withoutLosses(fromBackups, waiting), fromBackups.log()));
+    return waiting.isEmpty() ? next : withWaitingListed(next, waiting);
+  }
+
+  private Manifest withWaitingListed(Manifest next, Set<DecisionEvent> waiting) throws IOException {
+    Provenance.SalvageInfo salvage = next.provenance().salvage();
+    Set<String> ids = waiting.stream().filter(it -> !it.revokes()).map(it -> it.decision().id()).collect(toSet());
+    Counters list = new Counters();
+    list.addPayload(environment.storage().blobs().read(salvage.listBlob()));
+    try (EpochWorkers running = workers.begin(next, 0)) {
+      list.add(running.run(new ListWaitingDecisionsStage(ids, salvage.mentions() > 0)));
+    }
+    return next.with(next.provenance().after(
+        new Provenance.SalvageInfo(
+            salvage.epoch(), store(list.payloads(), salvage.epoch()), salvage.unpublishedMentions(), salvage.mentions(),
+            salvage.decisions() + list.get(ListWaitingDecisionsStage.ENDED), salvage.salt())));
   }
 
   /** Appends anew what waits in the lost streams that the backups have whole, and skips those. */
@@ -116,7 +135,8 @@ public final class Salvager {
     return base.covering(log.completeStreams());
   }
 
-  private Manifest withoutLosses(BackupRepair fromBackups) throws IOException {
+  /** If it gives anything up, it adds the decision events that the log still has to {@code waiting}. */
+private Manifest withoutLosses(BackupRepair fromBackups, Set<DecisionEvent> waiting) throws IOException {
     DataLoss dataLoss = fromBackups.remainder();
     if (!dataLoss.irreplaceable().isEmpty()) {
       fromBackups.backups().requireAllRead();
@@ -140,7 +160,7 @@ fromBackups.backups().requireAllRead();
     }
     // After the orders, each of which is therefore in this cut or in the snapshot.
     Cut cut = environment.storage().log().cut(published.cut());
-    dropWaiting(orders, fromBackups.log(), published.cut(), cut, dataLoss);
+    waiting.addAll(dropWaiting(orders, fromBackups.log(), published.cut(), cut, dataLoss));
     Manifest base = published;
     if (dataLoss.count(Kind.RECORD) > 0) {
       base =
@@ -204,8 +224,8 @@ fromBackups.backups().requireAllRead();
     return base.covering(taken).with(resolution).with(base.provenance().after(salvage));
   }
 
-  /** Leaves out the decision events that the next epoch reads anyway, with their notes. */
-  private void dropWaiting(Orders orders, BackedUpLog log, Cut published, Cut cut, DataLoss dataLoss) throws IOException {
+  /** Leaves out the decision events that the next epoch reads anyway, with their notes, and returns them. */
+private static Set<DecisionEvent> dropWaiting(Orders orders, BackedUpLog log, Cut published, Cut cut, DataLoss dataLoss) throws IOException {
     Set<DecisionEvent> waiting = new HashSet<>();
     for (long stream : orders.decisions().isEmpty() ? Set.<Long>of() : cut.streams().keySet()) {
       long first = published.of(stream).entries();
@@ -221,7 +241,8 @@ fromBackups.backups().requireAllRead();
     }
     orders.decisions().removeIf(waiting::contains);
     waiting.forEach(event -> orders.requestedDecisions().remove(event.decision().id()));
-  }
+return waiting;
+}
 
   /** Which of them were in the lost entries is not known, and a repeat changes nothing. */
   private void appendAgain(Orders orders) throws IOException {
