@@ -1,5 +1,7 @@
 package coref.client.backup;
 
+import coref.store.export.ConfirmedOrders;
+import coref.store.export.ExportFolder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -33,10 +35,13 @@ public record AuditClient(CorefClient client) {
       throws IOException, InterruptedException {
     StringBuilder query = new StringBuilder(PATH + "?limit=10000");
     filters.forEach((name, value) -> query.append('&' + name + '=' + CorefClient.encode(value)));
-    long end = Long.MAX_VALUE;
+    readPages(query + "&", from, "entries", sink);
+  }
+
+  private void readPages(String query, String from, String field, Sink sink) throws IOException, InterruptedException {
+long end = Long.MAX_VALUE;
     for (String cursor = from; cursor != null; ) {
-      JsonNode page = client.get(query + "&cursor=" + CorefClient.encode(cursor), "entries");
-      for (JsonNode entry : page.path("entries")) {
+      JsonNode page = client.get(query + "cursor=" + CorefClient.encode(cursor), field); for (JsonNode entry : page.path(field)) {
         sink.accept(entry);
       }
       // Searches may be logged faster than pages are read, so it stops where the trail first ended.
@@ -45,10 +50,16 @@ public record AuditClient(CorefClient client) {
     }
   }
 
-  /** Writes no file if the trail is empty, the token may not read it, or the service has none. */
-  void exportTo(Path file) throws IOException, InterruptedException {
+  /** Writes the trail, and the orders that it keeps, into an export's folder. */
+  void exportTo(Path folder) throws IOException, InterruptedException {
+    save(PATH + "?limit=10000&", "entries", folder.resolve(ExportFolder.AUDIT_TRAIL));
+    save("/v1/orders?", "orders", folder.resolve(ConfirmedOrders.FILE));
+  }
+
+  /** Writes no file if the list is empty, the token may not read it, or the service has none. */
+  private void save(String query, String field, Path file) throws IOException, InterruptedException {
     try (Writer out = Files.newBufferedWriter(file, UTF_8)) {
-      read(Map.of(), "0", entry -> out.write(entry + "\n"));
+      readPages(query, "0", field, entry -> out.write(entry + "\n"));
     } catch (ErrorResponseException e) {
       if ((!e.is(403) && !e.is(404)) || Files.size(file) > 0) {
         throw e;

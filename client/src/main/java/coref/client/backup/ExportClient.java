@@ -142,7 +142,7 @@ public final class ExportClient {
       }
       if (withAuditTrail && part == 0) {
         streams.start(
-            () -> new AuditClient(client).exportTo(into.resolve(ExportFolder.AUDIT_TRAIL)));
+            () -> new AuditClient(client).exportTo(into));
       }
       for (int piece = part * pieces; piece < (part + 1) * pieces; piece++) {
         int number = piece;

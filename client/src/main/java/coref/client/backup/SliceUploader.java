@@ -1,5 +1,6 @@
 package coref.client.backup;
 
+import coref.store.export.ConfirmedOrders;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.client.CorefClient;
 import coref.client.ErrorResponseException;
@@ -89,7 +90,7 @@ record SliceUploader(
       }
       for (ExportFile kind : ExportFile.values()) {
         for (Path file : slice.files(kind)) {
-          divide(file, kind, uploader);
+          divide(file, kind.label(), uploader);
         }
       }
       uploads.awaitAll();
@@ -99,6 +100,10 @@ record SliceUploader(
     chunks.removeIf(BY_RIGHTS);
     Uploader inTurn = (kind, body) -> undivided.add(upload(kind, body));
     new AuditClient(client).upload(slice.folder().resolve(ExportFolder.AUDIT_TRAIL), inTurn);
+    Path orders = slice.folder().resolve(ConfirmedOrders.FILE);
+    if (Files.exists(orders)) {
+      divide(orders, StagedChunk.ORDERS, inTurn);
+    }
     if (header.part() == 0) {
       new RestrictionsClient(client).upload(slice.folder(), keepSharedTokens, inTurn, progress);
     }
@@ -155,27 +160,27 @@ record SliceUploader(
     }
   }
 
-  private static void divide(Path file, ExportFile kind, Uploader uploader)
+  private static void divide(Path file, String kind, Uploader uploader)
       throws IOException, InterruptedException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try (InputStream in = Files.newInputStream(file)) {
       for (LineReader lines = ExportFolder.lines(in); lines.next(); ) {
         List<byte[]> parts =
-            kind == ExportFile.DECISIONS
+            kind.equals(ExportFile.DECISIONS.label())
                 ? DecisionJson.divide(lines.bytes(), StagedChunk.TARGET_BYTES)
                 : List.of(lines.bytes());
         for (byte[] line : parts) {
           body.writeBytes(line);
           body.write('\n');
           if (body.size() >= StagedChunk.TARGET_BYTES) {
-            uploader.upload(kind.label(), body.toByteArray());
+            uploader.upload(kind, body.toByteArray());
             body.reset();
           }
         }
       }
     }
     if (body.size() > 0) {
-      uploader.upload(kind.label(), body.toByteArray());
+      uploader.upload(kind, body.toByteArray());
     }
   }
 

@@ -1,5 +1,8 @@
 package coref.distributor.rebuild;
 
+import coref.store.backup.ReplayedLog;
+import coref.store.log.Cut;
+import coref.store.export.ConfirmedOrders;
 import coref.dataflow.Counters;
 import coref.dataflow.FusingWorkers;
 import coref.dataflow.codec.ByteReader;
@@ -103,6 +106,9 @@ private Tuning tuning = Tuning.NONE;
     String export = slices.get(0).export();
     LOG.info("epoch {}: restoring the export of {}", epoch, export);
     Model model = exportedModel();
+    ConfirmedOrders orders = confirmedOrders();
+    tuning = orders.tuning().orElse(tuning);
+    lastTicket = orders.lastTicket();
     for (ExportFile kind : ExportFile.values()) {
       load(kind);
     }
@@ -132,7 +138,8 @@ private Tuning tuning = Tuning.NONE;
     long revision = passes.run(workers -> new BodyImporter(workers, settings).highestRevision());
     Provenance.RestoreInfo restore =
         new Provenance.RestoreInfo(export, empty.epoch(), epoch, lastTicket, revision)
-            .after(new RestoredAccess(environment.storage()).storedEarlier(submissions));
+            .after(new RestoredAccess(environment.storage()).storedEarlier(submissions))
+     .replaying(new Provenance.Replay(Cut.EMPTY, new Cut(new TreeMap<>(ReplayedLog.store(orders.entries(), environment, epoch))), /* isExact= */ false));
     // The export's model may have been fitted to mentions that were erased since.
     ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, System.currentTimeMillis());
     return passes.result(
@@ -140,6 +147,17 @@ private Tuning tuning = Tuning.NONE;
         new Provenance(FormatVersions.CURRENT, restore)
             .with(erasures)
             .wanting(tuning));
+  }
+
+  /** Of a slice that came twice, those of both hold. */
+  private ConfirmedOrders confirmedOrders() throws IOException {
+    ConfirmedOrders orders = new ConfirmedOrders();
+    for (RestoreSubmission slice : submissions) {
+      for (StagedChunk chunk : slice.chunksOf(StagedChunk.ORDERS)) {
+        orders.add(chunk.read(environment.storage().blobs()));
+      }
+    }
+    return orders;
   }
 
   /** Goes on counting towards the next refit where the exported service had got to. */

@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import coref.server.gateway.backup.OrdersEndpoint;
 import static coref.server.gateway.http.Right.ADMIN;
 import static coref.server.gateway.http.Right.ANY;
 import static coref.server.gateway.http.Right.DECIDE;
@@ -207,7 +208,8 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/salvage", ANY, salvage::status),
             Route.post("/v1/salvage", ADMIN, salvage::salvage),
             Route.post("/v1/salvage/orders", ADMIN, salvage::addOrders),
-            Route.get("/v1/salvage/list", ADMIN, salvage::list),
+            Route.get("/v1/orders", ADMIN, new OrdersEndpoint(deployment, epochs, blocking)::list),
+Route.get("/v1/salvage/list", ADMIN, salvage::list),
             Route.get("/v1/me", ANY, userEndpoints::me),
             Route.get("/v1/restrictions", ANY, userEndpoints::restrictions),
             Route.post("/v1/tickets/decisions", DECIDE, decisions::drawTicket),

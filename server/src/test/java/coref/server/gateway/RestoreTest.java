@@ -143,6 +143,31 @@ class RestoreTest {
   }
 
   @Test
+  void whatWasErasedRevokedOrTunedBeforeAnExportHoldsAlthoughItsSnapshotLacksIt() throws Exception {
+    Path export = folder.resolve("export");
+    String revoked;
+    try (GatewayFixture old = new GatewayFixture(folder.resolve("old"), GatewayLimits.DEFAULT)) {
+      old.resolve(GatewayFixture.mentions(0, 20));
+      revoked = "/v1/decisions/" + decide(old, "same", "m1", "m2");
+      old.resolve(GatewayFixture.mentions(20, 1));
+      old.epochsHeld = true;
+      old.client().erase("m3");
+      old.client().delete(revoked);
+      old.client().post("/v1/tuning", "{\"strictness\":3}");
+      new ExportClient(old.client(), export).write("latest", 0, 1);
+    }
+
+    client().restore(List.of(export), verifier, 0);
+
+    assertThat(fixture.get("/v1/mentions/m3").status()).isEqualTo(410);
+    assertThat(fixture.client().get(revoked).path("status").asText()).isEqualTo("revoked");
+    assertThat(fixture.client().get("/v1/tuning").at("/wanted/strictness").asInt()).isEqualTo(3);
+    decide(fixture, "same", "m1", "m2");
+    fixture.resolve(GatewayFixture.mentions(21, 1));
+    assertThat(fixture.client().get(revoked).path("status").asText()).isEqualTo("held");
+  }
+
+  @Test
   void anExportWithTooManyChunksForOneRequestIsSubmittedInSeveral() throws Exception {
     new RestoreClient(fixture.client(), line -> {}, 5_000)
         .restore(List.of(whole.folder()), verifier, 0);

@@ -42,7 +42,7 @@ public record ExportFolder(Path folder) {
   private static final int MAX_LINE_BYTES = 256 << 20;
 
   /** Raise it when an older build would lose something by skipping what is new. */
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   /** A folder whose export was being replaced stands for the new one: {@link ExportReplacement}. */
   public ExportFolder {
@@ -105,7 +105,7 @@ public record ExportFolder(Path folder) {
   /** The order of the trail counts. Each line has to be an entry, also where no digest says so. */
   private String auditDigest() throws IOException {
     long[] digest = {0};
-    for (Path file : files("{" + AUDIT_TRAIL + ",restrictions.json}")) {
+    for (Path file : files("{%s,%s,restrictions.json}".formatted(AUDIT_TRAIL, ConfirmedOrders.FILE))) {
       readLines(
           file,
           line -> {
@@ -144,7 +144,7 @@ public record ExportFolder(Path folder) {
     if (!json.path("audit_digest").asText(trail).equals(trail)) {
       throw new InvalidExportException(
           folder.resolve(AUDIT_TRAIL)
-              + " or restrictions.json: lines are missing, or were changed after the export: the digest in snapshot.json differs");
+              + ", orders.ndjson or restrictions.json: lines are missing, or were changed after the export: the digest in snapshot.json differs");
     }
     if ((json.has("header_digest") || json.has("audit_digest"))
         && !json.path("header_digest").asText().equals(headerDigest(json))) {

@@ -46,7 +46,7 @@ public final class ExportReplacement implements Closeable {
               .collect(
                   joining(
                       "|",
-                      "(snapshot\\.json|model|audit\\.ndjson|restrictions\\.json|",
+                      "(snapshot\\.json|model|(audit|orders)\\.ndjson|restrictions\\.json|",
                       ")(\\.partial)?")));
 
   private final Path folder;

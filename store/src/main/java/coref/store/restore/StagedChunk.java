@@ -37,6 +37,9 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
   /** Entries of the audit trail, each as it will be stored. */
   public static final String TRAIL = "audit";
 
+  /** Lines of {@link coref.store.export.ConfirmedOrders}. */
+  public static final String ORDERS = "orders";
+
   /** A {@link RestoredAccess.StagedRestrictions}. */
   public static final String RESTRICTIONS = "restrictions";
 
@@ -53,7 +56,7 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
   public static final List<String> OF_BACKUPS = List.of(BACKUP, REQUESTER, USERS);
 
   private static final List<String> STORED_AS_GIVEN =
-      List.of(MODEL, TRAIL, RESTRICTIONS, BACKUP, REQUESTER, USERS);
+      List.of(MODEL, TRAIL, ORDERS, RESTRICTIONS, BACKUP, REQUESTER, USERS);
 
   /** About how much text a client should send in one. */
   public static final int TARGET_BYTES = 4 << 20;

@@ -53,7 +53,7 @@ public record Provenance(
    * @param salt random, since the service that was exported may have gone on with the same seeds
    * @param earlier what this attempt has taken over. A manifest of an older version has none
    * @param inherited the epochs whose changes a backup has brought along, the oldest first
-   * @param replay what the restored epoch has still to read of a backup, or null
+   * @param replay what the restored epoch has still to read, or null
    */
   public record RestoreInfo(
       String export,
@@ -100,6 +100,10 @@ public record Provenance(
           export, emptyEpoch, epoch, lastTicket, highestRevision, salt, earlier, epochs, log);
     }
 
+    public RestoreInfo replaying(Replay log) {
+      return ofBackup(inherited, log);
+    }
+
     /** The salt of the one attempt whose copy of this piece of the export's trail counts. */
     public long writerOf(long piece) {
       return earlier.stream()
@@ -111,7 +115,7 @@ public record Provenance(
   }
 
   /**
-   * What the epoch that restores a backup reads beside the service's own log.
+   * What a restored epoch reads beside the service's own log.
    *
    * @param mentions they are resolved first, so that no decision is read before its mentions
    * @param orders the decisions, and all erasures and revocations
@@ -267,7 +271,7 @@ public record Provenance(
 
   /** The same once an epoch has read that. */
   public Provenance replayed() {
-    return restore == null ? this : restoredAs(restore.ofBackup(restore.inherited, null));
+    return restore == null ? this : restoredAs(restore.replaying(null));
   }
 
   public Provenance restoredAs(RestoreInfo other) {

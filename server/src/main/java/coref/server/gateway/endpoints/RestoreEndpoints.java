@@ -1,5 +1,6 @@
 package coref.server.gateway.endpoints;
 
+import coref.store.export.ConfirmedOrders;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -92,6 +93,11 @@ public final class RestoreEndpoints implements AutoCloseable {
       case StagedChunk.RESTRICTIONS ->
           new ByteArrayInputStream(
               restrictionsIn(request, ApiJson.parseObject(body.readAllBytes())).toBytes());
+      case StagedChunk.ORDERS -> {
+        byte[] lines = body.readAllBytes();
+        new ConfirmedOrders().add(lines); // So the distributor meets no bad line.
+        yield new ByteArrayInputStream(lines);
+      }
       default -> body;
     };
   }
