@@ -1,6 +1,5 @@
 package coref.distributor;
 
-import coref.store.snapshot.Provenance;
 import coref.dataflow.KeyRange;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
@@ -10,6 +9,7 @@ import coref.inference.stages.admission.MentionInput;
 import coref.store.log.Cut;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.PassScope;
+import coref.store.snapshot.Provenance;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.util.Optional;
@@ -24,8 +24,8 @@ final class AttemptInput {
   private final long mentions;
   private final Optional<BaseLoad> baseLoad;
   private final PassPlan ownPlan;
-private final PassPlan replayPlan;
-private boolean replaying;
+  private final PassPlan replayPlan;
+  private boolean replaying;
   private boolean isolated;
   private boolean closing;
 
@@ -39,13 +39,19 @@ private boolean replaying;
     this.expectedCorpus = expectedCorpus;
     Provenance.Replay replay = base.provenance().replay();
     LogMentionInput replayed = LogMentionInput.between(Cut.EMPTY, replay.mentions());
-    this.mentions = cut.mentionsSince(base.cut()) + replayed.mentions() + replay.orders().mentionsSince(Cut.EMPTY);
-    this.replayPlan = PassPlan.of(replayed, /* sorted= */ false, shared.search(), base.sharding().shards());
+    this.mentions =
+        cut.mentionsSince(base.cut())
+            + replayed.mentions()
+            + replay.orders().mentionsSince(Cut.EMPTY);
+    this.replayPlan =
+        PassPlan.of(replayed, /* sorted= */ false, shared.search(), base.sharding().shards());
     this.replaying = !replayed.isEmpty();
     LogMentionInput log = LogMentionInput.between(base.cut(), cut);
     this.baseLoad =
         BaseLoad.of(base, log, environment.storage(), shared.attempts().current().failures());
-    this.ownPlan = PassPlan.of(log.withReplay(replay.orders()),
+    this.ownPlan =
+        PassPlan.of(
+            log.withReplay(replay.orders()),
             baseLoad.isPresent(),
             shared.search(),
             base.sharding().shards());

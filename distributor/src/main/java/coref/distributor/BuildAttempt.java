@@ -129,7 +129,8 @@ final class BuildAttempt implements PassPlanner.PassRunner {
       new PassPlanner(this, attempts).runWithoutClosing(input.plan().passes());
       input.endReplay();
     }
-    new PassPlanner(this, attempts).run(input.plan().passes(), draft.resolution().quarantine().pending() > 0);
+    new PassPlanner(this, attempts)
+        .run(input.plan().passes(), draft.resolution().quarantine().pending() > 0);
     runFurtherPasses(
         ErasedBodies.LEFT,
         workers -> workers.run(ErasedBodies.deleteMore(search)).get(ErasedBodies.LEFT));

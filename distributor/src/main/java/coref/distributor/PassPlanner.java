@@ -84,7 +84,7 @@ final class PassPlanner {
   private int completed;
   private int failuresAtControl;
   private boolean quarantineShrank;
-private boolean closes = true;
+  private boolean closes = true;
 
   PassPlanner(PassRunner runner, AttemptLog log) {
     this.runner = runner;

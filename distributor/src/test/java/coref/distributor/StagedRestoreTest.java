@@ -251,7 +251,7 @@ final class StagedRestoreTest {
   }
 
   @Test
-  void aSalvageOfTheLogWithdrawsTheClaimOfAnAbortedRestore() throws IOException {
+  void aSalvageOfTheLogWithdrawsTheClaimOfAnAbortedRestore() throws Exception {
     RestoreStaging gateway = new RestoreStaging(local.storage.blobs());
     builder.rebuilder().claimRestore(firstEpoch());
     assertThat(gateway.clear()).isFalse();
@@ -269,7 +269,7 @@ final class StagedRestoreTest {
   }
 
   @Test
-  void aSalvageOfTheLogRestoresTheExportToo() throws IOException {
+  void aSalvageOfTheLogRestoresTheExportToo() throws Exception {
     long stream = local.storage.log().cut(empty.cut()).streams().firstKey();
     DataLoss dataLoss =
         new DataLoss(

@@ -65,7 +65,8 @@ public final class TokenCommand {
 
   @Command(
       name = "confirm",
-      description = "Lets the tokens work again that the restore of a backup, or an upgrade from before format 5, has suspended.")
+      description =
+          "Lets the tokens work again that the restore of a backup, or an upgrade from before format 5, has suspended.")
   void confirm(@Mixin ClientOptions service) throws IOException, InterruptedException {
     CorefClient.confirm(
         service.client(TIMEOUT).post("/v1/token-confirmations", ""), "status", "confirmed");

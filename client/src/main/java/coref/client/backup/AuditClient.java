@@ -1,7 +1,5 @@
 package coref.client.backup;
 
-import coref.store.export.ConfirmedOrders;
-import coref.store.export.ExportFolder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +7,8 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.client.CorefClient;
 import coref.client.ErrorResponseException;
+import coref.store.export.ConfirmedOrders;
+import coref.store.export.ExportFolder;
 import coref.store.restore.StagedChunk;
 import java.io.IOException;
 import java.io.Writer;
@@ -38,10 +38,12 @@ public record AuditClient(CorefClient client) {
     readPages(query + "&", from, "entries", sink);
   }
 
-  private void readPages(String query, String from, String field, Sink sink) throws IOException, InterruptedException {
-long end = Long.MAX_VALUE;
+  private void readPages(String query, String from, String field, Sink sink)
+      throws IOException, InterruptedException {
+    long end = Long.MAX_VALUE;
     for (String cursor = from; cursor != null; ) {
-      JsonNode page = client.get(query + "cursor=" + CorefClient.encode(cursor), field); for (JsonNode entry : page.path(field)) {
+      JsonNode page = client.get(query + "cursor=" + CorefClient.encode(cursor), field);
+      for (JsonNode entry : page.path(field)) {
         sink.accept(entry);
       }
       // Searches may be logged faster than pages are read, so it stops where the trail first ended.
@@ -57,7 +59,8 @@ long end = Long.MAX_VALUE;
   }
 
   /** Writes no file if the list is empty, the token may not read it, or the service has none. */
-  private void save(String query, String field, Path file) throws IOException, InterruptedException {
+  private void save(String query, String field, Path file)
+      throws IOException, InterruptedException {
     try (Writer out = Files.newBufferedWriter(file, UTF_8)) {
       readPages(query, "0", field, entry -> out.write(entry + "\n"));
     } catch (ErrorResponseException e) {

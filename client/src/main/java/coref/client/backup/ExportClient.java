@@ -141,8 +141,7 @@ public final class ExportClient {
         new RestrictionsClient(client).exportTo(into.resolve(RestrictionsClient.EXPORT_FILE));
       }
       if (withAuditTrail && part == 0) {
-        streams.start(
-            () -> new AuditClient(client).exportTo(into));
+        streams.start(() -> new AuditClient(client).exportTo(into));
       }
       for (int piece = part * pieces; piece < (part + 1) * pieces; piece++) {
         int number = piece;

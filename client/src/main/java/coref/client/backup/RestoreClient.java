@@ -160,7 +160,8 @@ public final class RestoreClient {
     new RestrictionsClient(client).enforceAfterBackup(keepSharedTokens, progress);
     progress.accept(
         "It has the mentions and decisions up to %s, and the erasures and revocations up to %s. Repeat later ones."
-            .formatted(state.path("mentions_until").asText(), state.path("erasures_until").asText()));
+            .formatted(
+                state.path("mentions_until").asText(), state.path("erasures_until").asText()));
     progress.accept(
         "Personal tokens are suspended. Remove the users, rights and tokens that were taken away after that, and then run `coref token confirm`.");
     progress.accept(

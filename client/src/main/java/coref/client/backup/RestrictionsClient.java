@@ -90,8 +90,7 @@ record RestrictionsClient(CorefClient client) {
       throws IOException, InterruptedException {
     enforce(new Restrictions(Set.of(), false), keepSharedTokens, progress);
     if (!keepSharedTokens) {
-      progress.accept(
-          "The shared read and write tokens are revoked with the restore.");
+      progress.accept("The shared read and write tokens are revoked with the restore.");
     }
   }
 

@@ -1,11 +1,11 @@
 package coref.client.backup;
 
-import coref.store.export.ConfirmedOrders;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.client.CorefClient;
 import coref.client.ErrorResponseException;
 import coref.client.ParallelTasks;
 import coref.model.mentions.LineReader;
+import coref.store.export.ConfirmedOrders;
 import coref.store.export.DecisionJson;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;

@@ -1,5 +1,8 @@
 package coref.distributor.backup;
 
+import static java.util.stream.Collectors.toMap;
+
+import coref.distributor.backup.OwnBackups.SavedPiece;
 import coref.store.backup.ReplayedLog;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
@@ -16,8 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import static java.util.stream.Collectors.toMap;
-import coref.distributor.backup.OwnBackups.SavedPiece;
 
 /** What the backups have of the entries that wait in lost streams of the log. */
 public final class BackedUpLog {
@@ -36,7 +37,8 @@ public final class BackedUpLog {
     this.published = snapshot.cut();
     List<DataLoss.LostLedger> lost = loss.only(DataLoss.Kind.LOG::equals).ledgers();
     this.acknowledged = lost.isEmpty() ? published : environment.storage().log().cut(published);
-    List<SavedPiece> saved = new ArrayList<>(lost.isEmpty() ? List.of() : backups.logAfter(snapshot.epoch()));
+    List<SavedPiece> saved =
+        new ArrayList<>(lost.isEmpty() ? List.of() : backups.logAfter(snapshot.epoch()));
     saved.sort(Comparator.comparingLong(it -> it.piece().first()));
     lost.forEach(stream -> choosePieces(stream.id(), saved, backups));
   }

@@ -1,5 +1,8 @@
 package coref.distributor.backup;
 
+import static java.util.stream.Collectors.toSet;
+
+import coref.distributor.backup.OwnBackups.SavedPiece;
 import coref.store.backup.Backup;
 import coref.store.backup.DownloadStage;
 import coref.store.backup.LogPiece;
@@ -25,8 +28,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.stream.Collectors.toSet;
-import coref.distributor.backup.OwnBackups.SavedPiece;
 
 /**
  * Stores, from the service's own backups, what a salvage would otherwise give up or rebuild. It
@@ -60,11 +61,15 @@ public final class BackupRepair {
     this.workers = workers;
     this.published = published;
     this.loss = loss;
-    this.backups = new OwnBackups(environment.storage().pointer().requests(), published.provenance());
+    this.backups =
+        new OwnBackups(environment.storage().pointer().requests(), published.provenance());
     this.log = new BackedUpLog(environment, backups, published, loss);
     Set<Long> lost = loss.blobs();
     this.lostSegments =
-        published.segments().stream().flatMap(List::stream).filter(it -> lost.contains(it.blob())).toList();
+        published.segments().stream()
+            .flatMap(List::stream)
+            .filter(it -> lost.contains(it.blob()))
+            .toList();
     for (String address : published.resolution().modelAddresses()) {
       if (lost.contains(Manifest.blobOfModel(address))) {
         backups.model(address).ifPresent(bytes -> models.put(address, bytes));
@@ -102,7 +107,10 @@ public final class BackupRepair {
         .withSegments(copied.substitutedIn(published.segments()))
         .with(
             BlobModelStore.withCopies(
-                published.resolution(), models, environment.storage().blobs(), published.epoch() + 1));
+                published.resolution(),
+                models,
+                environment.storage().blobs(),
+                published.epoch() + 1));
   }
 
   /** Whether a backup has the segment intact. */
@@ -137,7 +145,8 @@ public final class BackupRepair {
       OwnBackups.Read<List<LogEntry>> fetch =
           () -> {
             List<LogEntry> entries = new ArrayList<>();
-            ReplayedLog.fetch(piece, saved.backup(), piece.first(), end, environment.segments(), entries::add);
+            ReplayedLog.fetch(
+                piece, saved.backup(), piece.first(), end, environment.segments(), entries::add);
             return entries;
           };
       if (piece.first() < end) {

@@ -1,25 +1,17 @@
 package coref.distributor.backup;
 
-import coref.store.backup.LastRestore;
 import coref.inference.context.CounterNames;
-import coref.inference.schema.ResolutionState.RefitPhase;
-import coref.model.Model;
-import coref.model.tuning.Tuning;
-import coref.store.backup.BackupRefusedException;
-import coref.store.log.LogEntry;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import coref.store.worker.BlobModelStore;
 import coref.inference.schema.ResolutionState;
-import coref.inference.schema.ResolutionState.ModelRef;
-import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.Storage;
 import coref.store.backup.AccessRestore;
 import coref.store.backup.Backup;
+import coref.store.backup.BackupRefusedException;
 import coref.store.backup.DownloadStage;
+import coref.store.backup.LastRestore;
 import coref.store.backup.ReplayedLog;
 import coref.store.backup.RestorePlan;
 import coref.store.log.Cut;
+import coref.store.log.LogEntry;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.restore.RestoredAccess;
@@ -29,14 +21,15 @@ import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.SegmentStacks;
+import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.UnaryOperator;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,10 +74,13 @@ public record BackupRestorer(
       var requester =
           AccessRestore.Requester.fromBytes(
               submission.chunksOf(StagedChunk.REQUESTER).get(0).read(storage.blobs()));
-      staging.submit(submission.plus(access.stage(staging, newest.provenance(), plan.time(), requester)));
+      staging.submit(
+          submission.plus(access.stage(staging, newest.provenance(), plan.time(), requester)));
     }
     List<LogEntry> orders = new ArrayList<>(access.erasuresAndRevocations(newest.provenance()));
-    new ReplayedDecisions(environment, workers, plan, epoch).of(empty, downloads, newest).forEach(event -> orders.add(LogEntry.of(event)));
+    new ReplayedDecisions(environment, workers, plan, epoch)
+        .of(empty, downloads, newest)
+        .forEach(event -> orders.add(LogEntry.of(event)));
     Provenance.Replay replay =
         new Provenance.Replay(
             new Cut(downloads.log()),
@@ -109,21 +105,28 @@ public record BackupRestorer(
                 0,
                 0,
                 old.erasures().waitingSince());
-    Manifest base = new Manifest(epoch - 1,
-        saved.publishedAt(),
-        empty.cut(),
-        resolution,
-        empty.refitRequests(),
-        new SegmentStacks(downloads.substitutedIn(saved.segments())),
-        EpochReport.NONE,
-        old.restoredAs(restore).after(/* last= */ null).withPins(List.of()).with(old.erasures().purgeRequested() ? pending.withPurgeRequested() : pending).withTuning(tuningOf(plan, backup)));
+    Manifest base =
+        new Manifest(
+            epoch - 1,
+            saved.publishedAt(),
+            empty.cut(),
+            resolution,
+            empty.refitRequests(),
+            new SegmentStacks(downloads.substitutedIn(saved.segments())),
+            EpochReport.NONE,
+            old.restoredAs(restore)
+                .after(/* last= */ null)
+                .withPins(List.of())
+                .with(old.erasures().purgeRequested() ? pending.withPurgeRequested() : pending)
+                .withTuning(tuningOf(plan, backup)));
     new LastRestore(plan.newest().number(), epoch, System.currentTimeMillis()).writeTo(backup);
-return base;
+    return base;
   }
 
   /** The one that was wanted at the plan's time. A point knows of it before any epoch does. */
   private static String tuningOf(RestorePlan plan, Backup backup) throws IOException {
-    boolean isOfBase = plan.reached().epoch() == plan.base().epoch() && plan.base().takenAt() <= plan.time();
+    boolean isOfBase =
+        plan.reached().epoch() == plan.base().epoch() && plan.base().takenAt() <= plan.time();
     return isOfBase ? backup.point(plan.base()).tuning() : plan.reached().tuning();
   }
 
@@ -132,7 +135,8 @@ return base;
    *
    * @param base what {@link #run} has returned. Any other snapshot passes
    */
-  public static void requireAsBackedUp(Manifest base, Manifest restored) throws BackupRefusedException {
+  public static void requireAsBackedUp(Manifest base, Manifest restored)
+      throws BackupRefusedException {
     ResolutionState before = base.resolution();
     ResolutionState after = restored.resolution();
     boolean hadNothingNew =
@@ -150,7 +154,13 @@ return base;
             || !restored.changeLog().totals().equals(base.changeLog().totals()))) {
       throw new BackupRefusedException(
           "The backup has %d mentions in %d entities with the score %d, but restoring it has changed them, to %d in %d with %d. This is a fault in coref: keep the backup, and report it."
-              .formatted(before.mentions(), before.entities(), before.score(), after.mentions(), after.entities(), after.score()));
+              .formatted(
+                  before.mentions(),
+                  before.entities(),
+                  before.score(),
+                  after.mentions(),
+                  after.entities(),
+                  after.score()));
     }
   }
 

@@ -1,6 +1,5 @@
 package coref.distributor.backup;
 
-import coref.store.snapshot.EpochPointer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.inference.schema.ResolutionState;
@@ -25,6 +24,7 @@ import coref.store.backup.writing.BackupInventory;
 import coref.store.backup.writing.BackupWriter;
 import coref.store.export.SnapshotClaim;
 import coref.store.log.Cut;
+import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
@@ -164,7 +164,8 @@ final class BackupRun {
       throws IOException, DeposedException {
     EpochPointer pointer = storage.pointer();
     if (!pointer.progress().dataLoss().ifCurrentAt(pointer.latest()).irreplaceable().isEmpty()) {
-      throw new IOException("Nothing expires while the service has lost files, since a salvage may need the earlier backups.");
+      throw new IOException(
+          "Nothing expires while the service has lost files, since a salvage may need the earlier backups.");
     }
     boolean checks = target.isCheckRequested();
     BackupCatalog before = writer.currentCatalog(backup);

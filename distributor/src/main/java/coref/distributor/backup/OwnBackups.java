@@ -1,12 +1,13 @@
 package coref.distributor.backup;
 
-import coref.store.backup.DamagedFileException;
-import coref.store.backup.BackupCatalog;
+import static java.util.stream.Collectors.toSet;
+
 import coref.store.Orders;
 import coref.store.backup.AccessRestore;
 import coref.store.backup.Backup;
-import coref.store.backup.BackupRefusedException;
+import coref.store.backup.BackupCatalog;
 import coref.store.backup.BackupState;
+import coref.store.backup.DamagedFileException;
 import coref.store.backup.LogPiece;
 import coref.store.backup.PointName;
 import coref.store.backup.TargetState;
@@ -24,7 +25,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.stream.Collectors.toSet;
+
 /**
  * Reads all of a service's backups for a salvage. A file that is absent or damaged is passed over.
  * A target that could not be read is remembered, since it may have what is lost.

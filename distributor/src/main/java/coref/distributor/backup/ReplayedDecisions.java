@@ -13,6 +13,7 @@ import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+
 /**
  * Makes the decisions of a backup's log fit for a replay. One on entities that formed after the
  * base is given its mentions, from the backup's newest snapshot. What that no longer binds was
@@ -20,12 +21,14 @@ import java.util.List;
  *
  * @param epoch the one that is being restored
  */
-record ReplayedDecisions(TaskEnvironment environment, EpochWorkers.Factory workers, RestorePlan plan, long epoch) {
+record ReplayedDecisions(
+    TaskEnvironment environment, EpochWorkers.Factory workers, RestorePlan plan, long epoch) {
   /**
    * @param empty the service's snapshot
    * @param base what has been stored of the plan's base and log
    */
-  List<DecisionEvent> of(Manifest empty, DownloadStage.Downloads base, Manifest newest) throws IOException {
+  List<DecisionEvent> of(Manifest empty, DownloadStage.Downloads base, Manifest newest)
+      throws IOException {
     List<DecisionEvent> later = base.decisions().stream().filter(this::namesLaterEntities).toList();
     if (later.isEmpty()) {
       return List.copyOf(base.decisions());
@@ -37,7 +40,9 @@ record ReplayedDecisions(TaskEnvironment environment, EpochWorkers.Factory worke
               .formatted(Instant.ofEpochMilli(newest.publishedAt())));
     }
     BoundMentionLists bound = listsIn(newest, later, empty, base);
-    return base.decisions().stream().map(it -> namesLaterEntities(it) ? bound.addTo(it) : it).toList();
+    return base.decisions().stream()
+        .map(it -> namesLaterEntities(it) ? bound.addTo(it) : it)
+        .toList();
   }
 
   private boolean namesLaterEntities(DecisionEvent event) {
@@ -45,10 +50,14 @@ record ReplayedDecisions(TaskEnvironment environment, EpochWorkers.Factory worke
   }
 
   private BoundMentionLists listsIn(
-      Manifest newest, List<DecisionEvent> events, Manifest empty, DownloadStage.Downloads base) throws IOException {
+      Manifest newest, List<DecisionEvent> events, Manifest empty, DownloadStage.Downloads base)
+      throws IOException {
     List<List<Segment>> record = newest.segments().stream().map(Segment::recordOf).toList();
     List<Segment> missing =
-        record.stream().flatMap(List::stream).filter(it -> !base.copies().containsKey(it.blob())).toList();
+        record.stream()
+            .flatMap(List::stream)
+            .filter(it -> !base.copies().containsKey(it.blob()))
+            .toList();
     DownloadStage.Downloads all;
     try (EpochWorkers running = workers.begin(empty, newest.resolution().mentions())) {
       all = new DownloadStage(plan.address(), epoch, missing, List.of()).runOn(running);
@@ -56,7 +65,13 @@ record ReplayedDecisions(TaskEnvironment environment, EpochWorkers.Factory worke
     List<Long> borrowed = all.copies().values().stream().map(Segment::blob).toList();
     all.copies().putAll(base.copies());
     Manifest readable =
-        new Manifest(epoch - 1, 0, empty.cut(), newest.resolution(), all.substitutedIn(record), EpochReport.NONE)
+        new Manifest(
+                epoch - 1,
+                0,
+                empty.cut(),
+                newest.resolution(),
+                all.substitutedIn(record),
+                EpochReport.NONE)
             .with(newest.provenance());
     BoundMentionLists lists;
     try (EpochWorkers running = workers.begin(readable, 0)) {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+
 /**
  * Lists what a salvage has cost the decisions that waited in the log. It runs after the salvage's
  * epoch has read them, since the repair of the record sees only those that were stored.

@@ -1,5 +1,10 @@
 package coref.distributor.rebuild;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import coref.dataflow.Sharding;
 import coref.store.compaction.LostSegment;
 import coref.store.snapshot.DataLoss;
@@ -22,11 +27,6 @@ import java.util.TreeSet;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.collect.ContiguousSet;
-import com.google.common.collect.DiscreteDomain;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 
 /**
  * Finds what fills the holes of the record's lost segments. For each it goes back through the
@@ -74,7 +74,8 @@ final class OlderRecords {
       List<Segment> both = stack == null ? record : withOlder(stack, record, open);
       open.removeAll(damaged.complement());
       boolean addsRows =
-          stack == null || both.stream().anyMatch(it -> !stack.contains(it) && intact.get(it.blob()));
+          stack == null
+              || both.stream().anyMatch(it -> !stack.contains(it) && intact.get(it.blob()));
       if (addsRows) {
         stack = both;
       }
@@ -93,7 +94,9 @@ final class OlderRecords {
     this.published = published;
     this.check = check;
     this.oldestTaken = published.epoch();
-    loss.only(DataLoss.Kind.RECORD::equals).ledgers().forEach(it -> searches.put(it.id(), new Search(it)));
+    loss.only(DataLoss.Kind.RECORD::equals)
+        .ledgers()
+        .forEach(it -> searches.put(it.id(), new Search(it)));
     for (List<Segment> stack : published.segments()) {
       for (Segment segment : Segment.recordOf(stack)) {
         Search search = searches.get(segment.blob());
@@ -120,7 +123,8 @@ final class OlderRecords {
         older = retained(pointer, epoch);
         isRetained = older.isPresent();
       } catch (IOException e) {
-        // A manifest may have been lost with the segment. This fails if the pointer is out of reach.
+        // A manifest may have been lost with the segment. This fails if the pointer is out of
+        // reach.
         var unused = pointer.progress().attempts();
         LOG.warn("The salvage cannot read epoch {}: {}", epoch, e.toString());
       }
@@ -159,7 +163,10 @@ final class OlderRecords {
   Map<Long, LostSegment> found() {
     Map<Long, LostSegment> found = new TreeMap<>();
     searches.forEach(
-        (blob, it) -> found.put(blob, new LostSegment(it.ledger.downNodes(), it.stack == null ? List.of() : it.stack)));
+        (blob, it) ->
+            found.put(
+                blob,
+                new LostSegment(it.ledger.downNodes(), it.stack == null ? List.of() : it.stack)));
     return found;
   }
 
@@ -188,7 +195,10 @@ final class OlderRecords {
   private static List<Segment> recordOf(Manifest snapshot, RangeSet<Long> keys) {
     ContiguousSet<Long> span = ContiguousSet.create(keys.span(), DiscreteDomain.longs());
     Sharding sharding = snapshot.sharding();
-    return snapshot.segments().subList(sharding.shardOf(span.first()), sharding.shardOf(span.last()) + 1).stream()
+    return snapshot
+        .segments()
+        .subList(sharding.shardOf(span.first()), sharding.shardOf(span.last()) + 1)
+        .stream()
         .flatMap(stack -> Segment.recordOf(stack).stream())
         .filter(it -> keys.intersects(keysOf(it)))
         .toList();
@@ -198,12 +208,15 @@ final class OlderRecords {
    * Adds what only the older stack has for these keys. Each such piece goes as low as it can: just
    * above those that lay beneath it, so that it hides no newer row.
    */
-  private static List<Segment> withOlder(List<Segment> newer, List<Segment> older, RangeSet<Long> keys) {
+  private static List<Segment> withOlder(
+      List<Segment> newer, List<Segment> older, RangeSet<Long> keys) {
     List<Segment> both = new ArrayList<>(newer);
     Set<Long> beneath = new HashSet<>();
     for (Segment segment : older) {
       RangeSet<Long> missing = TreeRangeSet.create(keys.subRangeSet(keysOf(segment)));
-      newer.stream().filter(it -> it.blob() == segment.blob()).forEach(it -> missing.remove(keysOf(it)));
+      newer.stream()
+          .filter(it -> it.blob() == segment.blob())
+          .forEach(it -> missing.remove(keysOf(it)));
       for (int at = both.size(); at >= 0; at--) {
         if (at == 0 || beneath.contains(both.get(at - 1).blob())) {
           RangeSet<Long> above = at == 0 ? missing : missing.subRangeSet(keysOf(both.get(at - 1)));

@@ -1,8 +1,7 @@
 package coref.distributor.rebuild;
 
-import com.google.common.collect.Iterables;
+import static java.util.stream.Collectors.toSet;
 
-import coref.store.snapshot.ErasureState;
 import com.google.common.collect.Iterables;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
@@ -22,6 +21,7 @@ import coref.store.backup.ReplayedLog;
 import coref.store.compaction.LostSegment;
 import coref.store.log.Cut;
 import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
@@ -39,7 +39,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import static java.util.stream.Collectors.toSet;
+
 /** One attempt to write the record anew without its lost segments. A rebuild must follow. */
 final class RecordSalvager {
   private final TaskEnvironment environment;
@@ -50,7 +50,11 @@ final class RecordSalvager {
   /** The segments of older snapshots on which it counts. */
   private final List<Segment> retained = new ArrayList<>();
 
-  RecordSalvager(TaskEnvironment environment, EpochWorkers.Factory workers, InferenceSettings settings, BackupRepair fromBackups) {
+  RecordSalvager(
+      TaskEnvironment environment,
+      EpochWorkers.Factory workers,
+      InferenceSettings settings,
+      BackupRepair fromBackups) {
     this.environment = environment;
     this.workers = workers;
     this.settings = settings;
@@ -59,9 +63,11 @@ final class RecordSalvager {
 
   /**
    * @param cut of the log as it is now
-   * @param listParts takes the parts of the {@link coref.inference.schema.LossList}, and the repair's counts
+   * @param listParts takes the parts of the {@link coref.inference.schema.LossList}, and the
+   *     repair's counts
    */
-  Manifest run(Manifest published, DataLoss dataLoss, Orders orders, Cut cut, Counters listParts) throws IOException {
+  Manifest run(Manifest published, DataLoss dataLoss, Orders orders, Cut cut, Counters listParts)
+      throws IOException {
     Set<Long> lost = dataLoss.blobs();
     OwnBackups backups = fromBackups.backups();
     OlderRecords older = new OlderRecords(published, dataLoss, this::isIntact);
@@ -92,7 +98,8 @@ final class RecordSalvager {
               .toList());
     }
 
-    List<List<Segment>> rewritten = rewrite(published.withSegments(stacks), damaged, older, listParts);
+    List<List<Segment>> rewritten =
+        rewrite(published.withSegments(stacks), damaged, older, listParts);
     List<List<Segment>> whole =
         IntStream.range(0, stacks.size())
             .mapToObj(
@@ -107,7 +114,7 @@ final class RecordSalvager {
         new RebuildPassExecutor(environment, workers, settings, published.withSegments(whole));
     RecordRepair repair = new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()));
     admit(savedMentions, published.sharding(), repair.damaged(), passes);
-Set<String> requested = new TreeSet<>(orders.requestedErasures());
+    Set<String> requested = new TreeSet<>(orders.requestedErasures());
     requested.removeAll(orders.erasures());
     ErasureRepair erasures =
         new ErasureRepair(
@@ -123,10 +130,14 @@ Set<String> requested = new TreeSet<>(orders.requestedErasures());
               return repair.run(pipeline, erasures, decisions, asked);
             }));
     ErasureState state =
-        published.erasures().afterSalvage(listParts.get(ErasureRepair.REVIVED), older.oldestEpoch(), System.currentTimeMillis());
+        published
+            .erasures()
+            .afterSalvage(
+                listParts.get(ErasureRepair.REVIVED),
+                older.oldestEpoch(),
+                System.currentTimeMillis());
     return passes.result(published.resolution(), published.provenance().with(state));
   }
-
 
   /** A backup's copy is preferred, since an older snapshot may expire meanwhile. */
   private boolean isIntact(Segment segment) throws IOException {
@@ -146,10 +157,16 @@ Set<String> requested = new TreeSet<>(orders.requestedErasures());
 
   /** For each shard, the segments that replace its record, or none if that is not damaged. */
   private List<List<Segment>> rewrite(
-      Manifest readable, Map<Integer, List<Segment>> damaged, OlderRecords older, Counters listParts) throws IOException {
+      Manifest readable,
+      Map<Integer, List<Segment>> damaged,
+      OlderRecords older,
+      Counters listParts)
+      throws IOException {
     Map<Long, LostSegment> lost = older.found();
     for (var one : lost.entrySet()) {
-      one.setValue(new LostSegment(one.getValue().goneNodes(), fromBackups.withCopies(one.getValue().before())));
+      one.setValue(
+          new LostSegment(
+              one.getValue().goneNodes(), fromBackups.withCopies(one.getValue().before())));
     }
     Counters notes;
     try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
@@ -163,7 +180,8 @@ Set<String> requested = new TreeSet<>(orders.requestedErasures());
   }
 
   /** Stores the damaged shards' mentions among these. A pass takes a stream for each shard. */
-  private void admit(Cut mentions, Sharding sharding, Set<Integer> damaged, RebuildPassExecutor passes) {
+  private void admit(
+      Cut mentions, Sharding sharding, Set<Integer> damaged, RebuildPassExecutor passes) {
     for (List<Long> streams : Iterables.partition(mentions.streams().keySet(), sharding.shards())) {
       MentionInput input = new SavedMentions(List.copyOf(streams), mentions, sharding, damaged);
       passes.run(pipeline -> new BodyImporter(pipeline, settings).mentions(input));
@@ -171,19 +189,22 @@ Set<String> requested = new TreeSet<>(orders.requestedErasures());
   }
 
   /** Erasures and decisions are left out, since the {@link Orders} have them. */
-  private record SavedMentions(List<Long> streams, Cut ends, Sharding sharding, Set<Integer> shards) implements MentionInput {
+  private record SavedMentions(List<Long> streams, Cut ends, Sharding sharding, Set<Integer> shards)
+      implements MentionInput {
     @Override
     public void read(int part, int parts, Consumer<Mention> consumer) {
       Consumer<Mention> ifWanted =
           mention -> {
-            if (!mention.isTombstone() && shards.contains(sharding.shardOf(MentionInput.keyOf(mention)))) {
+            if (!mention.isTombstone()
+                && shards.contains(sharding.shardOf(MentionInput.keyOf(mention)))) {
               consumer.accept(mention);
             }
           };
       try {
         for (int at = part; at < streams.size(); at += parts) {
           long stream = streams.get(at);
-          ReplayedLog.read(stream, 0, ends.of(stream).entries(), entry -> entry.forEach(ifWanted, event -> {}));
+          ReplayedLog.read(
+              stream, 0, ends.of(stream).entries(), entry -> entry.forEach(ifWanted, event -> {}));
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -1,14 +1,15 @@
 package coref.distributor.rebuild;
 
+import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
-import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.tuning.Tuning;
 import coref.store.Storage;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.BlobModelStore;
 import java.io.IOException;
+
 /** Carries a tuning over a restore or an upgrade. */
 final class RestoredTuning {
   private RestoredTuning() {}
@@ -22,13 +23,16 @@ final class RestoredTuning {
     if (resolution.model() == null) {
       return base;
     }
-    Tuning inForce = Model.tuningOf(BlobModelStore.bytesOf(storage.blobs(), resolution.model().address()));
-    Manifest wanting = base.provenance().tuning() == null ? base.with(base.provenance().wanting(inForce)) : base;
+    Tuning inForce =
+        Model.tuningOf(BlobModelStore.bytesOf(storage.blobs(), resolution.model().address()));
+    Manifest wanting =
+        base.provenance().tuning() == null ? base.with(base.provenance().wanting(inForce)) : base;
     boolean isFittedAnew = base.provenance().format().model() != Model.format();
     return isFittedAnew
             || resolution.refit() != null
             || storage.pointer().requests().tuningFor(wanting).orElseThrow().equals(inForce)
         ? wanting
-        : wanting.with(resolution.with(resolution.model(), new RefitProgress(RefitPhase.OWED, null, null, 0)));
+        : wanting.with(
+            resolution.with(resolution.model(), new RefitProgress(RefitPhase.OWED, null, null, 0)));
   }
 }

@@ -1,8 +1,5 @@
 package coref.distributor.rebuild;
 
-import coref.store.backup.ReplayedLog;
-import coref.store.log.Cut;
-import coref.store.export.ConfirmedOrders;
 import coref.dataflow.Counters;
 import coref.dataflow.FusingWorkers;
 import coref.dataflow.codec.ByteReader;
@@ -20,9 +17,12 @@ import coref.inference.stages.refit.CorpusSize;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
 import coref.model.tuning.Tuning;
+import coref.store.backup.ReplayedLog;
+import coref.store.export.ConfirmedOrders;
 import coref.store.export.ExportFile;
 import coref.store.export.LastFit;
 import coref.store.export.SnapshotClaim;
+import coref.store.log.Cut;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.restore.RestoredAccess;
@@ -69,7 +69,7 @@ final class Restorer {
   private final RebuildPassExecutor passes;
   private long lastTicket;
   private long erased;
-private Tuning tuning = Tuning.NONE;
+  private Tuning tuning = Tuning.NONE;
 
   Restorer(
       TaskEnvironment environment,
@@ -139,14 +139,15 @@ private Tuning tuning = Tuning.NONE;
     Provenance.RestoreInfo restore =
         new Provenance.RestoreInfo(export, empty.epoch(), epoch, lastTicket, revision)
             .after(new RestoredAccess(environment.storage()).storedEarlier(submissions))
-     .replaying(new Provenance.Replay(Cut.EMPTY, new Cut(new TreeMap<>(ReplayedLog.store(orders.entries(), environment, epoch))), /* isExact= */ false));
+            .replaying(
+                new Provenance.Replay(
+                    Cut.EMPTY,
+                    new Cut(new TreeMap<>(ReplayedLog.store(orders.entries(), environment, epoch))),
+                    /* isExact= */ false));
     // The export's model may have been fitted to mentions that were erased since.
     ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, System.currentTimeMillis());
     return passes.result(
-        restored,
-        new Provenance(FormatVersions.CURRENT, restore)
-            .with(erasures)
-            .wanting(tuning));
+        restored, new Provenance(FormatVersions.CURRENT, restore).with(erasures).wanting(tuning));
   }
 
   /** Of a slice that came twice, those of both hold. */
@@ -182,8 +183,10 @@ private Tuning tuning = Tuning.NONE;
     Optional<StagedChunk> chunk = chunks(StagedChunk.MODEL).stream().findFirst();
     byte[] bytes = chunk.isEmpty() ? new byte[0] : chunk.get().read(environment.storage().blobs());
     try {
-      if (Model.formatOf(bytes) <= Model.format()) { tuning = Model.tuningOf(bytes); }
-return Model.formatOf(bytes) == Model.format() ? Model.fromBytes(bytes) : null;
+      if (Model.formatOf(bytes) <= Model.format()) {
+        tuning = Model.tuningOf(bytes);
+      }
+      return Model.formatOf(bytes) == Model.format() ? Model.fromBytes(bytes) : null;
     } catch (BadInputException e) {
       throw new InconsistentExportException(e.getMessage());
     }

@@ -1,11 +1,9 @@
 package coref.distributor.rebuild;
 
-import coref.distributor.backup.BackedUpLog;
-import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import coref.dataflow.Counters;
-import coref.dataflow.Sharding;
+import coref.distributor.backup.BackedUpLog;
 import coref.distributor.backup.BackupRepair;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.LossList;
@@ -13,31 +11,21 @@ import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.decisions.DecisionEvent;
-import coref.inference.stages.decisions.DecisionStore;
-import coref.inference.stages.rebuild.ErasureRepair;
 import coref.inference.stages.rebuild.RecordRepair;
 import coref.model.mentions.Mention;
-import coref.query.index.QueryIndex;
 import coref.store.Orders;
-import coref.store.compaction.LostSegment;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.DataLoss.Kind;
-import coref.store.snapshot.EpochPointer;
-import coref.store.snapshot.ErasureState;
-import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
-import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
-import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -47,11 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,8 +47,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
-
-  
 
   private final TaskEnvironment environment;
   private final EpochWorkers.Factory workers;
@@ -87,13 +70,15 @@ public final class Salvager {
   }
 
   /**
-   * The base of the next epoch, after a loss to which nobody has agreed. It fails rather than give anything
-   * up.
+   * The base of the next epoch, after a loss to which nobody has agreed. It fails rather than give
+   * anything up.
    */
   public Manifest repair(Manifest published, DataLoss dataLoss) throws IOException {
     BackupRepair fromBackups = new BackupRepair(environment, workers, published, dataLoss);
     if (!fromBackups.remainder().irreplaceable().isEmpty()) {
-      throw new IOException("The backups no longer give all that is lost"); } return withBackedUpLog(withoutLosses(fromBackups, new HashSet<>()), fromBackups.log());
+      throw new IOException("The backups no longer give all that is lost");
+    }
+    return withBackedUpLog(withoutLosses(fromBackups, new HashSet<>()), fromBackups.log());
   }
 
   /** Builds the next epoch. It has to cut the log again, since survivors were appended anew. */
@@ -102,29 +87,38 @@ public final class Salvager {
   }
 
   /** Returns the next epoch, with the list of what it has given up. */
-  public Manifest salvage(Manifest published, DataLoss dataLoss, NextEpoch epoch) throws IOException, InterruptedException {
+  public Manifest salvage(Manifest published, DataLoss dataLoss, NextEpoch epoch)
+      throws IOException, InterruptedException {
     // An upload that waits would be dropped once the log's survivors are published.
     Optional<SnapshotRebuilder.RebuildJob> restore =
         published.isEmpty() ? rebuilder.jobFor(published, true) : Optional.empty();
     Manifest base = restore.isEmpty() ? published : restore.get().run();
     BackupRepair fromBackups = new BackupRepair(environment, workers, base, dataLoss);
     Set<DecisionEvent> waiting = new HashSet<>();
-    Manifest next = epoch.buildOn(withBackedUpLog(withoutLosses(fromBackups, waiting), fromBackups.log()));
+    Manifest next =
+        epoch.buildOn(withBackedUpLog(withoutLosses(fromBackups, waiting), fromBackups.log()));
     return waiting.isEmpty() ? next : withWaitingListed(next, waiting);
   }
 
   private Manifest withWaitingListed(Manifest next, Set<DecisionEvent> waiting) throws IOException {
     Provenance.SalvageInfo salvage = next.provenance().salvage();
-    Set<String> ids = waiting.stream().filter(it -> !it.revokes()).map(it -> it.decision().id()).collect(toSet());
+    Set<String> ids =
+        waiting.stream().filter(it -> !it.revokes()).map(it -> it.decision().id()).collect(toSet());
     Counters list = new Counters();
     list.addPayload(environment.storage().blobs().read(salvage.listBlob()));
     try (EpochWorkers running = workers.begin(next, 0)) {
       list.add(running.run(new ListWaitingDecisionsStage(ids, salvage.mentions() > 0)));
     }
-    return next.with(next.provenance().after(
-        new Provenance.SalvageInfo(
-            salvage.epoch(), store(list.payloads(), salvage.epoch()), salvage.unpublishedMentions(), salvage.mentions(),
-            salvage.decisions() + list.get(ListWaitingDecisionsStage.ENDED), salvage.salt())));
+    return next.with(
+        next.provenance()
+            .after(
+                new Provenance.SalvageInfo(
+                    salvage.epoch(),
+                    store(list.payloads(), salvage.epoch()),
+                    salvage.unpublishedMentions(),
+                    salvage.mentions(),
+                    salvage.decisions() + list.get(ListWaitingDecisionsStage.ENDED),
+                    salvage.salt())));
   }
 
   /** Appends anew what waits in the lost streams that the backups have whole, and skips those. */
@@ -135,8 +129,11 @@ public final class Salvager {
     return base.covering(log.completeStreams());
   }
 
-  /** If it gives anything up, it adds the decision events that the log still has to {@code waiting}. */
-private Manifest withoutLosses(BackupRepair fromBackups, Set<DecisionEvent> waiting) throws IOException {
+  /**
+   * If it gives anything up, it adds the decision events that the log still has to {@code waiting}.
+   */
+  private Manifest withoutLosses(BackupRepair fromBackups, Set<DecisionEvent> waiting)
+      throws IOException {
     DataLoss dataLoss = fromBackups.remainder();
     if (!dataLoss.irreplaceable().isEmpty()) {
       fromBackups.backups().requireAllRead();
@@ -156,7 +153,7 @@ private Manifest withoutLosses(BackupRepair fromBackups, Set<DecisionEvent> wait
     Orders orders = Orders.read(environment.storage().access(), published.provenance());
     if (!orders.gaps().isEmpty()) {
       fromBackups.backups().addOrdersTo(orders);
-fromBackups.backups().requireAllRead();
+      fromBackups.backups().requireAllRead();
     }
     // After the orders, each of which is therefore in this cut or in the snapshot.
     Cut cut = environment.storage().log().cut(published.cut());
@@ -169,7 +166,8 @@ fromBackups.backups().requireAllRead();
               TableFamily.DIRECTORY::equals,
               () ->
                   rebuilder.rebuild(
-                      new RecordSalvager(environment, workers, settings, fromBackups).run(published, dataLoss, orders, cut, parts),
+                      new RecordSalvager(environment, workers, settings, fromBackups)
+                          .run(published, dataLoss, orders, cut, parts),
                       lostBlobs::contains));
     } else if (!lostBlobs.isEmpty() || base.needsUpgrade()) {
       base = rebuilder.rebuildMakingRoom(base, lostBlobs::contains);
@@ -188,7 +186,13 @@ fromBackups.backups().requireAllRead();
     long unpublished = 0;
     for (DataLoss.LostLedger ledger : dataLoss.irreplaceable()) {
       if (ledger.kind() == Kind.LOG) {
-        long gone = appendSurvivors(fromBackups.log(), ledger.id(), published.cut(), cut.of(ledger.id()), ledger.downNodes());
+        long gone =
+            appendSurvivors(
+                fromBackups.log(),
+                ledger.id(),
+                published.cut(),
+                cut.of(ledger.id()),
+                ledger.downNodes());
         taken.put(ledger.id(), cut.of(ledger.id()));
         unpublished += gone;
         ledgers.add("log", ledger.id(), gone);
@@ -224,8 +228,13 @@ fromBackups.backups().requireAllRead();
     return base.covering(taken).with(resolution).with(base.provenance().after(salvage));
   }
 
-  /** Leaves out the decision events that the next epoch reads anyway, with their notes, and returns them. */
-private static Set<DecisionEvent> dropWaiting(Orders orders, BackedUpLog log, Cut published, Cut cut, DataLoss dataLoss) throws IOException {
+  /**
+   * Leaves out the decision events that the next epoch reads anyway, with their notes, and returns
+   * them.
+   */
+  private static Set<DecisionEvent> dropWaiting(
+      Orders orders, BackedUpLog log, Cut published, Cut cut, DataLoss dataLoss)
+      throws IOException {
     Set<DecisionEvent> waiting = new HashSet<>();
     for (long stream : orders.decisions().isEmpty() ? Set.<Long>of() : cut.streams().keySet()) {
       long first = published.of(stream).entries();
@@ -241,8 +250,8 @@ private static Set<DecisionEvent> dropWaiting(Orders orders, BackedUpLog log, Cu
     }
     orders.decisions().removeIf(waiting::contains);
     waiting.forEach(event -> orders.requestedDecisions().remove(event.decision().id()));
-return waiting;
-}
+    return waiting;
+  }
 
   /** Which of them were in the lost entries is not known, and a repeat changes nothing. */
   private void appendAgain(Orders orders) throws IOException {
@@ -255,16 +264,21 @@ return waiting;
   }
 
   /** Returns how many of the stream's waiting mentions did not survive. */
-  private long appendSurvivors(BackedUpLog log, long stream, Cut published, Cut.StreamPosition to, List<String> goneNodes)
+  private long appendSurvivors(
+      BackedUpLog log, long stream, Cut published, Cut.StreamPosition to, List<String> goneNodes)
       throws IOException {
     Cut.StreamPosition from = published.of(stream);
     long[] gone = {to.mentions() - from.mentions()};
     try (IngestLog.Appender appender = environment.storage().log().appender()) {
-      log.readSurvivors(stream, from.entries(), to.entries(), goneNodes,
-              batch -> {
-                appender.append(batch).join();
-                gone[0] -= batch.mentions();
-              });
+      log.readSurvivors(
+          stream,
+          from.entries(),
+          to.entries(),
+          goneNodes,
+          batch -> {
+            appender.append(batch).join();
+            gone[0] -= batch.mentions();
+          });
     }
     return gone[0];
   }

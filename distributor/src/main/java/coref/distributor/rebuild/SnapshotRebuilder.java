@@ -143,10 +143,12 @@ public final class SnapshotRebuilder {
 
   private Manifest restore(Manifest empty, RestoreStaging.StagingState staged) throws IOException {
     try {
-      Manifest restored = RestoredTuning.appliedTo(
-          staged.slices().get(0).namesBackup()
-              ? new BackupRestorer(environment, workers, staging).run(empty, staged)
-              : new Restorer(environment, workers, settings, empty, staged).run(), environment.storage());
+      Manifest restored =
+          RestoredTuning.appliedTo(
+              staged.slices().get(0).namesBackup()
+                  ? new BackupRestorer(environment, workers, staging).run(empty, staged)
+                  : new Restorer(environment, workers, settings, empty, staged).run(),
+              environment.storage());
       return restored.needsUpgrade() ? upgrade(restored) : restored;
     } catch (BackupRefusedException e) {
       throw refused(e);

@@ -1,5 +1,7 @@
 package coref.distributor.rebuild;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coref.inference.schema.ResolutionState;
 import coref.store.compaction.LostSegment;
 import coref.store.log.Cut;
@@ -21,7 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 final class OlderRecordsTest {
   private static final long LOST = 7;
   private static final long NOW = 30;
@@ -37,7 +39,8 @@ final class OlderRecordsTest {
   }
 
   private static Manifest snapshot(long epoch, Segment... stack) {
-    return new Manifest(epoch, 0, Cut.EMPTY, ResolutionState.EMPTY, List.of(List.of(stack)), EpochReport.NONE);
+    return new Manifest(
+        epoch, 0, Cut.EMPTY, ResolutionState.EMPTY, List.of(List.of(stack)), EpochReport.NONE);
   }
 
   private static <T> T proxy(Class<T> type, InvocationHandler handler) {
@@ -55,9 +58,13 @@ final class OlderRecordsTest {
           }
           return Optional.ofNullable(retained.get((Long) arguments[0]));
         };
-    DataLoss loss = new DataLoss(NOW, List.of(new DataLoss.LostLedger(LOST, DataLoss.Kind.RECORD, 0, null, List.of())));
-    OlderRecords older = new OlderRecords(snapshot(NOW, file(LOST)), loss, it -> !lostBlobs.contains(it.blob()));
-    older.search(proxy(EpochPointer.class, pointer), saved.keySet(), epoch -> Optional.of(saved.get(epoch)));
+    DataLoss loss =
+        new DataLoss(
+            NOW, List.of(new DataLoss.LostLedger(LOST, DataLoss.Kind.RECORD, 0, null, List.of())));
+    OlderRecords older =
+        new OlderRecords(snapshot(NOW, file(LOST)), loss, it -> !lostBlobs.contains(it.blob()));
+    older.search(
+        proxy(EpochPointer.class, pointer), saved.keySet(), epoch -> Optional.of(saved.get(epoch)));
     return older;
   }
 
@@ -102,7 +109,9 @@ final class OlderRecordsTest {
     saved.put(10L, snapshot(10, file(1), file(2)));
     lostBlobs.add(3L);
 
-    assertThat(before()).containsExactly(file(1).forKeys(0, HALF - 1), file(2).forKeys(0, HALF - 1), first, merged, second);
+    assertThat(before())
+        .containsExactly(
+            file(1).forKeys(0, HALF - 1), file(2).forKeys(0, HALF - 1), first, merged, second);
   }
 
   @Test

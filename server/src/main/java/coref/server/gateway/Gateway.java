@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import coref.server.gateway.backup.OrdersEndpoint;
 import static coref.server.gateway.http.Right.ADMIN;
 import static coref.server.gateway.http.Right.ANY;
 import static coref.server.gateway.http.Right.DECIDE;
@@ -25,6 +24,7 @@ import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.backend.HealthMetrics;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.backup.BackupEndpoints;
+import coref.server.gateway.backup.OrdersEndpoint;
 import coref.server.gateway.base.BaseEndpoints;
 import coref.server.gateway.changes.ChangeFeedEndpoint;
 import coref.server.gateway.changes.MentionChangesEndpoint;
@@ -201,15 +201,12 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/backups", ADMIN, backups::list),
             Route.post("/v1/backups", ADMIN, backups::request).alsoNeedingRead(),
             Route.delete("/v1/backups", ADMIN, backups::forget),
-            Route.post(
-                "/v1/backups/restore",
-                ADMIN,
-                restores::submitBackup),
+            Route.post("/v1/backups/restore", ADMIN, restores::submitBackup),
             Route.get("/v1/salvage", ANY, salvage::status),
             Route.post("/v1/salvage", ADMIN, salvage::salvage),
             Route.post("/v1/salvage/orders", ADMIN, salvage::addOrders),
             Route.get("/v1/orders", ADMIN, new OrdersEndpoint(deployment, epochs, blocking)::list),
-Route.get("/v1/salvage/list", ADMIN, salvage::list),
+            Route.get("/v1/salvage/list", ADMIN, salvage::list),
             Route.get("/v1/me", ANY, userEndpoints::me),
             Route.get("/v1/restrictions", ANY, userEndpoints::restrictions),
             Route.post("/v1/tickets/decisions", DECIDE, decisions::drawTicket),

@@ -1,16 +1,5 @@
 package coref.server.gateway;
 
-import coref.store.FolderIdentity;
-import java.util.Set;
-import coref.distributor.backup.BackupScheduler;
-import coref.distributor.backup.BackupSource;
-import coref.distributor.disk.GarbageCollector;
-import coref.model.mentions.Mention;
-import coref.model.mentions.MentionJson;
-import coref.server.shards.BackupUploader;
-import coref.store.backup.BackupState;
-import coref.store.log.LogEntry;
-import coref.store.lsm.SegmentCache;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,9 +7,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import coref.client.CorefClient;
 import coref.client.backup.BackupClient;
 import coref.client.backup.RestoreClient;
+import coref.distributor.backup.BackupScheduler;
+import coref.distributor.backup.BackupSource;
+import coref.distributor.disk.GarbageCollector;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
+import coref.server.shards.BackupUploader;
+import coref.store.FolderIdentity;
+import coref.store.backup.BackupState;
 import coref.store.local.LocalStorage;
+import coref.store.log.LogEntry;
+import coref.store.lsm.SegmentCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -111,7 +111,8 @@ final class BackupFixture implements AutoCloseable {
         BackupUploader uploader = new BackupUploader(segments, storage.log());
         BackupScheduler withoutEpochs =
             new BackupScheduler(
-                storage, new BackupSource(
+                storage,
+                new BackupSource(
                     folder.toRealPath().toString(),
                     () -> Set.of(FolderIdentity.of(folder, folder.resolve("epochs"))),
                     "",

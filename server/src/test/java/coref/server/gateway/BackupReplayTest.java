@@ -1,5 +1,7 @@
 package coref.server.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coref.client.backup.RestoreClient;
 import coref.store.export.ExportFile;
 import coref.store.restore.EpochGap;
@@ -13,7 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A restore gives what the service had, also of what is in no snapshot of the backup. */
 @Timeout(600)
 @Tag("slow")
@@ -37,14 +39,18 @@ class BackupReplayTest {
   }
 
   private String decide(String fields) throws Exception {
-    String body = "{%s,\"epoch\":%s,\"note\":\"asked them\"}".formatted(fields, old.client.latest().path("epoch"));
+    String body =
+        "{%s,\"epoch\":%s,\"note\":\"asked them\"}"
+            .formatted(fields, old.client.latest().path("epoch"));
     String id = old.client.post("/v1/decisions", body).path("id").asText();
     old.settle();
     return id;
   }
 
   private String merge(String one, String other) throws Exception {
-    return decide("\"kind\":\"same\",\"entities\":[\"%s\",\"%s\"]".formatted(old.entityOf(one), old.entityOf(other)));
+    return decide(
+        "\"kind\":\"same\",\"entities\":[\"%s\",\"%s\"]"
+            .formatted(old.entityOf(one), old.entityOf(other)));
   }
 
   private static String state(BackupFixture service, String decision) throws Exception {
@@ -65,7 +71,9 @@ class BackupReplayTest {
     old.decideSame("m2", "m103");
     old.decideSame("m2", "m104");
     old.settle();
-    decide("\"kind\":\"different\",\"entity\":\"%s\",\"apart\":[\"m104\"]".formatted(old.entityOf("m2")));
+    decide(
+        "\"kind\":\"different\",\"entity\":\"%s\",\"apart\":[\"m104\"]"
+            .formatted(old.entityOf("m2")));
     String time = old.settle();
     ExportContents then = old.export();
     merge("m3", "m105");
@@ -99,12 +107,16 @@ class BackupReplayTest {
     fresh.restore(target, time);
 
     assertThat(state(fresh, thinned)).contains("held").doesNotContain("asked them");
-    assertThat(state(fresh, revoked)).contains("\"status\":\"revoked\"").doesNotContain("asked them");
-    assertThat(fresh.export().lines(ExportFile.BINDINGS)).isEqualTo(old.export().lines(ExportFile.BINDINGS));
+    assertThat(state(fresh, revoked))
+        .contains("\"status\":\"revoked\"")
+        .doesNotContain("asked them");
+    assertThat(fresh.export().lines(ExportFile.BINDINGS))
+        .isEqualTo(old.export().lines(ExportFile.BINDINGS));
   }
 
   private static void awaitStrictness(BackupFixture service, int strictness) throws Exception {
-    GatewayFixture.await(() -> service.client.get("/v1/tuning").at("/in_force/strictness").asInt() == strictness);
+    GatewayFixture.await(
+        () -> service.client.get("/v1/tuning").at("/in_force/strictness").asInt() == strictness);
   }
 
   @Test
@@ -132,7 +144,8 @@ class BackupReplayTest {
     fresh.restore(target, time);
     fresh.settle();
 
-    assertThat(fresh.client.get("/v1/tuning").findValuesAsText("strictness")).containsExactly("3.0", "3.0");
+    assertThat(fresh.client.get("/v1/tuning").findValuesAsText("strictness"))
+        .containsExactly("3.0", "3.0");
   }
 
   @Test
@@ -142,11 +155,17 @@ class BackupReplayTest {
     old.close();
     List<String> said = new ArrayList<>();
 
-    long first = new RestoreClient(fresh.client, said::add).restoreBackup(target.toString(), null, 0).path("epoch").asLong();
+    long first =
+        new RestoreClient(fresh.client, said::add)
+            .restoreBackup(target.toString(), null, 0)
+            .path("epoch")
+            .asLong();
 
-    assertThat(said).anyMatch(line -> line.contains("decisions up to " + takenAt + ", and the erasures"));
+    assertThat(said)
+        .anyMatch(line -> line.contains("decisions up to " + takenAt + ", and the erasures"));
     try (BackupFixture second = new BackupFixture(folder.resolve("second"), 2)) {
-      assertThat(second.restore(target, null).path("epoch").asLong()).isGreaterThan(first + EpochGap.MARGIN);
+      assertThat(second.restore(target, null).path("epoch").asLong())
+          .isGreaterThan(first + EpochGap.MARGIN);
     }
   }
 }

@@ -1,26 +1,14 @@
 package coref.server.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.client.backup.RestoreClient;
-import coref.distributor.backup.BackupScheduler;
-import coref.distributor.backup.BackupSource;
-import coref.distributor.disk.GarbageCollector;
-import coref.model.mentions.Mention;
-import coref.model.mentions.MentionJson;
-import coref.server.shards.BackupUploader;
 import coref.store.DurableFiles;
-import coref.store.FolderIdentity;
 import coref.store.backup.Backup;
-import coref.store.backup.BackupState;
 import coref.store.export.ExportFile;
-import coref.store.local.LocalStorage;
-import coref.store.log.LogEntry;
-import coref.store.lsm.SegmentCache;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoredAccess;
 import coref.store.snapshot.FormatVersions;
@@ -29,10 +17,8 @@ import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -104,9 +90,10 @@ class BackupRestoreTest {
                 .valueStream()
                 .filter(it -> ((ObjectNode) it).remove("imported") != null))
         .isEqualTo(trail);
-    assertThatThrownBy(() -> fresh.clientWith(token).get("/v1/me")).hasMessageContaining("suspended");
-fresh.confirmTokens();
-assertThat(fresh.clientWith(token).get("/v1/search?name=Person").path("entities")).isNotEmpty();
+    assertThatThrownBy(() -> fresh.clientWith(token).get("/v1/me"))
+        .hasMessageContaining("suspended");
+    fresh.confirmTokens();
+    assertThat(fresh.clientWith(token).get("/v1/search?name=Person").path("entities")).isNotEmpty();
 
     String sinceBackup = "/v1/changes?from=" + snapshot.path("published_at").asText();
     assertThat(fresh.client.get(sinceBackup).path("from")).isEqualTo(snapshot.path("epoch"));
@@ -158,7 +145,7 @@ assertThat(fresh.clientWith(token).get("/v1/search?name=Person").path("entities"
     assertThat(fresh.client.get("/v1/decisions/" + standing).toString())
         .contains("held", "seen together");
     assertThat(fresh.export().lines(ExportFile.DECISIONS)).noneMatch(line -> line.contains(later));
-fresh.confirmTokens();
+    fresh.confirmTokens();
     assertThat(
             fresh.clientWith(kept.path("token").asText()).get("/v1/me").path("rights").toString())
         .isEqualTo("[\"read\"]");
@@ -184,7 +171,7 @@ fresh.confirmTokens();
     fresh.restore(target, null);
 
     fresh.confirmTokens();
-assertThat(fresh.client.isErased("m5")).isTrue();
+    assertThat(fresh.client.isErased("m5")).isTrue();
     assertThatThrownBy(() -> fresh.clientWith(token.path("token").asText()).get("/v1/me"))
         .hasMessageContaining("was revoked");
   }

@@ -1,13 +1,11 @@
 package coref.server.gateway;
 
-import java.util.Collections;
-import com.fasterxml.jackson.databind.JsonNode;
-import coref.dataflow.Sharding;
-import coref.inference.schema.ShardLookup;
-import coref.distributor.backup.OwnBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.distributor.backup.BackupRepair;
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.dataflow.Sharding;
+import coref.distributor.backup.OwnBackups;
+import coref.inference.schema.ShardLookup;
 import coref.store.DurableFiles;
 import coref.store.Orders;
 import coref.store.export.ExportFile;
@@ -18,6 +16,7 @@ import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -56,14 +55,19 @@ class BackupSalvageTest {
   }
 
   private static List<String> inLostShard(int first, int end) {
-    return IntStream.range(first, end).mapToObj(i -> "m" + i).filter(id -> new Sharding(2).shardOf(ShardLookup.keyOf(id)) == 1).toList();
+    return IntStream.range(first, end)
+        .mapToObj(i -> "m" + i)
+        .filter(id -> new Sharding(2).shardOf(ShardLookup.keyOf(id)) == 1)
+        .toList();
   }
 
   /** Returns what it has given up. */
   private JsonNode salvage(long after) throws Exception {
-    GatewayFixture.await(() -> service.client.get("/v1/status").at("/epochs/cause").asText().equals("LostLedgers"));
+    GatewayFixture.await(
+        () -> service.client.get("/v1/status").at("/epochs/cause").asText().equals("LostLedgers"));
     service.client.request("/v1/salvage");
-    GatewayFixture.await(() -> service.client.get("/v1/salvage").at("/lost/last_salvage/epoch").asLong() > after);
+    GatewayFixture.await(
+        () -> service.client.get("/v1/salvage").at("/lost/last_salvage/epoch").asLong() > after);
     return service.client.get("/v1/salvage").at("/lost/last_salvage");
   }
 
@@ -97,13 +101,15 @@ class BackupSalvageTest {
   }
 
   @Test
-  void aBackupFromBeforeAPurgeGivesMentionsAndIdsAndItsErasedBytesArePurgedAgain() throws Exception {
+  void aBackupFromBeforeAPurgeGivesMentionsAndIdsAndItsErasedBytesArePurgedAgain()
+      throws Exception {
     Files.move(folder.resolve("backup"), folder.resolve("unmounted"));
     String erased = inLostShard(0, 100).get(0);
     service.client.erase(erased);
     service.settle();
     service.client.request("/v1/purge");
-    GatewayFixture.await(() -> service.client.get("/v1/status").path("erasures_pending").asLong() == 0);
+    GatewayFixture.await(
+        () -> service.client.get("/v1/status").path("erasures_pending").asLong() == 0);
     service.settle();
     Set<String> before = service.export().lines(ExportFile.ASSIGNMENTS);
     long epoch = loseShard();
@@ -111,8 +117,12 @@ class BackupSalvageTest {
 
     assertThat(salvage(epoch).path("mentions").asLong()).isZero();
 
-    GatewayFixture.await(() -> manifest(service.client.latest().path("epoch").asLong()).erasures().rewrittenEpoch() > epoch + 1);
-    GatewayFixture.await(() -> service.client.get("/v1/status").path("erasures_pending").asLong() == 0);
+    GatewayFixture.await(
+        () ->
+            manifest(service.client.latest().path("epoch").asLong()).erasures().rewrittenEpoch()
+                > epoch + 1);
+    GatewayFixture.await(
+        () -> service.client.get("/v1/status").path("erasures_pending").asLong() == 0);
     assertThat(service.export().lines(ExportFile.ASSIGNMENTS)).isEqualTo(before);
     assertThat(service.client.isErased(erased)).isTrue();
   }
@@ -156,7 +166,8 @@ class BackupSalvageTest {
     try (LocalStorage storage = LocalStorage.open(service.folder, 2)) {
       Orders orders = Orders.read(from -> List.of(), Provenance.NEW);
 
-      new OwnBackups(storage.pointer().requests(), storage.newest().provenance()).addOrdersTo(orders);
+      new OwnBackups(storage.pointer().requests(), storage.newest().provenance())
+          .addOrdersTo(orders);
 
       assertThat(orders.erasures()).containsExactly("m1");
     }

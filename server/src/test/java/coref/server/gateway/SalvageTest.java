@@ -1,7 +1,5 @@
 package coref.server.gateway;
 
-import com.google.common.collect.Maps;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
@@ -12,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import coref.client.IngestClient;
 import coref.client.backup.BackupOrdersClient;
 import coref.client.backup.RestoreClient;
@@ -51,6 +50,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,7 +79,7 @@ class SalvageTest {
   private Manifest first;
   private Manifest newest;
   private Map<String, String> atFirst;
-private Map<String, String> before;
+  private Map<String, String> before;
 
   private static String mention(String id, int person, String more) {
     String word = Integer.toString(person * 7919 + 500_000, 26);
@@ -114,8 +114,8 @@ private Map<String, String> before;
     fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
     fixture.resolve(people("m", 3 * PEOPLE, 3) + people("large", LARGE, 0));
     first = fixture.files.pointer().latest();
-atFirst = assignment();
-fixture.resolve(people("n", PEOPLE, 1) + revisions());
+    atFirst = assignment();
+    fixture.resolve(people("n", PEOPLE, 1) + revisions());
     for (int i = 20; i < 32; i += 2) {
       decide("same", "n" + i, "n" + (i + 1));
     }
@@ -190,11 +190,21 @@ fixture.resolve(people("n", PEOPLE, 1) + revisions());
     int gone = before.size() - after.size();
     assertThat(gone).isBetween(before.size() / 4, before.size() / 2);
     assertThat(lost().at("/last_salvage/mentions").asLong()).isEqualTo(gone);
-    Set<String> freed = lines(list, "decision").map(line -> before.get(line.get(2))).collect(toSet());
-    assertThat(before).containsAllEntriesOf(Maps.filterKeys(after, id -> !freed.contains(before.get(id))));
-    assertThat(fixture.get("/v1/changes?kind=split&from=" + newest.epoch()).json().findValuesAsText("entity"))
+    Set<String> freed =
+        lines(list, "decision").map(line -> before.get(line.get(2))).collect(toSet());
+    assertThat(before)
+        .containsAllEntriesOf(Maps.filterKeys(after, id -> !freed.contains(before.get(id))));
+    assertThat(
+            fixture
+                .get("/v1/changes?kind=split&from=" + newest.epoch())
+                .json()
+                .findValuesAsText("entity"))
         .as("the people whom only a revoked decision had joined")
-        .isNotEmpty().containsAll(Maps.filterKeys(before, id -> after.containsKey(id) && !after.get(id).equals(before.get(id))).values());
+        .isNotEmpty()
+        .containsAll(
+            Maps.filterKeys(
+                    before, id -> after.containsKey(id) && !after.get(id).equals(before.get(id)))
+                .values());
     assertThat(after.values()).containsAll(freed);
     assertThat(lines(list, "maybe-moved")).isEmpty();
     assertThat(lines(list, "entity").mapToLong(line -> Long.parseLong(line.get(2))).sum())
@@ -918,9 +928,13 @@ fixture.resolve(people("n", PEOPLE, 1) + revisions());
     Map<String, String> after = assignment();
     assertThat(after.keySet()).isEqualTo(before.keySet());
     Map<String, String> asAtFirst = Maps.difference(atFirst, after).entriesInCommon();
-assertThat(after.values())
+    assertThat(after.values())
         .as("a new id has too many random bits to be one that was lost")
-        .allMatch(entity -> before.containsValue(entity) || asAtFirst.containsValue(entity) || entity.length() > 10);
+        .allMatch(
+            entity ->
+                before.containsValue(entity)
+                    || asAtFirst.containsValue(entity)
+                    || entity.length() > 10);
     assertThat(fixture.get("/v1/entities/" + after.get("large0")).json().path("size").asInt())
         .isGreaterThanOrEqualTo(LARGE);
     assertThat(fixture.get("/v1/changes?from=0").status()).isEqualTo(200);

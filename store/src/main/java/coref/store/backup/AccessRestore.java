@@ -1,7 +1,5 @@
 package coref.store.backup;
 
-import java.time.Instant;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -18,9 +16,11 @@ import coref.store.restore.RestoredAccess;
 import coref.store.restore.StagedChunk;
 import coref.store.snapshot.Provenance;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 

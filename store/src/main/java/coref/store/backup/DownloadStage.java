@@ -1,9 +1,5 @@
 package coref.store.backup;
 
-import java.util.function.Consumer;
-import coref.store.log.LogEntry;
-import java.util.LinkedHashSet;
-import coref.inference.stages.decisions.DecisionEvent;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -11,7 +7,9 @@ import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.store.log.Cut;
+import coref.store.log.LogEntry;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Segment;
 import coref.store.worker.TaskEnvironment;
@@ -19,11 +17,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -35,7 +35,7 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
   private static final int REFUSAL = 0;
   private static final int SEGMENT = 1;
   private static final int PIECE = 2;
-private static final int DECISION = 3;
+  private static final int DECISION = 3;
   private static final int MAX_TRIES = 4;
 
   /** A stage is sent to every worker, so it names no more files than this. */
@@ -48,7 +48,10 @@ private static final int DECISION = 3;
    * @param log its mentions, as {@link ReplayedLog} reads them
    * @param decisions the log's other entries
    */
-  public record Downloads(Map<Long, Segment> copies, SortedMap<Long, Cut.StreamPosition> log, Set<DecisionEvent> decisions) {
+  public record Downloads(
+      Map<Long, Segment> copies,
+      SortedMap<Long, Cut.StreamPosition> log,
+      Set<DecisionEvent> decisions) {
     public Downloads() {
       this(new HashMap<>(), new TreeMap<>(), new LinkedHashSet<>());
     }
@@ -80,7 +83,7 @@ private static final int DECISION = 3;
           case PIECE ->
               done.log.put(in.fixed64(), new Cut.StreamPosition(in.varint(), in.varint()));
           case DECISION -> new LogEntry(1, in.bytes()).forEach(mention -> {}, done.decisions::add);
-default -> throw new BackupRefusedException(in.string());
+          default -> throw new BackupRefusedException(in.string());
         }
       }
     }
@@ -133,11 +136,16 @@ default -> throw new BackupRefusedException(in.string());
         }
       }
       Consumer<LogEntry> report =
-          decision -> counters.addPayload(new ByteWriter().varint(DECISION).bytes(decision.bytes()).toBytes());
+          decision ->
+              counters.addPayload(
+                  new ByteWriter().varint(DECISION).bytes(decision.bytes()).toBytes());
       for (LogPiece piece : shareOf(log, shard.index(), shard.sharding().shards())) {
         var stream = withRetries(() -> ReplayedLog.store(piece, backup, epoch, report));
         ByteWriter note = new ByteWriter().varint(PIECE).fixed64(stream.getKey());
-        counters.addPayload(note.varint(stream.getValue().entries()).varint(stream.getValue().mentions()).toBytes());
+        counters.addPayload(
+            note.varint(stream.getValue().entries())
+                .varint(stream.getValue().mentions())
+                .toBytes());
       }
     } catch (BackupRefusedException e) {
       counters.addPayload(new ByteWriter().varint(REFUSAL).string(e.getMessage()).toBytes());

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * What a restore leaves in the target, so that the next one skips the epochs that its service may
  * have used. No backup needs the file, and a restore goes on if it cannot write it.
@@ -23,7 +24,8 @@ public record LastRestore(long point, long epoch, long time) {
    * The last epoch that a service may have used by now which was restored since that point, or 0.
    * An earlier restore was a drill, since the old service went on after it.
    */
-  public static long lastPossiblyUsed(Backup backup, PointName newest, Instant now) throws IOException {
+  public static long lastPossiblyUsed(Backup backup, PointName newest, Instant now)
+      throws IOException {
     LastRestore last;
     try {
       last = Backup.JSON.readValue(backup.readPacked(FILE), LastRestore.class);
@@ -32,14 +34,22 @@ public record LastRestore(long point, long epoch, long time) {
     }
     return last.point < newest.number()
         ? 0
-        : EpochGap.lastPossiblyUsed(last.epoch, Duration.between(Instant.ofEpochMilli(last.time), now));
+        : EpochGap.lastPossiblyUsed(
+            last.epoch, Duration.between(Instant.ofEpochMilli(last.time), now));
   }
 
+  /** An older version's target is left as it is, since that version may still be writing it. */
   public void writeTo(Backup backup) {
     try {
+      if (backup.isListedFormat()) {
+        return;
+      }
       var unused = backup.putPacked(FILE, Backup.JSON.writeValueAsBytes(this));
     } catch (IOException e) {
-      LOG.warn("This restore cannot be noted in {}, so pass --above to the next: {}", backup.address(), e.toString());
+      LOG.warn(
+          "This restore cannot be noted in {}, so pass --above to the next: {}",
+          backup.address(),
+          e.toString());
     }
   }
 }

@@ -1,6 +1,5 @@
 package coref.store.backup;
 
-import java.util.LongSummaryStatistics;
 import coref.store.BlobStore;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -42,7 +42,12 @@ public final class ReplayedLog {
 
   /** Gives the stream's entries from first up to end, once the whole piece has been checked. */
   public static void fetch(
-      LogPiece piece, Backup backup, long first, long end, SegmentCache folder, Consumer<LogEntry> consumer)
+      LogPiece piece,
+      Backup backup,
+      long first,
+      long end,
+      SegmentCache folder,
+      Consumer<LogEntry> consumer)
       throws IOException {
     try (SegmentCache.TemporaryFile file = folder.temporaryFile();
         InputStream in = backup.get(piece.file())) {
@@ -62,7 +67,12 @@ public final class ReplayedLog {
     LongSummaryStatistics stored = new LongSummaryStatistics();
     LogPiece.EntrySource mentions =
         out ->
-            fetch(piece, backup, piece.first(), piece.end(), environment.segments(),
+            fetch(
+                piece,
+                backup,
+                piece.first(),
+                piece.end(),
+                environment.segments(),
                 entry -> {
                   if (entry.hasMentions()) {
                     stored.accept(entry.mentions());

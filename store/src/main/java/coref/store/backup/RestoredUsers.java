@@ -75,8 +75,8 @@ final class RestoredUsers {
   }
 
   /**
-   * The table for the new service. A token that was valid may have been revoked after the backup last
-   * heard from the old service, so it is suspended until an administrator confirms it.
+   * The table for the new service. A token that was valid may have been revoked after the backup
+   * last heard from the old service, so it is suspended until an administrator confirms it.
    */
   byte[] toBytes() throws IOException {
     for (JsonNode token : table.path("tokens")) {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+
 /**
  * The lines of an export's {@value #FILE}: what the service had confirmed when the export began,
  * whether or not the exported snapshot has it yet. A restore applies them on top of that.
@@ -43,7 +44,12 @@ public final class ConfirmedOrders {
     orders.decisions().stream()
         .filter(DecisionEvent::revokes)
         .distinct()
-        .map(it -> line().put("revoked", it.decision().id()).put("ticket", it.attribution().ticket()).put("time", it.attribution().time()))
+        .map(
+            it ->
+                line()
+                    .put("revoked", it.decision().id())
+                    .put("ticket", it.attribution().ticket())
+                    .put("time", it.attribution().time()))
         .forEach(lines::add);
     return lines;
   }
@@ -68,7 +74,9 @@ public final class ConfirmedOrders {
     if (line.has("erased")) {
       erased.add(MentionJson.checkId(line.path("erased").textValue()));
     } else if (revoked.isPresent() && line.path("ticket").asLong() > 0) {
-      var by = new DecisionEvent.Attribution(line.path("ticket").asLong(), line.path("time").asLong(), "", "");
+      var by =
+          new DecisionEvent.Attribution(
+              line.path("ticket").asLong(), line.path("time").asLong(), "", "");
       revocations.add(new DecisionEvent(revoked.get(), /* revokes= */ true, by));
     } else {
       try {

@@ -105,7 +105,8 @@ public record ExportFolder(Path folder) {
   /** The order of the trail counts. Each line has to be an entry, also where no digest says so. */
   private String auditDigest() throws IOException {
     long[] digest = {0};
-    for (Path file : files("{%s,%s,restrictions.json}".formatted(AUDIT_TRAIL, ConfirmedOrders.FILE))) {
+    for (Path file :
+        files("{%s,%s,restrictions.json}".formatted(AUDIT_TRAIL, ConfirmedOrders.FILE))) {
       readLines(
           file,
           line -> {

@@ -47,7 +47,7 @@ public record RestoreSubmission(
           "no epoch can follow the export's, %d; restore it with --renumber"
               .formatted(snapshot.epoch()));
     }
-    
+
     long highest = highestAbove(renumber ? 0 : snapshot.epoch());
     if (above < 0 || above > highest) {
       throw new BadInputException("the epoch to go on from is not between 0 and " + highest);

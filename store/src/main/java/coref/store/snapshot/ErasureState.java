@@ -100,12 +100,25 @@ public record ErasureState(
   public ErasureState afterSalvage(long revived, long oldestEpoch, long now) {
     boolean undoesPurge = rewritten > 0 && oldestEpoch < purgedEpoch;
     // Also without a body: a note or a replaced revision may be among the rows.
-    return undoesPurge ? afterEpoch(Math.max(1, revived), 0, 0, now).withPurgeRequested() : afterEpoch(revived, 0, 0, now);
+    return undoesPurge
+        ? afterEpoch(Math.max(1, revived), 0, 0, now).withPurgeRequested()
+        : afterEpoch(revived, 0, 0, now);
   }
 
   /** The same as if a purge of all its erasures had been asked for. */
   public ErasureState withPurgeRequested() {
-    return new ErasureState(requests, purgeRequests, applied, rewritten, rewrittenEpoch, purgedEpoch, waitingSince, false, applied, purge, purgeFailures);
+    return new ErasureState(
+        requests,
+        purgeRequests,
+        applied,
+        rewritten,
+        rewrittenEpoch,
+        purgedEpoch,
+        waitingSince,
+        false,
+        applied,
+        purge,
+        purgeFailures);
   }
 
   public ErasureState with(PurgeProgress progress, int failures) {

@@ -1,8 +1,5 @@
 package coref.store.snapshot;
 
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import coref.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
 import coref.store.changelog.ChangeLogState;
@@ -10,7 +7,10 @@ import coref.store.log.Cut;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -128,7 +128,8 @@ public record Manifest(
   public Manifest covering(Map<Long, Cut.StreamPosition> streams) {
     SortedMap<Long, Cut.StreamPosition> all = new TreeMap<>(cut.streams());
     all.putAll(streams);
-    return new Manifest(epoch, publishedAt, new Cut(all), resolution, refitRequests, stacks, report, provenance);
+    return new Manifest(
+        epoch, publishedAt, new Cut(all), resolution, refitRequests, stacks, report, provenance);
   }
 
   public Manifest withSegments(List<List<Segment>> segments) {

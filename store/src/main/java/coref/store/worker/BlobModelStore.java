@@ -1,14 +1,11 @@
 package coref.store.worker;
 
-import coref.inference.schema.ResolutionState.ModelRef;
-import coref.inference.schema.ResolutionState.RefitProgress;
-import coref.inference.schema.ResolutionState;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.UnaryOperator;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.inference.context.ModelStore;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.model.Model;
 import coref.store.BlobStore;
 import coref.store.snapshot.Manifest;
@@ -16,6 +13,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /**
  * Models as blobs. An address is {@code blob:version}, so it names the same model in any storage
@@ -106,16 +106,23 @@ public final class BlobModelStore implements ModelStore {
 
   /** Stores these models, given by their old addresses, and has the resolution name the copies. */
   public static ResolutionState withCopies(
-      ResolutionState resolution, Map<String, byte[]> models, BlobStore blobs, long epoch) throws IOException {
+      ResolutionState resolution, Map<String, byte[]> models, BlobStore blobs, long epoch)
+      throws IOException {
     Map<String, String> addresses = new HashMap<>();
     for (var model : models.entrySet()) {
-      addresses.put(model.getKey(), blobs.write(model.getValue(), epoch) + ":" + Model.versionOf(model.getValue()));
+      addresses.put(
+          model.getKey(),
+          blobs.write(model.getValue(), epoch) + ":" + Model.versionOf(model.getValue()));
     }
     UnaryOperator<ModelRef> moved =
-        model -> model == null ? null : model.withAddress(addresses.getOrDefault(model.address(), model.address()));
+        model ->
+            model == null
+                ? null
+                : model.withAddress(addresses.getOrDefault(model.address(), model.address()));
     RefitProgress refit = resolution.refit();
     return resolution.with(
-        moved.apply(resolution.model()), refit == null ? null : refit.with(moved.apply(refit.model())));
+        moved.apply(resolution.model()),
+        refit == null ? null : refit.with(moved.apply(refit.model())));
   }
 
   /** Whether the bytes have the hash that the address names. */

@@ -1,5 +1,7 @@
 package coref.inference.stages.rebuild;
 
+import static java.util.stream.Collectors.toSet;
+
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -18,7 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import static java.util.stream.Collectors.toSet;
+
 /**
  * Gives decisions on entities the ids of the mentions that a later snapshot has bound to them. A
  * replay of the log needs those, since it forms other entities than the log names.
@@ -56,7 +58,9 @@ public final class BoundMentionLists {
     return new DecisionEvent(
         event.decision(),
         event.revokes(),
-        keepingNotes.contains(number) ? by : new DecisionEvent.Attribution(by.ticket(), by.time(), by.author(), ""),
+        keepingNotes.contains(number)
+            ? by
+            : new DecisionEvent.Attribution(by.ticket(), by.time(), by.author(), ""),
         mentions.getOrDefault(Bindings.secondSide(number), event.apart()),
         mentions.getOrDefault(number, List.of()));
   }
@@ -70,7 +74,9 @@ public final class BoundMentionLists {
           (handle, row) -> {
             for (long end : new ByteReader(row).longs()) {
               if (decisions.contains(Bindings.decisionOf(end))) {
-                out.varint(BOUND_MENTION).fixed64(end).string(ShardLookup.idOf(shard.get(InferenceTables.MENTIONS, handle)));
+                out.varint(BOUND_MENTION)
+                    .fixed64(end)
+                    .string(ShardLookup.idOf(shard.get(InferenceTables.MENTIONS, handle)));
               }
             }
             return true;

@@ -244,7 +244,8 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
 
     /** Rows from before a refit or a rebuild have their assignments there. Null if it has none. */
     private Assignment takeFromOtherGeneration(long handle, Shard shard) {
-      byte[] row = shard.get(InferenceTables.of(1 - repair.resolution.generation()).assignments(), handle);
+      byte[] row =
+          shard.get(InferenceTables.of(1 - repair.resolution.generation()).assignments(), handle);
       if (row == null) {
         return null;
       }
@@ -337,7 +338,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
           MessageChannels.REPAIR_LOST, (entity, in) -> counts.mergeLong(entity, 1, Long::sum));
       LossList lost = new LossList();
       counts.forEach((entity, mentions) -> lost.add("entity", EntityIds.format(entity), mentions));
-counters.add(LISTED_MENTIONS, counts.values().longStream().sum());
+      counters.add(LISTED_MENTIONS, counts.values().longStream().sum());
       lost.addTo(counters);
     }
 

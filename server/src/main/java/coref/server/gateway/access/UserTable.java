@@ -79,7 +79,10 @@ public record UserTable(
       return issuer != null && !issuer.equals(secret.fingerprint());
     }
 
-    /** Whether it is suspended, since nothing tells under which secret it was made, or whether it was revoked after a backup. */
+    /**
+     * Whether it is suspended, since nothing tells under which secret it was made, or whether it
+     * was revoked after a backup.
+     */
     public boolean awaitsConfirmation() {
       return issuer == null && !revoked;
     }

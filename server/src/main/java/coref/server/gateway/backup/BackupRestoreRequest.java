@@ -1,12 +1,5 @@
 package coref.server.gateway.backup;
 
-import coref.store.backup.LastRestore;
-import coref.store.backup.PointName;
-import coref.store.restore.EpochGap;
-import coref.store.snapshot.Provenance;
-import java.time.Duration;
-import java.util.Collections;
-import coref.store.snapshot.Manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,15 +12,22 @@ import coref.store.backup.AccessRestore;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupPoint;
 import coref.store.backup.BackupRefusedException;
+import coref.store.backup.LastRestore;
+import coref.store.backup.PointName;
 import coref.store.backup.RestorePlan;
+import coref.store.restore.EpochGap;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.restore.RestoredAccess.Restrictions;
 import coref.store.restore.RestoredAccess.StagedRestrictions;
 import coref.store.restore.StagedChunk;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,7 +40,11 @@ import java.util.TreeSet;
  * @param mentionsUntil the restore gives the mentions and decisions up to this time
  * @param erasuresUntil and the erasures and revocations up to this one, at least
  */
-public record BackupRestoreRequest(RestoreSubmission submission, Map<String, Object> details, Instant mentionsUntil, Instant erasuresUntil) {
+public record BackupRestoreRequest(
+    RestoreSubmission submission,
+    Map<String, Object> details,
+    Instant mentionsUntil,
+    Instant erasuresUntil) {
 
   /**
    * It reads the target, and so blocks.
@@ -48,7 +52,7 @@ public record BackupRestoreRequest(RestoreSubmission submission, Map<String, Obj
    * @param importer who asks, as restored entries of the audit trail will say
    */
   public static BackupRestoreRequest stage(
-      ApiRequest request, InputStream in, JsonNode importer,  RestoreStaging staging)
+      ApiRequest request, InputStream in, JsonNode importer, RestoreStaging staging)
       throws IOException {
     BodyFields body =
         BodyFields.parse(
@@ -62,7 +66,7 @@ public record BackupRestoreRequest(RestoreSubmission submission, Map<String, Obj
             : new TreeSet<>(Set.of(TokenRole.READ.label(), TokenRole.WRITE.label()));
     RestorePlan plan;
     BackupPoint base;
-Instant lastHeard;
+    Instant lastHeard;
     try {
       Backup backup = Backup.open(address);
       plan = RestorePlan.of(backup, time);
@@ -71,7 +75,10 @@ Instant lastHeard;
       lastHeard = lastHeard(backup, plan.newest(), newest.provenance());
       // A number below the backup's own epochs cannot be the old service's last.
       if (above == 0 || above < newest.epoch()) {
-        above = Math.min(lastPossiblyUsed(backup, plan.newest(), newest, lastHeard), RestoreSubmission.highestAbove(base.snapshot().epoch()));
+        above =
+            Math.min(
+                lastPossiblyUsed(backup, plan.newest(), newest, lastHeard),
+                RestoreSubmission.highestAbove(base.snapshot().epoch()));
       }
     } catch (BackupRefusedException e) {
       throw new BadInputException(e.getMessage());
@@ -88,36 +95,41 @@ Instant lastHeard;
     List<StagedChunk> chunks =
         List.of(
             staging.upload(StagedChunk.BACKUP, plan.toBytes()),
-            staging.upload(
-                StagedChunk.REQUESTER, new AccessRestore.Requester(importer).toBytes()),
+            staging.upload(StagedChunk.REQUESTER, new AccessRestore.Requester(importer).toBytes()),
             staging.upload(
                 StagedChunk.RESTRICTIONS,
                 new StagedRestrictions(new Restrictions(revoked, false), entries.toString())
                     .toBytes()));
-    RestoreSubmission submission =
-        new RestoreSubmission(base.snapshot(), 0, 1, above, chunks);
+    RestoreSubmission submission = new RestoreSubmission(base.snapshot(), 0, 1, above, chunks);
     return new BackupRestoreRequest(
         submission,
         time == RestorePlan.NEWEST
             ? Map.of("target", address)
             : Map.of("target", address, "time", Instant.ofEpochMilli(time).toString()),
-        Instant.ofEpochMilli(Math.min(time, plan.newest().takenAt())), lastHeard);
+        Instant.ofEpochMilli(Math.min(time, plan.newest().takenAt())),
+        lastHeard);
   }
 
   /** The last time at which the target is known to have been up to date with the audit trail. */
   private static Instant lastHeard(Backup backup, PointName newest, Provenance provenance) {
     Instant taken = Instant.ofEpochMilli(newest.takenAt());
     try {
-      return new AccessRestore(backup, 0).lastEntryTime(provenance).filter(taken::isBefore).orElse(taken);
+      return new AccessRestore(backup, 0)
+          .lastEntryTime(provenance)
+          .filter(taken::isBefore)
+          .orElse(taken);
     } catch (IOException e) {
       return taken; // The restore reads the trail again, and fails unless it reaches so far.
     }
   }
 
   /** By the old service, or by one that was restored before. It does not depend on the base. */
-  private static long lastPossiblyUsed(Backup backup, PointName point, Manifest newest, Instant lastHeard) throws IOException {
+  private static long lastPossiblyUsed(
+      Backup backup, PointName point, Manifest newest, Instant lastHeard) throws IOException {
     Instant now = Collections.max(List.of(Instant.now(), lastHeard)); // This clock may be behind.
     Duration age = Duration.between(Instant.ofEpochMilli(newest.publishedAt()), now);
-    return Math.max(EpochGap.lastPossiblyUsed(newest.epoch(), age), LastRestore.lastPossiblyUsed(backup, point, now));
+    return Math.max(
+        EpochGap.lastPossiblyUsed(newest.epoch(), age),
+        LastRestore.lastPossiblyUsed(backup, point, now));
   }
 }

@@ -1,6 +1,5 @@
 package coref.server.gateway.endpoints;
 
-import coref.store.export.ConfirmedOrders;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -18,6 +17,7 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.http.TokenRole;
+import coref.store.export.ConfirmedOrders;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.restore.RestoredAccess.Restrictions;
@@ -147,12 +147,12 @@ public final class RestoreEndpoints implements AutoCloseable {
           RestoreSubmission slice = RestoreStaging.parse(body.readAllBytes());
           slice.chunks().forEach(chunk -> requireOfExport(chunk.kind()));
           submit(request, slice, Map.of("slice", slice.part()));
-return describe(epochs.lastSeen(), Map.of()).withStatus(202);
+          return describe(epochs.lastSeen(), Map.of()).withStatus(202);
         });
   }
 
-  private void submit(
-      ApiRequest request, RestoreSubmission given, Map<String, Object> details) throws IOException {
+  private void submit(ApiRequest request, RestoreSubmission given, Map<String, Object> details)
+      throws IOException {
     RestoreSubmission slice = given.skippingUsedEpochs(Instant.now());
     RestoreStaging.StagingState before = staging.state();
     if (before.isComplete() && !before.slices().get(0).export().equals(slice.export())) {
@@ -166,7 +166,6 @@ return describe(epochs.lastSeen(), Map.of()).withStatus(202);
     deployment.wake();
   }
 
-  
   public CompletableFuture<ApiResponse> submitBackup(ApiRequest request) {
     return withBody(
         request,
@@ -175,7 +174,14 @@ return describe(epochs.lastSeen(), Map.of()).withStatus(202);
               BackupRestoreRequest.stage(
                   request, body, AuditEndpoints.importerOf(request), staging);
           submit(request, staged.submission(), staged.details());
-          return describe(epochs.lastSeen(), Map.of("mentions_until", staged.mentionsUntil(), "erasures_until", staged.erasuresUntil())).withStatus(202);
+          return describe(
+                  epochs.lastSeen(),
+                  Map.of(
+                      "mentions_until",
+                      staged.mentionsUntil(),
+                      "erasures_until",
+                      staged.erasuresUntil()))
+              .withStatus(202);
         });
   }
 
