@@ -1,6 +1,6 @@
 # After a restore, a decision on entities bound the wrong mentions
 
-**Found by** the case `random-histories`, once it made decisions on entities.
+**Found by** the case `random-histories`, once it made decisions on entities, and an independent test of restores.
 
 **How it showed.** A merge of 20 mentions bound 25, and another was listed as held while some of its mentions were elsewhere.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `EarlierEntities` reads the log to its end.
 
-**Test.** `EntityDecisionEndpointsTest.afterARestoreItStillBindsNoMentionThatCameLater`.
+**Test.** `merge-after-a-restore-binds-others`, `EntityDecisionEndpointsTest.afterARestoreItStillBindsNoMentionThatCameLater`.
 
 **Cost.** None. A decision that was bound wrongly stays so until it is revoked.

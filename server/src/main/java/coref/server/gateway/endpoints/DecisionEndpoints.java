@@ -175,13 +175,15 @@ public final class DecisionEndpoints implements AutoCloseable {
     return epochs
         .readLatest(
             snapshot -> {
-              SnapshotReader reader = queries.reader(snapshot);
+              SnapshotReader reader = queries.reader(snapshot, request);
+              // Later requests go on using this one, so it is not charged to this request.
+              DecisionReader decisions = queries.reader(snapshot).decisions();
               return objection(draft, snapshot, reader)
                   .thenCompose(
                       objection ->
                           objection.isPresent() || draft.revokes
                               ? completedFuture(objection)
-                              : exceededLimit(draft, reader.decisions(), snapshot.epoch()))
+                              : exceededLimit(draft, decisions, snapshot.epoch()))
                   .thenCompose(
                       objection ->
                           objection.isPresent()
