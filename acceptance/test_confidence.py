@@ -5,11 +5,12 @@ import json
 import re
 from collections.abc import Iterator
 from pathlib import Path
+from urllib.parse import parse_qs
 
 import pandas as pd
 import pytest
 from coref import BadInput, Client, Mention, NotFound, Reason
-from playwright.sync_api import Browser, Page, expect
+from playwright.sync_api import Browser, Locator, Page, expect
 from running import TIMEOUT_MILLIS, Service, coref, eventually, started
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -125,6 +126,50 @@ def test_an_analyst_accepts_a_suggestion_of_the_queue_with_one_press(page: Page,
     assert "different" not in [suggestion.kind for suggestion in client.suggestions(merged)]
     client.revoke(decision.id)
     eventually(lambda: client.entity(merged).size < decision.bound)
+
+
+def first_merge_of_the_queue(page: Page) -> Locator:
+    return page.locator("li[data-row]").filter(has_text="The same:").first
+
+
+def compared_in(row: Locator) -> list[str]:
+    query = parse_qs(row.get_by_role("link", name="Decide").get_attribute("href").split("?")[1])
+    return query["a"] + query["b"]
+
+
+def undo(client: Client, decision_id: str) -> None:
+    client.revoke(decision_id)
+    eventually(lambda: next(client.decisions()).status == "revoked" and client.snapshot().settled)
+
+
+def test_same_on_a_suggested_merge_joins_the_entities(page: Page, client: Client) -> None:
+    page.get_by_role("link", name="Review").click()
+    row = first_merge_of_the_queue(page)
+    pair = compared_in(row)
+    size = sum(client.entity(client.mention(id).entity).size for id in pair)
+    row.get_by_role("link", name="Decide").click()
+    page.get_by_role("button", name="Same", exact=True).click()
+    expect(page.get_by_text("These two mentions are in one entity")).to_be_visible()
+    decision = next(client.decisions())
+    assert (decision.status, decision.bound) == ("held", size)
+    undo(client, decision.id)
+
+
+def test_a_suggestion_that_another_analyst_has_answered_is_refused_and_marked(page: Page, client: Client) -> None:
+    page.get_by_role("link", name="Review").click()
+    page.get_by_role("link", name="Next").click()
+    expect(page.get_by_role("link", name="Previous")).to_be_visible()
+    row = first_merge_of_the_queue(page)
+    decision_id = client.decide("different", *compared_in(row)).id
+    eventually(lambda: next(client.decisions()).id == decision_id)
+    page.evaluate("window.confirm = () => true")
+    row.get_by_role("button", name="Merge").click()
+    expect(row).to_contain_text("Nothing was saved")
+    assert next(client.decisions()).id == decision_id
+    page.reload()
+    expect(row).to_contain_text("no longer suggested")
+    expect(page.get_by_role("link", name="Decide").first).to_be_visible()
+    undo(client, decision_id)
 
 
 def test_strictness_splits_entities_and_the_export_verifies(client: Client, service: Service, tmp_path: Path) -> None:

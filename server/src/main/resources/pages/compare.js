@@ -21,7 +21,7 @@ import {
 /** The entities that each pair of mentions was in, when this user pressed Same on it. */
 const entitiesBeforeSame = new Map();
 
-export async function compare({ a, b }) {
+export async function compare({ a, b, suggested }) {
   if (!a || !b) throw new Problem(400, "A comparison needs two mentions.");
   const sides = await Promise.all([a, b].map((id) => get(path`mentions/${id}`)));
   const [onFirst, onSecond] = await Promise.all([a, b].map(decisionsOn));
@@ -36,7 +36,7 @@ export async function compare({ a, b }) {
       "div",
       { class: "columns comparison" },
       card(null, sideBySide(sides)),
-      card("Your decision", decisionForm(sides)),
+      card("Your decision", decisionForm(sides, suggested === "same" && !together)),
     ),
   ];
   return { title: "Compare", epoch: Math.min(sides[0].epoch, sides[1].epoch), content };
@@ -112,7 +112,8 @@ function agreement(values) {
   return first === second ? badge("good", "equal") : badge("warning", "differs");
 }
 
-function decisionForm(sides) {
+/** For a suggested merge the question is about the entities, so Same merges those. */
+function decisionForm(sides, isOfMerge) {
   if (!mayDecide()) return h("p", { class: "muted" }, "You lack the right to decide. Your operator can grant it.");
   const outcome = h("div");
   const mentions = sides.map(({ mention }) => mention.id);
@@ -149,10 +150,14 @@ function decisionForm(sides) {
           button("second", "Remove the second", "primary against"),
           hint("That mention does not belong here. It leaves the entity, and the others stay."),
         ]
-      : [button("merge", "Merge their entities", "primary"), hint("All mentions of both become one entity.")],
-    button("same", "Same"),
+      : [button("merge", isOfMerge ? "Same" : "Merge their entities", "primary"), hint("All mentions of both become one entity.")],
+    !isOfMerge && button("same", "Same"),
     button("different", "Different"),
-    hint("These bind only the two mentions. Which of them moves, and whether others follow, is up to the evidence."),
+    hint(
+      isOfMerge
+        ? "These two mentions stay apart, and so their entities do."
+        : "These bind only the two mentions. Which of them moves, and whether others follow, is up to the evidence.",
+    ),
     hint("A decision holds in every later snapshot until it is revoked."),
     outcome,
   );

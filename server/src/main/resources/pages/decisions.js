@@ -126,10 +126,13 @@ function revokeButton({ id }, outcome) {
   return h("button", { class: "small", onclick }, "Revoke");
 }
 
-/** Makes the decision that the body of a request describes. */
-export function decide(body, outcome, { reference, shown }) {
+/** Makes the decision that the body of a request describes, unless `check` throws. */
+export function decide(body, outcome, { reference, shown, check }) {
   takeEffect(
-    () => rule("POST", "decisions", { body: { ...body, author: user().name }, query: { reference: reference || null } }),
+    async () => {
+      await check?.();
+      return rule("POST", "decisions", { body: { ...body, author: user().name }, query: { reference: reference || null } });
+    },
     ({ status }) => status !== "revoked",
     outcome,
     shown,
@@ -137,8 +140,8 @@ export function decide(body, outcome, { reference, shown }) {
 }
 
 /** Asks the question, and then decides. A reader gets no button. */
-export function decisionButton(caption, question, body, outcome, shown) {
-  const onclick = () => confirm(question) && decide(body, outcome, { shown });
+export function decisionButton(caption, question, body, outcome, shown, check) {
+  const onclick = () => confirm(question) && decide(body, outcome, { shown, check });
   return mayDecide() && h("button", { class: "small", onclick }, caption);
 }
 
@@ -154,7 +157,7 @@ export async function takeEffect(send, isShown, outcome, shown = refresh) {
   fill(outcome, notice("good", "Saved. It takes effect with the next snapshot; you need not wait here."));
   for (let wait = POLL_MILLIS; outcome.isConnected; wait = Math.min(1.2 * wait, 10 * POLL_MILLIS)) {
     const decision = await find(path`decisions/${id}`).catch(() => null);
-    if (decision && isShown(decision) && outcome.isConnected) return shown();
+    if (decision && isShown(decision) && outcome.isConnected) return shown(decision);
     await pause(wait);
   }
 }

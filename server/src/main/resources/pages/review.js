@@ -1,6 +1,6 @@
 // The merges and cuts that are worth an analyst's look: those of one entity, and the queue of all.
 
-import { firstFilled, get } from "./api.js";
+import { Problem, find, firstFilled, get } from "./api.js";
 import { asPercent } from "./confidence.js";
 import { decisionButton } from "./decisions.js";
 import { address, fill, h, refresh } from "./dom.js";
@@ -24,10 +24,41 @@ export async function review(parameters) {
       h("a", { class: "button", href: address("tuning") }, "Teach the model"),
     ),
     suggestions.length
-      ? card(null, rows(suggestions, page.epoch, 0), pager("review", parameters, suggestions.length, next))
+      ? card(null, queue(suggestions, page.epoch, parameters.cursor), pager("review", parameters, suggestions.length, next))
       : empty("Nothing more to review", "The model has no further doubts about this snapshot."),
   ];
   return { title: "Review", epoch: page.epoch, content };
+}
+
+/** A cursor holds the queue at its first page's epoch, so the rows that were answered since are marked. */
+function queue(suggestions, epoch, cursor) {
+  const list = rows(suggestions, epoch, 0);
+  async function markAnswered() {
+    if ((await get("snapshots/latest")).epoch === epoch) return;
+    for (const [i, suggestion] of suggestions.entries()) {
+      if (!(await isOpen(suggestion))) fill(list.children[i].querySelector(".actions"), badge("plain", "no longer suggested"));
+      if (!list.isConnected) return;
+    }
+  }
+  // Each button asks again before it decides, so a failure here does no harm.
+  if (cursor) markAnswered().catch(() => null);
+  return list;
+}
+
+/** Whether the newest snapshot still makes the suggestion. */
+async function isOpen(suggestion) {
+  const key = ({ kind, entities, apart = [] }) => JSON.stringify([kind, entities.map(({ id }) => id), [...apart].sort()]);
+  let page = {};
+  do {
+    page = await find("suggestions", { entity: suggestion.entities[0].id, cursor: page.next });
+    if (page?.suggestions.map(key).includes(key(suggestion))) return true;
+  } while (page?.next);
+  return false;
+}
+
+async function requireOpen(suggestion) {
+  if (await isOpen(suggestion)) return;
+  throw new Problem(409, "This is no longer suggested. Somebody may have decided on it; press Decide to see.");
 }
 
 /** It fills itself, so that an entity's page does not wait for the model. */
@@ -52,17 +83,25 @@ function rows(suggestions, epoch, known) {
 }
 
 /** A very large cut lists only some of its mentions, so one press could not make it. */
-function acceptButton({ kind, entities, apart, apart_size: apartSize }, epoch, outcome, inQueue) {
+function acceptButton(suggestion, epoch, outcome, inQueue) {
+  const { kind, entities, apart, apart_size: apartSize } = suggestion;
+  const check = () => requireOpen(suggestion);
   // The queue is held at its epoch, so the row stays, and says what has become of it.
-  const shown = () => fill(outcome, notice("good", "Done. ", entityLink(entities[0].id, "See the entity")));
+  const shown = ({ id, in_force: inForce }) =>
+    fill(
+      outcome,
+      inForce
+        ? notice("good", "Done. ", entityLink(entities[0].id, "See the entity"))
+        : notice("warning", "Saved, but it is contradicted. ", h("a", { href: address("decisions", { id }) }, "See why")),
+    );
   const ids = entities.map(({ id }) => id);
   if (kind === "same") {
     const question = `Make one entity of these ${count(entities[0].size + entities[1].size, "mention")}?`;
-    return decisionButton("Merge", question, { kind, epoch, entities: ids }, outcome, inQueue ? shown : refresh);
+    return decisionButton("Merge", question, { kind, epoch, entities: ids }, outcome, inQueue ? shown : refresh, check);
   }
   const question = `Take ${count(apartSize, "mention")} out of this entity?`;
   const body = { kind, epoch, entity: ids[0], apart };
-  return apart.length === apartSize && decisionButton("Split", question, body, outcome, inQueue ? shown : refresh);
+  return apart.length === apartSize && decisionButton("Split", question, body, outcome, inQueue ? shown : refresh, check);
 }
 
 function row(suggestion, epoch, known) {
@@ -84,7 +123,7 @@ function row(suggestion, epoch, known) {
         "span",
         { class: "actions" },
         acceptButton(suggestion, epoch, outcome, known === 0),
-        h("a", { class: "button small", href: address("compare", { a, b }) }, "Decide"),
+        h("a", { class: "button small", href: address("compare", { a, b, suggested: kind }) }, "Decide"),
       ),
     ),
     entities.slice(known).map(described),
