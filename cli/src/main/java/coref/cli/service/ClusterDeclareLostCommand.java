@@ -1,5 +1,6 @@
 package coref.cli.service;
 
+import coref.node.voter.LossDeclaration;
 import static java.util.stream.Collectors.toSet;
 
 import coref.config.NodeAddress;
@@ -34,7 +35,7 @@ final class ClusterDeclareLostCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Set<NodeAddress> lost = voters.stream().map(NodeAddress::parse).collect(toSet());
-    LostVoters.declare(ClusterFoundCommand.awaitNode(dir), lost, TIMEOUT);
+    LossDeclaration.declare(ClusterFoundCommand.awaitNode(dir), lost, TIMEOUT);
     spec.commandLine()
         .getOut()
         .println("The voters go on without " + lost + ". Never start those on their old disks.");

@@ -1,5 +1,6 @@
 package coref.coordination.patches;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.config.NodeAddress;
@@ -26,6 +27,7 @@ final class ReachableLeaderElection implements Election {
   private static final Logger LOG = LoggerFactory.getLogger(ReachableLeaderElection.class);
 
   private static final long ASK_AGAIN_MILLIS = 1_000;
+  private static final long SUCCESSOR_POLL_MILLIS = 250;
 
   private final Election election;
   private final QuorumPeer peer;
@@ -50,7 +52,7 @@ final class ReachableLeaderElection implements Election {
   public Vote lookForLeader() throws InterruptedException {
     if (abstainMillis > 0) {
       LOG.warn("This voter has lost its followers, and lets the others vote first");
-      Thread.sleep(abstainMillis);
+      abstain();
     }
     while (true) {
       while (!hearsQuorum()) {
@@ -66,17 +68,29 @@ final class ReachableLeaderElection implements Election {
     }
   }
 
+  /** Ends early once another leads, since writes may need this voter's disk as their third. */
+  private void abstain() throws InterruptedException {
+    CountDownLatch replaced = new CountDownLatch(1);
+    long deadline = System.nanoTime() + MILLISECONDS.toNanos(abstainMillis);
+    while (!replaced.await(SUCCESSOR_POLL_MILLIS, MILLISECONDS) && System.nanoTime() - deadline < 0) {
+      countAnswers(voters.get(), VoterStatus::leads, replaced);
+    }
+  }
+
   /** Does not wait for the silent once enough have answered. */
   private boolean hearsQuorum() throws InterruptedException {
     VoterEnsemble ensemble = voters.get();
     CountDownLatch missing = new CountDownLatch(ensemble.quorum());
+    countAnswers(ensemble, any -> true, missing);
+    return missing.await(ASK_AGAIN_MILLIS, MILLISECONDS);
+  }
+
+  private void countAnswers(VoterEnsemble ensemble, Predicate<VoterStatus> wanted, CountDownLatch missing) {
     for (NodeAddress voter : ensemble.voters()) {
       var unused =
           statuses
               .askAsync(voter, NodePort.VOTER_STATUS, VoterStatus.class)
-              .thenAccept(status -> status.ifPresent(heard -> missing.countDown()));
-    }
-    return missing.await(ASK_AGAIN_MILLIS, MILLISECONDS);
+              .thenAccept(status -> status.filter(wanted).ifPresent(heard -> missing.countDown())); }
   }
 
   private boolean answers(long id) {

@@ -121,6 +121,17 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     }.runFromConfig(config);
   }
 
+  /**
+   * A newcomer connects as a follower without a vote, though the list calls it an observer. It thus
+   * logs and acknowledges its own promotion, which needs a quorum of the new list. An observer does
+   * neither, so growing from three to four would need all three. ZooKeeper counts an acknowledgement
+   * only for a list in which its sender votes.
+   */
+  @Override
+  public LearnerType getLearnerType() {
+    return LearnerType.PARTICIPANT;
+  }
+
   /** It takes the plain one's place, which a change of voters expects to be filled. */
   @Override
   public void setSecureCnxnFactory(ServerCnxnFactory secure) {
@@ -493,7 +504,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
       Optional<VoterEnsemble> newest =
           heard.stream().map(VoterStatus::ensemble).max(comparingLong(VoterEnsemble::version));
       if (newest.isEmpty() || newest.get().version() <= ensemble.version()) {
-        return RecoveryQuorum.of(ensemble, getMyId(), heard, LostVoters.inForce(node));
+        return RecoveryQuorum.of(ensemble, getMyId(), heard, read(() -> LostVoters.inForce(node)));
       }
       ensemble = newest.get();
     }

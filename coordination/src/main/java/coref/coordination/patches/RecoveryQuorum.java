@@ -36,11 +36,12 @@ import java.util.stream.Stream;
  * survives for as long as fewer voters than a quorum have old or empty disks at once. {@code
  * RecoveryModelTest} checks that.
  *
+ * @param silentNewcomers those that are joining the voters, and have not answered
  * @param lost the voters whose disks the operator has declared gone. If silent, each counts as a
  *     voter with an empty disk
  */
 public record RecoveryQuorum(
-    VoterEnsemble ensemble, long self, List<VoterStatus> others, Set<NodeAddress> lost) {
+    VoterEnsemble ensemble, long self, List<VoterStatus> others, List<NodeAddress> silentNewcomers, Set<NodeAddress> lost) {
 
   /** Leaves out the voter itself, and those that have no vote yet. */
   public static RecoveryQuorum of(
@@ -50,8 +51,12 @@ public record RecoveryQuorum(
         self,
         heard.stream()
             .filter(voter -> voter.id() != self && ensemble.byId().containsKey(voter.id()))
-            .toList(),
-        lost);
+            .toList(), silentAmong(ensemble.joining(), self, heard).toList(), lost); }
+
+  private static Stream<NodeAddress> silentAmong(Map<Long, NodeAddress> asked, long self, Collection<VoterStatus> heard) {
+    return asked.entrySet().stream()
+        .filter(it -> it.getKey() != self && heard.stream().noneMatch(one -> one.id() == it.getKey()))
+        .map(Map.Entry::getValue);
   }
 
   /**
@@ -172,12 +177,13 @@ public record RecoveryQuorum(
         && rivalsOf(leader).count() <= countTwins(leader);
   }
 
-  /** Those that a full poll lacks. */
+  /**
+   * Those that a full poll lacks. A newcomer may have been promoted without one of the voters, and
+   * be the only one whose disk still tells of that.
+   */
   List<NodeAddress> missingVoters() {
-    return ensemble.byId().entrySet().stream()
-        .filter(voter -> voter.getKey() != self && !lost.contains(voter.getValue()))
-        .filter(voter -> others.stream().noneMatch(other -> other.id() == voter.getKey()))
-        .map(Map.Entry::getValue)
+    return Stream.concat(silentAmong(ensemble.byId(), self, others), silentNewcomers.stream())
+        .filter(it -> !lost.contains(it))
         .toList();
   }
 

@@ -1,5 +1,7 @@
 package coref.coordination.patches;
 
+import java.util.regex.Pattern;
+import com.google.common.base.Throwables;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -29,6 +31,8 @@ public final class VoterFolder {
   private static final Logger LOG = LoggerFactory.getLogger(VoterFolder.class);
   private static final int SNAPSHOTS_KEPT = 3;
   private static final String DATA = "version-2";
+  private static final String LIST = "zoo.cfg.dynamic.";
+  private static final String ACCEPTED_LIST = LIST + "next";
 
   /** A silent leader is given up after 3 s (syncLimit). */
   private static final String SETTINGS =
@@ -90,15 +94,11 @@ public final class VoterFolder {
     if (!Files.isDirectory(dir.resolve(DATA))) {
       return false;
     }
-    long seen = 0;
-    for (String name : DurableFiles.names(dir, "zoo\\.cfg\\.dynamic\\.(next|\\p{XDigit}+)")) {
-      String suffix = name.substring(name.lastIndexOf('.') + 1);
-      long version =
-          suffix.equals("next")
-              ? VoterEnsemble.parse(Files.readString(dir.resolve(name), ISO_8859_1)).version()
-              : Long.parseLong(suffix, 16);
-      seen = Math.max(seen, version);
-    }
+    Path accepted = dir.resolve(ACCEPTED_LIST);
+    long seen =
+        Math.max(
+            savedVersion(),
+            Files.notExists(accepted) ? 0 : VoterEnsemble.parse(Files.readString(accepted, ISO_8859_1)).version());
     try (FileTxnLog log = new FileTxnLog(dir.resolve(DATA).toFile())) {
       return 0 < seen
           && seen < known.version()
@@ -114,14 +114,14 @@ public final class VoterFolder {
     }
     DurableFiles.replace(dir.resolve("myid"), Long.toString(id).getBytes(UTF_8));
     Path file = dir.resolve("zoo.cfg");
-    long saved = savedVersion(file);
+    long saved = savedVersion();
     Path voters =
-        dir.resolve("zoo.cfg.dynamic." + Long.toHexString(Math.max(saved, known.version())));
+        dir.resolve(LIST + Long.toHexString(Math.max(saved, known.version())));
     if (saved <= known.version()) {
       DurableFiles.replace(voters, String.join("\n", known.servers()).getBytes(UTF_8));
     }
     if (saved < known.version()) {
-      Files.deleteIfExists(dir.resolve("zoo.cfg.dynamic.next"));
+      Files.deleteIfExists(dir.resolve(ACCEPTED_LIST));
     }
     String settings =
         SETTINGS.formatted(maxSessionMillis, tls)
@@ -131,7 +131,17 @@ public final class VoterFolder {
             + escaped(voters)
             + "\n";
     DurableFiles.replace(file, settings.getBytes(UTF_8));
-    return parse(file);
+    try {
+      return parse(file);
+    } catch (IOException e) {
+      // All else has just been written, so a malformed line is one of the accepted list.
+      if (saved > known.version() || Throwables.getRootCause(e) instanceof IOException) {
+        throw e;
+      }
+      LOG.warn("Deleting {}, which is damaged: {}", dir.resolve(ACCEPTED_LIST), e.toString());
+      Files.deleteIfExists(dir.resolve(ACCEPTED_LIST));
+      return parse(file);
+    }
   }
 
   /** ZooKeeper reads its settings as properties, in Latin-1. */
@@ -143,12 +153,12 @@ public final class VoterFolder {
         .collect(joining());
   }
 
-  private long savedVersion(Path file) {
-    try {
-      return parse(file).getQuorumVerifier().getVersion();
-    } catch (IOException noneYetOrDamaged) {
-      return -1;
-    }
+  /** The version of the last list that this voter knew to be committed, or -1. */
+  private long savedVersion() throws IOException {
+    return DurableFiles.names(dir, Pattern.quote(LIST) + "\\p{XDigit}+").stream()
+        .mapToLong(name -> Long.parseLong(name.substring(LIST.length()), 16))
+        .max()
+        .orElse(-1);
   }
 
   private QuorumPeerConfig parse(Path file) throws IOException {

@@ -171,7 +171,7 @@ public final class ClusterDiscovery {
         });
   }
 
-  private void dropLostVoterOfFour() {
+  private void dropLostVoterOfFour() throws IOException {
     VoterEnsemble now = ensemble;
     Set<NodeAddress> lost = LostVoters.inForce(node);
     List<NodeAddress> gone = now.voters().stream().filter(lost::contains).toList();
@@ -191,7 +191,7 @@ public final class ClusterDiscovery {
    * once all of its voters have answered, and none belongs to another. It would wait for them
    * anyway.
    */
-  private Optional<String> chooseCluster(Map<NodeAddress, NodeStatus> heard) {
+  private Optional<String> chooseCluster(Map<NodeAddress, NodeStatus> heard) throws IOException {
     List<NodeStatus> members = withCluster(node.seeds(), heard);
     if (members.isEmpty()) {
       members = withCluster(heard.keySet(), heard);
@@ -210,7 +210,7 @@ public final class ClusterDiscovery {
         heard.values().stream().filter(it -> it.cluster().equals(ids.get(0))).toList();
     NodeStatus newest = Collections.max(witnesses, comparingLong(it -> it.ensemble().version()));
     boolean runs = witnesses.stream().anyMatch(NodeStatus::joined);
-    return Optional.of(newest.cluster()).filter(id -> runs || allAgree(newest.ensemble(), id));
+    return runs || allAgree(newest.ensemble(), newest.cluster()) ? Optional.of(newest.cluster()) : Optional.empty();
   }
 
   private static List<NodeStatus> withCluster(
@@ -221,7 +221,7 @@ public final class ClusterDiscovery {
         .toList();
   }
 
-  private boolean allAgree(VoterEnsemble voters, String id) {
+  private boolean allAgree(VoterEnsemble voters, String id) throws IOException {
     Set<NodeAddress> awaited = new HashSet<>(voters.voters());
     awaited.remove(node.address());
     awaited.removeAll(LostVoters.inForce(node));

@@ -13,7 +13,7 @@ import java.util.Map;
 public record NodeStatus(
     long pid, String cluster, VoterEnsemble ensemble, boolean joined, Map<String, Long> children) {
 
-  boolean isStrangerTo(String other) {
+  public boolean isStrangerTo(String other) {
     return !cluster.isEmpty() && !cluster.equals(other);
   }
 }

@@ -149,8 +149,8 @@ public record VoterEnsemble(
   }
 
   /**
-   * Only those that vote already can confirm a change, so they must be a quorum after it too. And
-   * three must be level, or a voter that leaves could take the third copy of a write with it.
+   * Those that vote already must be a quorum after the change too. The newcomer also confirms it,
+   * and so makes up for one that dies meanwhile. And three must be level, or a voter that leaves could take the third copy of a write with it.
    */
   public boolean mayBecome(VoterEnsemble next, Set<NodeAddress> serving) {
     List<NodeAddress> level = next.voters().stream().filter(serving::contains).toList();

@@ -208,4 +208,18 @@ class RecoveryQuorumTest {
     assertThat(heard(restarted(3), restarted(4), running(5)).canDiscardOwnDisk()).isTrue();
     assertThat(heard(empty(2), strayed, restarted(4), running(5)).canDiscardOwnDisk()).isFalse();
   }
+
+  @Test
+  void aFullPollNeedsTheNewcomerUnlessItIsDeclaredLost() {
+    NodeAddress newcomer = new NodeAddress("new", 100);
+    VoterEnsemble growing = THREE.joinedBy(newcomer);
+    List<VoterStatus> voters = List.of(restarted(2), restarted(3));
+    List<VoterStatus> all = List.of(restarted(2), restarted(3), empty(growing.joining().firstKey()));
+
+    RecoveryQuorum silent = RecoveryQuorum.of(growing, 1, voters, Set.of());
+    assertThat(silent.fullPoll(restarted(1))).isEmpty();
+    assertThat(silent.missingVoters()).containsExactly(newcomer);
+    assertThat(RecoveryQuorum.of(growing, 1, all, Set.of()).fullPoll(restarted(1))).contains(WRITTEN);
+    assertThat(RecoveryQuorum.of(growing, 1, voters, Set.of(newcomer)).fullPoll(restarted(1))).contains(WRITTEN);
+  }
 }

@@ -105,7 +105,12 @@ final class EnsembleReconfigurer {
       return;
     }
     VoterEnsemble next = next(now, node.address(), members, heard.keySet(), lost);
-    if (!next.equals(now)) {
+    if (!next.voters().contains(node.address())) {
+      // The registers answer during an election, but not between accepting a list and loading it.
+      // A leader that removed itself would put an election between those two.
+      LOG.info("This voter is to leave. Resigning, so that the next leader removes it");
+      peer.resign();
+    } else if (!next.equals(now)) {
       LOG.info(
           "Changing the voters from {} to {}, with {} joining",
           now.byId(),

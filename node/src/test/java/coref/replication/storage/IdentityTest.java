@@ -1,5 +1,6 @@
 package coref.replication.storage;
 
+import coref.node.voter.LossDeclaration;
 import static coref.replication.storage.StorageTestCluster.await;
 import static coref.replication.storage.StorageTestCluster.retry;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -215,7 +216,7 @@ class IdentityTest {
       fixture.kill(0, 1, 2, 3);
       fixture.start(0, 1);
       Set<NodeAddress> lost = Set.of(fixture.node(2).address(), fixture.node(3).address());
-      LostVoters.declare(fixture.node(0), lost, Duration.ofMinutes(1));
+      LossDeclaration.declare(fixture.node(0), lost, Duration.ofMinutes(1));
       var after = fixture.curator(1);
       retry(() -> ZooKeeperClients.call(() -> after.setData().forPath("/kept")));
 

@@ -1,5 +1,6 @@
 package coref.replication.storage;
 
+import coref.node.voter.LossDeclaration;
 import static coref.store.StorageContract.batch;
 import static coref.store.StorageContract.idsBetween;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -431,7 +432,7 @@ class StorageFaultsTest {
       fixture.start(1, 2);
       // Empty disks make no majority, so the operations guide asks for this.
       Set<NodeAddress> emptied = Set.of(fixture.node(1).address(), fixture.node(2).address());
-      LostVoters.declare(fixture.node(0), emptied, StorageTestCluster.TIMEOUT);
+      LossDeclaration.declare(fixture.node(0), emptied, StorageTestCluster.TIMEOUT);
 
       fixture.awaitVoters(5);
       assertAllThere(client);
