@@ -1,5 +1,6 @@
 package coref.workers;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static coref.workers.SimulatedCluster.KILLED;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -423,5 +424,24 @@ class ResidentFaultsTest {
     attempt.run(SCATTER);
     assertThat(seen.get(0)).isPresent().isEqualTo(seen.get(1));
     assertThat(seen.get(2)).isPresent().isNotEqualTo(seen.get(1));
+  }
+
+  @Test
+  void noTaskOfTheNextAttemptRunsBesideOneOfAnEndedAttempt() {
+    start(3);
+    EpochWorkers ended = underWay();
+    AtomicReference<Duration> waited = new AtomicReference<>();
+    // The simulation has one thread, so the next attempt is driven from inside the old task.
+    cluster.beforeTask =
+        (node, task) -> {
+          
+          Duration began = cluster.network.now();
+          cluster.beforeTask =
+              (anyNode, anyTask) -> {
+                waited.compareAndSet(null, cluster.network.now().minus(began));
+                node.exit(KILLED);
+              };
+          cluster.begin(cluster.elect()).run(SCATTER); }; failureOf(ended, SCATTER);
+    assertThat(waited.get()).isBetween(ofSeconds(15), ofSeconds(16));
   }
 }

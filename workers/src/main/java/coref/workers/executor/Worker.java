@@ -1,5 +1,7 @@
 package coref.workers.executor;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -45,6 +47,11 @@ public final class Worker implements RpcServer.RpcHandler {
 
   private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  /** Enough for a task that is filling the heap to do so. */
+  private static final Duration ENDED_TASKS_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration ENDED_TASKS_POLL_INTERVAL = Duration.ofMillis(10);
+
   /** Inboxes and writes may take a quarter of the heap. */
   private static final int LIVE_DIVISOR = 4;
 
@@ -60,6 +67,10 @@ public final class Worker implements RpcServer.RpcHandler {
   private final SpillBuffer.Budget liveBudget;
   private final SpillBuffer.Budget sentBudget;
   private final Map<Long, Participant> attempts = new TreeMap<>();
+  
+  /** The attempt of each task that is running. The tasks' threads change it. */
+  private final Multiset<Long> running = ConcurrentHashMultiset.create();
+
   private long term;
   private long termHeardAt;
 
@@ -170,8 +181,19 @@ public final class Worker implements RpcServer.RpcHandler {
     Peers peers = new Peers(view, view.nodes.indexOf(address), transport);
     CompletableFuture<Void> connected = connections.connect(peers);
     return method == RpcMethod.VIEW
-        ? adopt(peers, in).thenCombine(connected, (outcome, done) -> outcome)
+        ? adopt(peers, in).thenCombine(CompletableFuture.allOf(connected, endedTasksStopped(loop.nanoTime())), (outcome, done) -> outcome)
         : connected.thenCompose(done -> passToRow(peers, encoded, in));
+  }
+
+  /**
+   * An interrupted task may run on, and exhaust the heap. The next attempt waits for it, since its
+   * own mentions would be blamed for that.
+   */
+  private CompletableFuture<Void> endedTasksStopped(long since) {
+    if (attempts.keySet().containsAll(running) || loop.since(since).compareTo(ENDED_TASKS_TIMEOUT) > 0) {
+      return completedFuture(null);
+    }
+    return completedFuture(since).thenComposeAsync(this::endedTasksStopped, task -> loop.schedule(ENDED_TASKS_POLL_INTERVAL, task));
   }
 
   private CompletableFuture<Outcome> passToRow(Peers peers, byte[] view, ByteReader segments) {
@@ -214,7 +236,14 @@ public final class Worker implements RpcServer.RpcHandler {
     Sharding sharding = view.sharding();
     ResidentShard.Rows rows =
         (stage, earlier, mail) ->
-            machine.run(new ShardTask(stage, sharding, shard, base), earlier, mail);
+            {
+          running.add(view.id.attempt());
+          try {
+            return machine.run(new ShardTask(stage, sharding, shard, base), earlier, mail);
+          } finally {
+            running.remove(view.id.attempt());
+          }
+        };
     return new ResidentShard(
         shard, segments, rows, view.settings.batchBytes(), liveBudget, sentBudget);
   }
