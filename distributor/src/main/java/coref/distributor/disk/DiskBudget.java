@@ -83,6 +83,7 @@ public final class DiskBudget {
   private boolean refitFits = true;
   private boolean needsCompaction;
   private boolean owesMerges;
+  private boolean hasTriedMerges;
   private long unmergedRevisions;
 
   /**
@@ -203,6 +204,7 @@ public final class DiskBudget {
     needsCompaction =
         allowance.freeRatio < Compactor.LOW_SPACE_RATIO && merging.mayLeaveGarbage(next);
     owesMerges = merging.leavesMerges(owesMerges, next);
+    hasTriedMerges |= merging == MergeTiming.CATCHING_UP;
     unmergedRevisions = owesMerges ? unmergedRevisions : 0;
     builtAt = clock.getAsLong();
   }
@@ -219,10 +221,13 @@ public final class DiskBudget {
   }
 
   /**
-   * Whether an epoch should be built only to merge: for room, or because a day has put that off.
+   * Whether an epoch should be built only to merge: for room, or because a day has put that off. What
+   * an earlier distributor put off is not recorded, so one such epoch is tried on any snapshot that
+   * is large enough to have old segments. It is published only if it has merged some.
    */
-  public boolean isCompactionDue() {
-    return (needsCompaction || owesMerges) && hasPassed(GC_DELAY, builtAt);
+  public boolean isCompactionDue(Manifest base) {
+    boolean inherited = !hasTriedMerges && onDisk(base, family -> true, 1) >= Compactor.CompactionLimits.DEFAULT.youngBytes();
+    return (needsCompaction || owesMerges || inherited) && hasPassed(GC_DELAY, builtAt);
   }
 
   /** A day that put its merges off has taken so many mentions that did not add to the corpus. */

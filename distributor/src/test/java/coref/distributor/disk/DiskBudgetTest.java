@@ -1,5 +1,7 @@
 package coref.distributor.disk;
 
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.context.RefitDiskSpace;
@@ -47,16 +49,16 @@ class DiskBudgetTest {
     DiskBudget.Allowance ample = budget.allocate(ROOM, day, 0);
 
     budget.built(ample, MergeTiming.DEFERRED, day);
-    assertThat(budget.isCompactionDue()).as("at once").isFalse();
+    assertThat(budget.isCompactionDue(day)).as("at once").isFalse();
     budget.built(ample, MergeTiming.ORDINARY, written(1000, 0));
     for (long merged : new long[] {8 << 20, 0}) {
       now.addAndGet(DiskBudget.GC_DELAY.toNanos());
-      assertThat(budget.isCompactionDue()).isTrue();
+      assertThat(budget.isCompactionDue(day)).isTrue();
       budget.built(ample, MergeTiming.CATCHING_UP, written(merged, merged));
     }
 
     now.addAndGet(DiskBudget.GC_DELAY.toNanos());
-    assertThat(budget.isCompactionDue()).isFalse();
+    assertThat(budget.isCompactionDue(day)).isFalse();
   }
 
   @Test
@@ -83,5 +85,21 @@ class DiskBudgetTest {
     Map<String, Long> totals = Map.of(WriteSegmentsStage.COMPACTED_BYTES, merged);
     EpochReport report = new EpochReport(0, bytes, List.of(), totals, List.of());
     return new Manifest(1, 0, empty.cut(), empty.resolution(), empty.segments(), report);
+  }
+
+  @Test
+  void aNewDistributorTriesOnceForTheMergesThatAnotherPutOff() {
+    AtomicLong now = new AtomicLong();
+    DiskBudget budget = new DiskBudget(1, ROOM, now::get);
+    Manifest small = written(1000, 0);
+    Segment old = new Segment(TableFamily.RECORD, 1, 20 << 20, 0, 0, Long.MAX_VALUE);
+    Manifest large = new Manifest(1, 0, small.cut(), small.resolution(), List.of(List.of(old)), small.report());
+    now.addAndGet(DiskBudget.GC_DELAY.toNanos());
+    assertThat(budget.isCompactionDue(small)).isFalse();
+    assertThat(budget.isCompactionDue(large)).isTrue();
+
+    budget.built(budget.allocate(ROOM, large, 0), MergeTiming.CATCHING_UP, written(0, 0));
+    now.addAndGet(DiskBudget.GC_DELAY.toNanos());
+    assertThat(budget.isCompactionDue(large)).isFalse();
   }
 }
