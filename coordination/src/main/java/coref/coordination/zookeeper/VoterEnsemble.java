@@ -1,5 +1,6 @@
 package coref.coordination.zookeeper;
 
+import java.util.Collection;
 import com.google.common.collect.Maps;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
@@ -181,5 +182,11 @@ public record VoterEnsemble(
         version,
         Maps.filterValues(byId, it -> !it.equals(node)),
         Maps.filterValues(joining, it -> !it.equals(node)));
+  }
+
+  /** For the operator, while one of three voters is away. */
+  public static String adviceWhileAwaiting(Collection<NodeAddress> absent) {
+    return ("Writes wait for the voter on %s. Start its node. If its disk is gone for good, start an"
+        + " empty node at its address, or add a node and run `coref cluster declare-lost`.").formatted(absent);
   }
 }

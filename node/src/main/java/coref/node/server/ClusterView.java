@@ -1,5 +1,7 @@
 package coref.node.server;
 
+import coref.config.NodeAddress;
+import coref.coordination.zookeeper.VoterEnsemble;
 import coref.config.GrownSize;
 import coref.config.NodeConfig;
 import coref.coordination.placement.PlacementCache;
@@ -141,6 +143,10 @@ final class ClusterView {
     List<String> warnings =
         new ArrayList<>(ZoneWarnings.of(members(), placements.current(), storage.poorlySpread()));
     warnings.addAll(storage.warnings());
+    List<NodeAddress> absent = members().voters().stream().filter(it -> !storage.voters().contains(it.toString())).toList();
+    if (members().voters().size() == NodeConfig.REPLICATION_FACTOR && absent.size() == 1) {
+      warnings.add(VoterEnsemble.adviceWhileAwaiting(absent));
+    }
     tls.flatMap(it -> it.expiryWarning(Instant.now())).ifPresent(warnings::add);
     Set<String> down = new TreeSet<>(DownServers.read(curator));
     if (!down.isEmpty()) {

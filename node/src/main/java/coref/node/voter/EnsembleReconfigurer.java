@@ -98,9 +98,7 @@ final class EnsembleReconfigurer {
     Set<NodeAddress> awaited = awaited(now, heard.keySet(), LostVoters.inForce(node));
     if (!awaited.isEmpty()) {
       if (lost.containsAll(awaited) && warnings.tryAcquire()) {
-        LOG.warn(
-            "Writes wait for the voter on {}. Start its node. If its disk is gone for good, start an empty node at its address, or run `coref cluster declare-lost`",
-            awaited);
+        LOG.warn(VoterEnsemble.adviceWhileAwaiting(awaited));
       }
       return;
     }
