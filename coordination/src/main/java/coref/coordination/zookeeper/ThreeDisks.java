@@ -88,6 +88,9 @@ public final class ThreeDisks {
           } catch (TimeoutException e) {
             throw new IOException("fewer than three of ZooKeeper's voters take writes", e);
           } catch (ExecutionException e) {
+            if (e.getCause() instanceof KeeperException.ConnectionLossException outcomeUnknown) {
+              throw outcomeUnknown;
+            }
             // Without its cause, which a caller could take for the outcome of its own write.
             throw new IOException("ZooKeeper: " + e.getCause().getMessage());
           }

@@ -1,5 +1,7 @@
 package coref.coordination.zookeeper;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
@@ -31,6 +33,8 @@ public final class ZooKeeperClients {
 
   private static final int SHORT_SESSION_MILLIS = 3_000;
   private static final int CONNECT_MILLIS = 2_000;
+  private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration RETRY_AFTER = Duration.ofMillis(20);
 
   /** Sessions get their voters from {@link ServingVoterProvider}. */
   private static final String UNUSED = "localhost:1";
@@ -113,6 +117,28 @@ public final class ZooKeeperClients {
       throw new InterruptedIOException("Interrupted while waiting for ZooKeeper");
     } catch (Exception e) {
       throw new IOException("ZooKeeper: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * For a call that does no harm if it takes effect twice. It is repeated if its session loses its
+   * voter, for as long as it takes to find another, or to elect a leader.
+   */
+  public static <T> T callRepeatable(Callable<T> call) throws IOException {
+    return callRepeatable(RECONNECT_TIMEOUT, call);
+  }
+
+  static <T> T callRepeatable(Duration timeout, Callable<T> call) throws IOException {
+    long deadline = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      try {
+        return call(call);
+      } catch (IOException e) {
+        if (!(e.getCause() instanceof KeeperException.ConnectionLossException) || System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+        LockSupport.parkNanos(RETRY_AFTER.toNanos());
+      }
     }
   }
 

@@ -70,8 +70,12 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
     count(PURGE_REQUESTS);
   }
 
+  /** A request may be counted twice, as it is if its client repeats it. */
   private void count(String requests) throws IOException {
-    ZooKeeperClients.call(ledgers).commitOnThreeDisks(Op.setData(requests, EMPTY, -1));
+    ZooKeeperClients.callRepeatable(() -> {
+      ledgers.call().commitOnThreeDisks(Op.setData(requests, EMPTY, -1));
+      return null;
+    });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package coref.replication.storage;
 
+import static coref.coordination.zookeeper.ZooKeeperClients.callRepeatable;
 import com.google.common.collect.Iterables;
 import coref.coordination.register.RegisterValue;
 import coref.coordination.zookeeper.ThreeDisks;
@@ -144,14 +145,14 @@ final class ClusterAccessStore implements AccessStore {
   /** A change of users passes no such check, since a revocation must work whatever else fails. */
   @Override
   public void appendAllToAudit(List<byte[]> auditRecords) throws IOException {
-    if (recent.count() >= AuditArchives.MAX_ZNODES) {
+    if (callRepeatable(recent::count) >= AuditArchives.MAX_ZNODES) {
       archives.startArchiving();
       throw new IOException(
           "The audit trail takes no more entries until its old ones are moved to a file, which"
               + " needs three bookies that can write");
     }
     if (System.nanoTime() - confirmedUntil.getAndSet(System.nanoTime()) >= 0) {
-      latest.disks().await(session()); // Or else each retry would leave another copy.
+      callRepeatable(() -> latest.disks().await(session())); // Or else each retry would leave another copy.
     }
     append(auditRecords);
     confirmedUntil.set(System.nanoTime() + CONFIRMED_FOR.toNanos());
@@ -172,10 +173,12 @@ final class ClusterAccessStore implements AccessStore {
     }
     archives.afterAppend(last, auditRecords.size());
 
-    recent.mark().raiseTo(appended.barrier().orElseThrow(), appended.barrier(), latest.disks());
     // One transaction has made them all, so the last stands for the others.
     byte[] expected = Iterables.getLast(auditRecords);
-    List<AuditRecord> found = recent.read(List.of(last));
+    List<AuditRecord> found = callRepeatable(() -> {
+      recent.mark().raiseTo(appended.barrier().orElseThrow(), appended.barrier(), latest.disks());
+      return recent.read(List.of(last));
+    });
     if ((found.isEmpty() ? readAudit(last) : found)
         .stream().noneMatch(it -> it.number() == last && Arrays.equals(it.bytes(), expected))) {
       throw ThreeDisks.lost();

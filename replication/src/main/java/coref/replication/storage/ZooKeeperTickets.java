@@ -1,5 +1,6 @@
 package coref.replication.storage;
 
+import static coref.coordination.zookeeper.ZooKeeperClients.callRepeatable;
 import static coref.replication.storage.EpochPointerState.TICKETS;
 import static java.util.Comparator.comparingLong;
 
@@ -34,7 +35,7 @@ record ZooKeeperTickets(PointerZnodes znodes, EpochPointerReader latest) impleme
   public long nextTicket() throws IOException {
     latest.read();
     ZooKeeper session = znodes.session();
-    return ZooKeeperClients.call(() -> session.setData(TICKETS, EMPTY, -1)).getVersion();
+    return callRepeatable(() -> session.setData(TICKETS, EMPTY, -1)).getVersion();
   }
 
   @Override
@@ -42,7 +43,7 @@ record ZooKeeperTickets(PointerZnodes znodes, EpochPointerReader latest) impleme
     latest.read();
     ZooKeeper session = znodes.session();
     OpResult drawn =
-        latest.disks().commit(session, Op.setData(TICKETS, EMPTY, -1), TICKETS + "/" + CONFIRMING);
+        callRepeatable(() -> latest.disks().commit(session, Op.setData(TICKETS, EMPTY, -1), TICKETS + "/" + CONFIRMING));
     return ((OpResult.SetDataResult) drawn).getStat().getVersion();
   }
 
@@ -51,8 +52,7 @@ record ZooKeeperTickets(PointerZnodes znodes, EpochPointerReader latest) impleme
     latest.read();
     ZooKeeper session = znodes.session();
     long random = ThreadLocalRandom.current().nextLong(1, 1L << RANDOM_BITS);
-    return ZooKeeperClients.call(
-        () -> {
+    return callRepeatable(() -> {
           while (true) {
             int version = session.exists(TICKETS, false).getVersion();
             long ticket = (random << VERSION_BITS) + version + 1;
@@ -83,7 +83,7 @@ record ZooKeeperTickets(PointerZnodes znodes, EpochPointerReader latest) impleme
   }
 
   private static boolean exists(ZooKeeper session, String witness) throws IOException {
-    return ZooKeeperClients.call(() -> session.exists(witness, false)) != null;
+    return callRepeatable(() -> session.exists(witness, false)) != null;
   }
 
   private static long versionOf(long ticket) {
