@@ -1,5 +1,7 @@
 package coref.cli.service;
 
+import java.util.Objects;
+import com.google.common.base.Ticker;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
 import coref.client.CorefClient;
@@ -49,6 +51,7 @@ final class ClusterSplitCommand implements Callable<Integer> {
 
   private static JsonNode await(CorefClient client, int wanted, PrintWriter progress)
       throws IOException, InterruptedException {
+    ProgressDeadline deadline = new ProgressDeadline(Ticker.systemTicker());
     for (String said = null; ; Thread.sleep(POLL_MILLIS)) {
       JsonNode snapshot = client.latest();
       if (snapshot.path("shards").asInt() >= wanted) {
@@ -60,6 +63,8 @@ final class ClusterSplitCommand implements Callable<Integer> {
         progress.println(failure);
       }
       said = failure;
+      deadline.reached(snapshot.path("shards"));
+      deadline.check(Objects.requireNonNullElse(failure, "No epoch has split the shards yet."));
     }
   }
 }
