@@ -176,8 +176,7 @@ final class ClusterView {
   }
 
   ClusterState state(StorageHealth storage, long epoch) throws IOException {
-    return ClusterState.of(
-        members(),
+    return ClusterState.of(new ClusterMembers(withLostNodes(), members().voters()),
         storage.plusUnderReplicated(underReplicatedShards()),
         distributor(),
         ZoneWarnings.of(members(), placements.current(), 0).isEmpty(),
