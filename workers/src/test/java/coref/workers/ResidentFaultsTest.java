@@ -1,6 +1,5 @@
 package coref.workers;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static coref.workers.SimulatedCluster.KILLED;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -434,14 +434,15 @@ class ResidentFaultsTest {
     // The simulation has one thread, so the next attempt is driven from inside the old task.
     cluster.beforeTask =
         (node, task) -> {
-          
           Duration began = cluster.network.now();
           cluster.beforeTask =
               (anyNode, anyTask) -> {
                 waited.compareAndSet(null, cluster.network.now().minus(began));
                 node.exit(KILLED);
               };
-          cluster.begin(cluster.elect()).run(SCATTER); }; failureOf(ended, SCATTER);
+          cluster.begin(cluster.elect()).run(SCATTER);
+        };
+    failureOf(ended, SCATTER);
     assertThat(waited.get()).isBetween(ofSeconds(15), ofSeconds(16));
   }
 }

@@ -1,10 +1,9 @@
 package coref.cli.service;
 
-import coref.node.voter.LossDeclaration;
 import static java.util.stream.Collectors.toSet;
 
 import coref.config.NodeAddress;
-import coref.coordination.zookeeper.LostVoters;
+import coref.node.voter.LossDeclaration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package coref.cli.service;
 
+import com.google.common.base.Ticker;
 import coref.config.NodeConfig;
 import coref.replication.storage.NodeDrain;
 import java.io.IOException;
@@ -50,7 +51,9 @@ final class ClusterDrainCommand implements Callable<Integer> {
 
   private void await(NodeDrain drain, String node) throws IOException, InterruptedException {
     PrintWriter progress = spec.commandLine().getErr();
+    ProgressDeadline deadline = new ProgressDeadline(Ticker.systemTicker());
     while (true) {
+      String cause;
       try {
         List<String> duties = drain.remainingWork();
         if (drain.isCancelled()) {
@@ -60,11 +63,14 @@ final class ClusterDrainCommand implements Callable<Integer> {
           drain.finish();
           return;
         }
-        progress.printf("%s is still needed for: %s%n", node, String.join(", ", duties));
+        deadline.reached(duties);
+        cause = node + " is still needed for: " + String.join(", ", duties);
       } catch (IOException e) {
         // To be expected when the node was ZooKeeper's leader.
-        progress.printf("Waiting for the cluster: %s%n", e.getMessage());
+        cause = "Waiting for the cluster: " + e.getMessage();
       }
+      deadline.check(cause);
+      progress.println(cause);
       progress.flush();
       Thread.sleep(POLL_MILLIS);
     }

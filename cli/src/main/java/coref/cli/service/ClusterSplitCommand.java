@@ -1,14 +1,14 @@
 package coref.cli.service;
 
-import java.util.Objects;
-import com.google.common.base.Ticker;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Ticker;
 import coref.cli.options.ClientOptions;
 import coref.client.CorefClient;
 import coref.client.EpochFailureMonitor;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -27,6 +27,8 @@ class ProgressDeadlineTest {
 
     deadline.reached("3 files");
     now++;
-    assertThatIOException().isThrownBy(() -> deadline.check("3 files")).withMessageEndingWith("3 files");
+    assertThatIOException()
+        .isThrownBy(() -> deadline.check("3 files"))
+        .withMessageEndingWith("3 files");
   }
 }

@@ -1,6 +1,5 @@
 package coref.coordination.patches;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.config.NodeAddress;
@@ -9,6 +8,7 @@ import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus;
 import coref.rpc.StatusClient;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -72,7 +72,8 @@ final class ReachableLeaderElection implements Election {
   private void abstain() throws InterruptedException {
     CountDownLatch replaced = new CountDownLatch(1);
     long deadline = System.nanoTime() + MILLISECONDS.toNanos(abstainMillis);
-    while (!replaced.await(SUCCESSOR_POLL_MILLIS, MILLISECONDS) && System.nanoTime() - deadline < 0) {
+    while (!replaced.await(SUCCESSOR_POLL_MILLIS, MILLISECONDS)
+        && System.nanoTime() - deadline < 0) {
       countAnswers(voters.get(), VoterStatus::leads, replaced);
     }
   }
@@ -85,12 +86,14 @@ final class ReachableLeaderElection implements Election {
     return missing.await(ASK_AGAIN_MILLIS, MILLISECONDS);
   }
 
-  private void countAnswers(VoterEnsemble ensemble, Predicate<VoterStatus> wanted, CountDownLatch missing) {
+  private void countAnswers(
+      VoterEnsemble ensemble, Predicate<VoterStatus> wanted, CountDownLatch missing) {
     for (NodeAddress voter : ensemble.voters()) {
       var unused =
           statuses
               .askAsync(voter, NodePort.VOTER_STATUS, VoterStatus.class)
-              .thenAccept(status -> status.filter(wanted).ifPresent(heard -> missing.countDown())); }
+              .thenAccept(status -> status.filter(wanted).ifPresent(heard -> missing.countDown()));
+    }
   }
 
   private boolean answers(long id) {

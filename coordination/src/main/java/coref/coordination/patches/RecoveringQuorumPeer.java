@@ -124,8 +124,8 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   /**
    * A newcomer connects as a follower without a vote, though the list calls it an observer. It thus
    * logs and acknowledges its own promotion, which needs a quorum of the new list. An observer does
-   * neither, so growing from three to four would need all three. ZooKeeper counts an acknowledgement
-   * only for a list in which its sender votes.
+   * neither, so growing from three to four would need all three. ZooKeeper counts an
+   * acknowledgement only for a list in which its sender votes.
    */
   @Override
   public LearnerType getLearnerType() {

@@ -41,7 +41,11 @@ import java.util.stream.Stream;
  *     voter with an empty disk
  */
 public record RecoveryQuorum(
-    VoterEnsemble ensemble, long self, List<VoterStatus> others, List<NodeAddress> silentNewcomers, Set<NodeAddress> lost) {
+    VoterEnsemble ensemble,
+    long self,
+    List<VoterStatus> others,
+    List<NodeAddress> silentNewcomers,
+    Set<NodeAddress> lost) {
 
   /** Leaves out the voter itself, and those that have no vote yet. */
   public static RecoveryQuorum of(
@@ -51,11 +55,16 @@ public record RecoveryQuorum(
         self,
         heard.stream()
             .filter(voter -> voter.id() != self && ensemble.byId().containsKey(voter.id()))
-            .toList(), silentAmong(ensemble.joining(), self, heard).toList(), lost); }
+            .toList(),
+        silentAmong(ensemble.joining(), self, heard).toList(),
+        lost);
+  }
 
-  private static Stream<NodeAddress> silentAmong(Map<Long, NodeAddress> asked, long self, Collection<VoterStatus> heard) {
+  private static Stream<NodeAddress> silentAmong(
+      Map<Long, NodeAddress> asked, long self, Collection<VoterStatus> heard) {
     return asked.entrySet().stream()
-        .filter(it -> it.getKey() != self && heard.stream().noneMatch(one -> one.id() == it.getKey()))
+        .filter(
+            it -> it.getKey() != self && heard.stream().noneMatch(one -> one.id() == it.getKey()))
         .map(Map.Entry::getValue);
   }
 

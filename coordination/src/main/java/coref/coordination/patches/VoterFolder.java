@@ -1,11 +1,10 @@
 package coref.coordination.patches;
 
-import java.util.regex.Pattern;
-import com.google.common.base.Throwables;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Throwables;
 import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
 import coref.coordination.zookeeper.VoterEnsemble;
@@ -19,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
@@ -98,7 +98,9 @@ public final class VoterFolder {
     long seen =
         Math.max(
             savedVersion(),
-            Files.notExists(accepted) ? 0 : VoterEnsemble.parse(Files.readString(accepted, ISO_8859_1)).version());
+            Files.notExists(accepted)
+                ? 0
+                : VoterEnsemble.parse(Files.readString(accepted, ISO_8859_1)).version());
     try (FileTxnLog log = new FileTxnLog(dir.resolve(DATA).toFile())) {
       return 0 < seen
           && seen < known.version()
@@ -115,8 +117,7 @@ public final class VoterFolder {
     DurableFiles.replace(dir.resolve("myid"), Long.toString(id).getBytes(UTF_8));
     Path file = dir.resolve("zoo.cfg");
     long saved = savedVersion();
-    Path voters =
-        dir.resolve(LIST + Long.toHexString(Math.max(saved, known.version())));
+    Path voters = dir.resolve(LIST + Long.toHexString(Math.max(saved, known.version())));
     if (saved <= known.version()) {
       DurableFiles.replace(voters, String.join("\n", known.servers()).getBytes(UTF_8));
     }

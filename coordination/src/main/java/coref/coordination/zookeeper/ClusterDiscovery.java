@@ -210,7 +210,9 @@ public final class ClusterDiscovery {
         heard.values().stream().filter(it -> it.cluster().equals(ids.get(0))).toList();
     NodeStatus newest = Collections.max(witnesses, comparingLong(it -> it.ensemble().version()));
     boolean runs = witnesses.stream().anyMatch(NodeStatus::joined);
-    return runs || allAgree(newest.ensemble(), newest.cluster()) ? Optional.of(newest.cluster()) : Optional.empty();
+    return runs || allAgree(newest.ensemble(), newest.cluster())
+        ? Optional.of(newest.cluster())
+        : Optional.empty();
   }
 
   private static List<NodeStatus> withCluster(

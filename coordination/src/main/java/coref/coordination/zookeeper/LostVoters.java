@@ -1,30 +1,17 @@
 package coref.coordination.zookeeper;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
-import coref.config.NodeIdentity;
-import coref.config.NodePort;
-import coref.model.mentions.BadInputException;
-import coref.rpc.RpcMethod;
-import coref.rpc.StatusClient;
 import coref.store.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The operator's declaration that some voters' disks are gone for good. It counts for one recovery:
@@ -52,10 +39,10 @@ public final class LostVoters {
 
   public static Set<NodeAddress> inForce(NodeConfig node) throws IOException {
     return Files.notExists(node.path(FOLDER))
-          ? Set.of()
-          : DurableFiles.names(node.path(FOLDER), ".*:[0-9]+").stream()
-              .map(NodeAddress::parse)
-              .collect(toSet());
+        ? Set.of()
+        : DurableFiles.names(node.path(FOLDER), ".*:[0-9]+").stream()
+            .map(NodeAddress::parse)
+            .collect(toSet());
   }
 
   /** Ends the declaration for the voters whose loss is made good. */

@@ -3,7 +3,6 @@ package coref.coordination.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import coref.config.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,7 +37,6 @@ public final class MembershipCache implements AutoCloseable {
   private static final String DRAINED = "drained";
 
   private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
 
   private static final Logger LOG = LoggerFactory.getLogger(MembershipCache.class);
 
@@ -99,23 +97,16 @@ public final class MembershipCache implements AutoCloseable {
    * drops connections, so this waits for a new one.
    */
   public void setDraining(String id, boolean draining) throws IOException {
-    long deadline = System.nanoTime() + RECONNECT_TIMEOUT.toNanos();
-    while (true) {
-      try {
-        if (draining) {
-          ZooKeeperClients.ensure(curator, DRAINING + "/" + id);
-        } else {
-          ZooKeeperClients.call(() -> curator.delete().quietly().forPath(DRAINING + "/" + id));
-        }
-        return;
-      } catch (IOException e) {
-        if (!(e.getCause() instanceof KeeperException.ConnectionLossException)
-            || System.nanoTime() - deadline > 0) {
-          throw e;
-        }
-        Uninterruptibles.sleepUninterruptibly(RECONNECT_PAUSE);
-      }
-    }
+    ZooKeeperClients.callRepeatable(
+        RECONNECT_TIMEOUT,
+        () -> {
+          if (draining) {
+            ZooKeeperClients.ensure(curator, DRAINING + "/" + id);
+          } else {
+            curator.delete().quietly().forPath(DRAINING + "/" + id);
+          }
+          return null;
+        });
   }
 
   /** Begins a drain unless the check throws. It is given all that drain at that very moment. */

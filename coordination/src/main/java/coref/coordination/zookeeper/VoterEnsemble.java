@@ -1,12 +1,12 @@
 package coref.coordination.zookeeper;
 
-import java.util.Collection;
 import com.google.common.collect.Maps;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
 import coref.store.DurableFiles;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -151,7 +151,8 @@ public record VoterEnsemble(
 
   /**
    * Those that vote already must be a quorum after the change too. The newcomer also confirms it,
-   * and so makes up for one that dies meanwhile. And three must be level, or a voter that leaves could take the third copy of a write with it.
+   * and so makes up for one that dies meanwhile. And three must be level, or a voter that leaves
+   * could take the third copy of a write with it.
    */
   public boolean mayBecome(VoterEnsemble next, Set<NodeAddress> serving) {
     List<NodeAddress> level = next.voters().stream().filter(serving::contains).toList();
@@ -187,6 +188,7 @@ public record VoterEnsemble(
   /** For the operator, while one of three voters is away. */
   public static String adviceWhileAwaiting(Collection<NodeAddress> absent) {
     return ("Writes wait for the voter on %s. Start its node. If its disk is gone for good, start an"
-        + " empty node at its address, or add a node and run `coref cluster declare-lost`.").formatted(absent);
+            + " empty node at its address, or add a node and run `coref cluster declare-lost`.")
+        .formatted(absent);
   }
 }

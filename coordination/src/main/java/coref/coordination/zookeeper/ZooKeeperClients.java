@@ -1,7 +1,5 @@
 package coref.coordination.zookeeper;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
@@ -10,10 +8,12 @@ import coref.config.NodeConfig;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -134,7 +134,8 @@ public final class ZooKeeperClients {
       try {
         return call(call);
       } catch (IOException e) {
-        if (!(e.getCause() instanceof KeeperException.ConnectionLossException) || System.nanoTime() - deadline > 0) {
+        if (!(e.getCause() instanceof KeeperException.ConnectionLossException)
+            || System.nanoTime() - deadline > 0) {
           throw e;
         }
         LockSupport.parkNanos(RETRY_AFTER.toNanos());

@@ -214,12 +214,15 @@ class RecoveryQuorumTest {
     NodeAddress newcomer = new NodeAddress("new", 100);
     VoterEnsemble growing = THREE.joinedBy(newcomer);
     List<VoterStatus> voters = List.of(restarted(2), restarted(3));
-    List<VoterStatus> all = List.of(restarted(2), restarted(3), empty(growing.joining().firstKey()));
+    List<VoterStatus> all =
+        List.of(restarted(2), restarted(3), empty(growing.joining().firstKey()));
 
     RecoveryQuorum silent = RecoveryQuorum.of(growing, 1, voters, Set.of());
     assertThat(silent.fullPoll(restarted(1))).isEmpty();
     assertThat(silent.missingVoters()).containsExactly(newcomer);
-    assertThat(RecoveryQuorum.of(growing, 1, all, Set.of()).fullPoll(restarted(1))).contains(WRITTEN);
-    assertThat(RecoveryQuorum.of(growing, 1, voters, Set.of(newcomer)).fullPoll(restarted(1))).contains(WRITTEN);
+    assertThat(RecoveryQuorum.of(growing, 1, all, Set.of()).fullPoll(restarted(1)))
+        .contains(WRITTEN);
+    assertThat(RecoveryQuorum.of(growing, 1, voters, Set.of(newcomer)).fullPoll(restarted(1)))
+        .contains(WRITTEN);
   }
 }

@@ -1,13 +1,13 @@
 package coref.coordination.patches;
 
-import coref.config.NodeAddress;
-import coref.config.NodeConfig;
-import coref.config.NodeIdentity;
-import coref.store.DurableFiles;
-import coref.coordination.zookeeper.VoterEnsemble;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.config.NodeAddress;
+import coref.config.NodeConfig;
+import coref.config.NodeIdentity;
+import coref.coordination.zookeeper.VoterEnsemble;
+import coref.store.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +34,9 @@ class VoterFolderTest {
     Path secret = dir.resolve("secret");
     DurableFiles.replace(secret, "0123456789abcdef".repeat(4).getBytes(UTF_8));
     Map<String, String> settings = Map.of("node-tls", "off");
-    NodeConfig node = new NodeConfig("a", dir.toString(), SEEDS.get(0), SEEDS, secret.toString(), 4, 1, 4096, 60, settings);
+    NodeConfig node =
+        new NodeConfig(
+            "a", dir.toString(), SEEDS.get(0), SEEDS, secret.toString(), 4, 1, 4096, 60, settings);
     NodeIdentity.found(node, "cluster");
     folder = new VoterFolder(node, 1);
     folder.configure(list(20));

@@ -221,12 +221,14 @@ public final class DiskBudget {
   }
 
   /**
-   * Whether an epoch should be built only to merge: for room, or because a day has put that off. What
-   * an earlier distributor put off is not recorded, so one such epoch is tried on any snapshot that
-   * is large enough to have old segments. It is published only if it has merged some.
+   * Whether an epoch should be built only to merge: for room, or because a day has put that off.
+   * What an earlier distributor put off is not recorded, so one such epoch is tried on any snapshot
+   * that is large enough to have old segments. It is published only if it has merged some.
    */
   public boolean isCompactionDue(Manifest base) {
-    boolean inherited = !hasTriedMerges && onDisk(base, family -> true, 1) >= Compactor.CompactionLimits.DEFAULT.youngBytes();
+    boolean inherited =
+        !hasTriedMerges
+            && onDisk(base, family -> true, 1) >= Compactor.CompactionLimits.DEFAULT.youngBytes();
     return (needsCompaction || owesMerges || inherited) && hasPassed(GC_DELAY, builtAt);
   }
 

@@ -1,7 +1,5 @@
 package coref.distributor.disk;
 
-import coref.store.snapshot.Segment;
-import coref.store.snapshot.TableFamily;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.context.RefitDiskSpace;
@@ -10,6 +8,8 @@ import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import coref.store.worker.WriteSegmentsStage;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +93,8 @@ class DiskBudgetTest {
     DiskBudget budget = new DiskBudget(1, ROOM, now::get);
     Manifest small = written(1000, 0);
     Segment old = new Segment(TableFamily.RECORD, 1, 20 << 20, 0, 0, Long.MAX_VALUE);
-    Manifest large = new Manifest(1, 0, small.cut(), small.resolution(), List.of(List.of(old)), small.report());
+    Manifest large =
+        new Manifest(1, 0, small.cut(), small.resolution(), List.of(List.of(old)), small.report());
     now.addAndGet(DiskBudget.GC_DELAY.toNanos());
     assertThat(budget.isCompactionDue(small)).isFalse();
     assertThat(budget.isCompactionDue(large)).isTrue();

@@ -30,7 +30,8 @@ public record ClusterState(
    * workers.
    */
   public static ClusterState of(
-      ClusterMembers members, StorageHealth storage,
+      ClusterMembers members,
+      StorageHealth storage,
       Optional<DistributorStatus> distributor,
       boolean zonesAreSafe,
       long epoch) {
@@ -73,7 +74,8 @@ public record ClusterState(
       ClusterMember member, StorageHealth storage, Optional<DistributorStatus> distributor) {
     String address = member.address().toString();
     if (!member.live() || member.draining()) {
-      return Optional.of(member.live() ? "is draining" : "is down (start it, or drain it if it is gone for good)");
+      return Optional.of(
+          member.live() ? "is draining" : "is down (start it, or drain it if it is gone for good)");
     }
     if (!storage.bookies().contains(address)) {
       return Optional.of("takes no writes");

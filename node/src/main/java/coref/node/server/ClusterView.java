@@ -1,8 +1,7 @@
 package coref.node.server;
 
-import coref.config.NodeAddress;
-import coref.coordination.zookeeper.VoterEnsemble;
 import coref.config.GrownSize;
+import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.coordination.placement.PlacementCache;
 import coref.coordination.placement.ShardPlacement;
@@ -12,6 +11,7 @@ import coref.coordination.zookeeper.ClusterMembers;
 import coref.coordination.zookeeper.DownServers;
 import coref.coordination.zookeeper.LostNodes;
 import coref.coordination.zookeeper.MembershipCache;
+import coref.coordination.zookeeper.VoterEnsemble;
 import coref.node.election.DistributorStatus;
 import coref.node.restart.ClusterState;
 import coref.replication.storage.StorageHealth;
@@ -143,7 +143,10 @@ final class ClusterView {
     List<String> warnings =
         new ArrayList<>(ZoneWarnings.of(members(), placements.current(), storage.poorlySpread()));
     warnings.addAll(storage.warnings());
-    List<NodeAddress> absent = members().voters().stream().filter(it -> !storage.voters().contains(it.toString())).toList();
+    List<NodeAddress> absent =
+        members().voters().stream()
+            .filter(it -> !storage.voters().contains(it.toString()))
+            .toList();
     if (members().voters().size() == NodeConfig.REPLICATION_FACTOR && absent.size() == 1) {
       warnings.add(VoterEnsemble.adviceWhileAwaiting(absent));
     }
@@ -176,7 +179,8 @@ final class ClusterView {
   }
 
   ClusterState state(StorageHealth storage, long epoch) throws IOException {
-    return ClusterState.of(new ClusterMembers(withLostNodes(), members().voters()),
+    return ClusterState.of(
+        new ClusterMembers(withLostNodes(), members().voters()),
         storage.plusUnderReplicated(underReplicatedShards()),
         distributor(),
         ZoneWarnings.of(members(), placements.current(), 0).isEmpty(),

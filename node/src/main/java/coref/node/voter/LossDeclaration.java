@@ -1,37 +1,30 @@
 package coref.node.voter;
 
-import java.util.Collection;
-import java.util.Optional;
-import java.util.concurrent.ExecutionException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
+
+import com.google.common.base.Joiner;
+import coref.config.NodeAddress;
+import coref.config.NodeConfig;
+import coref.config.NodeIdentity;
+import coref.config.NodePort;
 import coref.coordination.register.RpcRegisters;
 import coref.coordination.zookeeper.LostVoters;
 import coref.coordination.zookeeper.NodeStatus;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Comparator.comparingLong;
-import static java.util.stream.Collectors.toSet;
-
-import com.google.common.base.Joiner;
-import com.google.common.base.Splitter;
-import coref.config.NodeAddress;
-import coref.config.NodeConfig;
-import coref.config.NodeIdentity;
-import coref.config.NodePort;
 import coref.model.mentions.BadInputException;
 import coref.rpc.RpcMethod;
 import coref.rpc.StatusClient;
-import coref.store.DurableFiles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 
 /** Delivers the operator's declaration of {@link LostVoters}, and waits for its effect. */
@@ -42,8 +35,8 @@ public final class LossDeclaration {
 
   /**
    * Tells the voters' nodes until the cluster has committed a transaction and can answer queries.
-   * An empty node at a lost voter's address may still be starting, and needs the declaration too. It
-   * may be repeated.
+   * An empty node at a lost voter's address may still be starting, and needs the declaration too.
+   * It may be repeated.
    */
   public static void declare(NodeConfig via, Set<NodeAddress> lost, Duration limit)
       throws IOException, InterruptedException {
@@ -121,5 +114,4 @@ public final class LossDeclaration {
         .handle((answer, failure) -> failure == null)
         .join();
   }
-
 }

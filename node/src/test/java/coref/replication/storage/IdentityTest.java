@@ -1,6 +1,5 @@
 package coref.replication.storage;
 
-import coref.node.voter.LossDeclaration;
 import static coref.replication.storage.StorageTestCluster.await;
 import static coref.replication.storage.StorageTestCluster.retry;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -22,6 +21,7 @@ import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.model.mentions.BadInputException;
+import coref.node.voter.LossDeclaration;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
 import coref.rpc.StatusClient;

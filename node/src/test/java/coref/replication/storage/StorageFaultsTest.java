@@ -1,6 +1,5 @@
 package coref.replication.storage;
 
-import coref.node.voter.LossDeclaration;
 import static coref.store.StorageContract.batch;
 import static coref.store.StorageContract.idsBetween;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -17,13 +16,13 @@ import coref.coordination.placement.ShardPlacement;
 import coref.coordination.placement.ZoneWarnings;
 import coref.coordination.zookeeper.ClusterMember;
 import coref.coordination.zookeeper.LostNodes;
-import coref.coordination.zookeeper.LostVoters;
 import coref.coordination.zookeeper.MembershipCache;
 import coref.coordination.zookeeper.ThreeDisks;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.inference.schema.ResolutionState;
+import coref.node.voter.LossDeclaration;
 import coref.replication.audit.RecentAuditRecords;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.LedgerInventory;

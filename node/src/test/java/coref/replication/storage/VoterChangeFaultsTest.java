@@ -1,29 +1,29 @@
 package coref.replication.storage;
 
-import java.io.Writer;
-import java.util.Set;
-import java.util.EnumMap;
-import coref.config.NodeAddress;
-import coref.config.NodePort;
-import coref.rpc.StatusClient;
 import static coref.replication.storage.StorageTestCluster.await;
 import static coref.replication.storage.StorageTestCluster.retry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import coref.config.NodeAddress;
 import coref.config.NodeConfig;
+import coref.config.NodePort;
 import coref.coordination.register.RpcRegisters;
 import coref.coordination.zookeeper.MembershipCache;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus;
 import coref.coordination.zookeeper.ZooKeeperClients;
+import coref.rpc.StatusClient;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AfterEach;
@@ -154,7 +154,8 @@ class VoterChangeFaultsTest {
     processes.forEach(ProcessHandle::destroyForcibly);
     fixture.kill(roles.get(victim));
 
-    NodeConfig survivor = fixture.node(roles.get(victim == Role.FOLLOWER ? Role.LEADER : Role.FOLLOWER));
+    NodeConfig survivor =
+        fixture.node(roles.get(victim == Role.FOLLOWER ? Role.LEADER : Role.FOLLOWER));
     retry(() -> RpcRegisters.reader(survivor).announce().get());
     String znode = "/deaths/" + deaths++;
     try (CuratorFramework curator = ZooKeeperClients.connect(survivor)) {
@@ -174,7 +175,8 @@ class VoterChangeFaultsTest {
       List<BufferedReader> logs = new ArrayList<>();
       for (NodeConfig node : fixture.cluster.nodes()) {
         if (Files.exists(node.path("logs/voter.log"))) {
-          BufferedReader log = closer.register(Files.newBufferedReader(node.path("logs/voter.log")));
+          BufferedReader log =
+              closer.register(Files.newBufferedReader(node.path("logs/voter.log")));
           log.transferTo(Writer.nullWriter());
           logs.add(log);
         }
@@ -222,7 +224,9 @@ class VoterChangeFaultsTest {
           roles.put(Role.LEADER, nodes.indexOf(leading));
           roles.put(Role.FOLLOWER, nodes.indexOf(followers.get(0)));
           roles.put(Role.LEAVING, nodes.indexOf(followers.get(1)));
-          nodes.stream().filter(it -> !heard.containsKey(it)).forEach(spare -> roles.put(Role.NEWCOMER, nodes.indexOf(spare)));
+          nodes.stream()
+              .filter(it -> !heard.containsKey(it))
+              .forEach(spare -> roles.put(Role.NEWCOMER, nodes.indexOf(spare)));
           return roles;
         });
   }

@@ -72,10 +72,11 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
 
   /** A request may be counted twice, as it is if its client repeats it. */
   private void count(String requests) throws IOException {
-    ZooKeeperClients.callRepeatable(() -> {
-      ledgers.call().commitOnThreeDisks(Op.setData(requests, EMPTY, -1));
-      return null;
-    });
+    ZooKeeperClients.callRepeatable(
+        () -> {
+          ledgers.call().commitOnThreeDisks(Op.setData(requests, EMPTY, -1));
+          return null;
+        });
   }
 
   @Override

@@ -1,6 +1,7 @@
 package coref.replication.storage;
 
 import static coref.coordination.zookeeper.ZooKeeperClients.callRepeatable;
+
 import com.google.common.collect.Iterables;
 import coref.coordination.register.RegisterValue;
 import coref.coordination.zookeeper.ThreeDisks;
@@ -152,7 +153,8 @@ final class ClusterAccessStore implements AccessStore {
               + " needs three bookies that can write");
     }
     if (System.nanoTime() - confirmedUntil.getAndSet(System.nanoTime()) >= 0) {
-      callRepeatable(() -> latest.disks().await(session())); // Or else each retry would leave another copy.
+      callRepeatable(
+          () -> latest.disks().await(session())); // Or else each retry would leave another copy.
     }
     append(auditRecords);
     confirmedUntil.set(System.nanoTime() + CONFIRMED_FOR.toNanos());
@@ -175,10 +177,14 @@ final class ClusterAccessStore implements AccessStore {
 
     // One transaction has made them all, so the last stands for the others.
     byte[] expected = Iterables.getLast(auditRecords);
-    List<AuditRecord> found = callRepeatable(() -> {
-      recent.mark().raiseTo(appended.barrier().orElseThrow(), appended.barrier(), latest.disks());
-      return recent.read(List.of(last));
-    });
+    List<AuditRecord> found =
+        callRepeatable(
+            () -> {
+              recent
+                  .mark()
+                  .raiseTo(appended.barrier().orElseThrow(), appended.barrier(), latest.disks());
+              return recent.read(List.of(last));
+            });
     if ((found.isEmpty() ? readAudit(last) : found)
         .stream().noneMatch(it -> it.number() == last && Arrays.equals(it.bytes(), expected))) {
       throw ThreeDisks.lost();

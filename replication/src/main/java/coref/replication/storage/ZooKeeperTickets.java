@@ -43,7 +43,11 @@ record ZooKeeperTickets(PointerZnodes znodes, EpochPointerReader latest) impleme
     latest.read();
     ZooKeeper session = znodes.session();
     OpResult drawn =
-        callRepeatable(() -> latest.disks().commit(session, Op.setData(TICKETS, EMPTY, -1), TICKETS + "/" + CONFIRMING));
+        callRepeatable(
+            () ->
+                latest
+                    .disks()
+                    .commit(session, Op.setData(TICKETS, EMPTY, -1), TICKETS + "/" + CONFIRMING));
     return ((OpResult.SetDataResult) drawn).getStat().getVersion();
   }
 
@@ -52,7 +56,8 @@ record ZooKeeperTickets(PointerZnodes znodes, EpochPointerReader latest) impleme
     latest.read();
     ZooKeeper session = znodes.session();
     long random = ThreadLocalRandom.current().nextLong(1, 1L << RANDOM_BITS);
-    return callRepeatable(() -> {
+    return callRepeatable(
+        () -> {
           while (true) {
             int version = session.exists(TICKETS, false).getVersion();
             long ticket = (random << VERSION_BITS) + version + 1;

@@ -1,10 +1,10 @@
 package coref.workers.executor;
 
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -67,7 +67,7 @@ public final class Worker implements RpcServer.RpcHandler {
   private final SpillBuffer.Budget liveBudget;
   private final SpillBuffer.Budget sentBudget;
   private final Map<Long, Participant> attempts = new TreeMap<>();
-  
+
   /** The attempt of each task that is running. The tasks' threads change it. */
   private final Multiset<Long> running = ConcurrentHashMultiset.create();
 
@@ -181,7 +181,10 @@ public final class Worker implements RpcServer.RpcHandler {
     Peers peers = new Peers(view, view.nodes.indexOf(address), transport);
     CompletableFuture<Void> connected = connections.connect(peers);
     return method == RpcMethod.VIEW
-        ? adopt(peers, in).thenCombine(CompletableFuture.allOf(connected, endedTasksStopped(loop.nanoTime())), (outcome, done) -> outcome)
+        ? adopt(peers, in)
+            .thenCombine(
+                CompletableFuture.allOf(connected, endedTasksStopped(loop.nanoTime())),
+                (outcome, done) -> outcome)
         : connected.thenCompose(done -> passToRow(peers, encoded, in));
   }
 
@@ -190,10 +193,13 @@ public final class Worker implements RpcServer.RpcHandler {
    * own mentions would be blamed for that.
    */
   private CompletableFuture<Void> endedTasksStopped(long since) {
-    if (attempts.keySet().containsAll(running) || loop.since(since).compareTo(ENDED_TASKS_TIMEOUT) > 0) {
+    if (attempts.keySet().containsAll(running)
+        || loop.since(since).compareTo(ENDED_TASKS_TIMEOUT) > 0) {
       return completedFuture(null);
     }
-    return completedFuture(since).thenComposeAsync(this::endedTasksStopped, task -> loop.schedule(ENDED_TASKS_POLL_INTERVAL, task));
+    return completedFuture(since)
+        .thenComposeAsync(
+            this::endedTasksStopped, task -> loop.schedule(ENDED_TASKS_POLL_INTERVAL, task));
   }
 
   private CompletableFuture<Outcome> passToRow(Peers peers, byte[] view, ByteReader segments) {
@@ -235,8 +241,7 @@ public final class Worker implements RpcServer.RpcHandler {
     List<Segment> base = Segment.read(new ByteReader(segments));
     Sharding sharding = view.sharding();
     ResidentShard.Rows rows =
-        (stage, earlier, mail) ->
-            {
+        (stage, earlier, mail) -> {
           running.add(view.id.attempt());
           try {
             return machine.run(new ShardTask(stage, sharding, shard, base), earlier, mail);
