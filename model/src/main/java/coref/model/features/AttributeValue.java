@@ -1,5 +1,8 @@
 package coref.model.features;
 
+import coref.model.contacts.EmailAddresses;
+import coref.model.contacts.PhoneNumber;
+import coref.model.contacts.StreetAddresses;
 import coref.model.text.ExportArtifacts;
 import coref.model.text.MissingValues;
 import coref.model.text.WordList;

@@ -42,6 +42,7 @@ final class AttributeTermsTest {
           phone        | 4960123 (since 2019-05-01) | ٤٩٦٠١٢٣              | 20190501
           phone        | +44 (20) 7946 0958 (24/7)  | 020 7946 0958 9am-5pm | 020 7946 0958 247
           phone        | Tel 1: 0113 496 0123       | 0113 496 0123 (9-5)  | 0114 496 0123
+          phone        | 1.134960123E9              | 0113 496 0123        | 1.13496E+09
           email        | Ann <a@x.org>, b@x.org     | mailto:a@x.org       | c@x.org
           email        | a@x.org / b@x.org (work)   | b@x.org              | work@x.org
           address      | 1 Penn Av N.W.             | 1 Penn Avenue Northwest | 1 Penn Av NE

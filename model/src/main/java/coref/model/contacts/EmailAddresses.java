@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.contacts;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,7 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads e-mail addresses, which may have labels, and may be several in one value. */
-final class EmailAddresses {
+public final class EmailAddresses {
   private static final String REMARK = "\\([^()@]*+\\)";
 
   /** The end of an address, and what separates it from the next. */
@@ -21,7 +21,7 @@ final class EmailAddresses {
   private EmailAddresses() {}
 
   /** The text of each address, with its label. */
-  static List<String> split(String text) {
+  public static List<String> split(String text) {
     int last = text.lastIndexOf('@');
     List<String> addresses = new ArrayList<>(1);
     int start = 0;
@@ -32,7 +32,7 @@ final class EmailAddresses {
     return addresses;
   }
 
-  static String withoutLabel(String address) {
+  public static String withoutLabel(String address) {
     return address.indexOf('@') < 0 ? address : LABEL.matcher(address).replaceAll("");
   }
 }

@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.contacts;
 
 import coref.model.text.WordList;
 import coref.model.text.WordNormalizer;
@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Set;
 
 /** Reads a postal address as a whole. See journal/one-reader-for-each-value.md. */
-final class StreetAddresses {
+public final class StreetAddresses {
   /** From each spelling of a word such as "street" to the full one. */
-  static final Map<String, String> WORDS = WordList.synonyms("street-words.txt");
+  public static final Map<String, String> WORDS = WordList.synonyms("street-words.txt");
 
   /** In the list's order, in which "street" precedes "east": both are in "leastreet". */
   private static final Map<String, String> ABBREVIATIONS = new LinkedHashMap<>();
@@ -29,7 +29,7 @@ final class StreetAddresses {
    * The words run together, with street words abbreviated. That is done inside words too, so that
    * "Northwest", "North West", "N.W." and "NW" are equal.
    */
-  static String normalForm(String address) {
+  public static String normalForm(String address) {
     StringBuilder joined = new StringBuilder(address.length());
     String previous = "";
     for (String word : WordNormalizer.of(address, Integer.MAX_VALUE)) {

@@ -1,5 +1,6 @@
-package coref.model.features;
+package coref.model.contacts;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -11,9 +12,9 @@ import java.util.regex.Pattern;
  * @param written without its label and its extension
  * @param digits without a trunk prefix, and with "+" in front if they begin with a country's code
  */
-record PhoneNumber(String written, String digits) {
+public record PhoneNumber(String written, String digits) {
   /** So many last digits do not depend on how the country and the area are written. */
-  static final int LOCAL_DIGITS = 7;
+  private static final int LOCAL_DIGITS = 7;
 
   private static final int MIN_DIGITS = 5;
   private static final int NATIONAL_DIGITS = 10;
@@ -25,6 +26,7 @@ record PhoneNumber(String written, String digits) {
   private static final Pattern RUN =
       Pattern.compile("\\(?[+＋]?[ (]{0,2}\\p{Nd}[^\\p{L}+＋#:;|&\\n]{0,400}");
 
+  private static final Pattern LEADING_ZEROS = Pattern.compile("^0+");
   private static final Pattern GROUP = Pattern.compile("\\p{Nd}+");
 
   /** An extension, a spreadsheet's ".0", or a remark's digits, as in "(24h)", "9am" or a date. */
@@ -46,12 +48,13 @@ record PhoneNumber(String written, String digits) {
               + "((?>[17]|2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|\\d{3}))0");
 
   /** The numbers in a text, in their order. */
-  static List<PhoneNumber> allIn(String text) {
+  public static List<PhoneNumber> allIn(String text) {
     boolean plain =
         !text.endsWith(")") && text.chars().allMatch(c -> "0123456789 -+()".indexOf(c) >= 0);
     if (!plain && SCIENTIFIC.matcher(text).matches()) {
-      String exact = IdentifierParser.code(text);
-      return exact == null ? List.of() : List.of(new PhoneNumber(text, normalized(exact)));
+      BigDecimal number = new BigDecimal(text.replace(',', '.'));
+      boolean rounded = number.scale() < 0;
+      return rounded ? List.of() : allIn(number.toBigInteger().toString());
     }
     List<PhoneNumber> numbers = new ArrayList<>(1);
     Matcher run = RUN.matcher(plain ? text : OTHER_DIGITS.matcher(text).replaceAll(";"));
@@ -65,12 +68,12 @@ record PhoneNumber(String written, String digits) {
   }
 
   /** What all the ways to write the number have in common. */
-  String localPart() {
+  public String localPart() {
     return digits.substring(Math.max(0, digits.length() - LOCAL_DIGITS));
   }
 
   /** The shorter numbers that are the same as this one. */
-  List<String> endings() {
+  public List<String> endings() {
     List<String> endings = new ArrayList<>();
     for (int from = 1; from <= digits.length() - LOCAL_DIGITS; from++) {
       endings.add(digits.substring(from));
@@ -117,7 +120,7 @@ record PhoneNumber(String written, String digits) {
   private static String normalized(String written) {
     String all = digitsOf(written.replace("(0)", ""));
     boolean fromAmerica = all.startsWith("011") && all.length() > 3 + NATIONAL_DIGITS;
-    String digits = IdentifierParser.withoutLeadingZeros(fromAmerica ? all.substring(3) : all);
+    String digits = LEADING_ZEROS.matcher(fromAmerica ? all.substring(3) : all).replaceFirst("");
     boolean international =
         fromAmerica || all.startsWith("00") || written.contains("+") || written.contains("＋");
     if (international && digits.length() > LOCAL_DIGITS) {
