@@ -20,13 +20,13 @@ final class CsvPreamble {
   private static final int MAX_CHARS = 1 << 16;
   private static final Pattern HINT = Pattern.compile("(?i)\"?sep=([^\r\n])\"?[,;\t|]*\\s*");
 
-  private static final Pattern TAB_BETWEEN_NAMES = Pattern.compile("[^,;|\\s]\t[^,;|\\s]");
-
   private final BufferedReader text;
   private final CsvQuotes quotes;
   private final List<String> rows = new ArrayList<>();
   private final String skipped;
   private final char separator;
+  private final boolean spaced;
+  private final Predicate<List<String>> isHeader;
   private Character hinted;
   private int chars;
 
@@ -35,9 +35,12 @@ final class CsvPreamble {
       throws IOException {
     this.text = text;
     this.quotes = quotes;
+    this.isHeader = isHeader;
     text.mark(MAX_CHARS + 1);
     int header = HeaderSearch.find(this::nextRow, isHeader);
-    separator = separatorOf(rows.isEmpty() ? "" : rows.get(header));
+    String names = rows.isEmpty() ? "" : rows.get(header);
+    separator = separatorOf(names);
+    spaced = names.replaceAll("\"[^\"]*+\"", "x").contains(separator + " ");
     skipped = String.join("", rows.subList(0, header));
     text.reset();
     IOUtils.skipFully(text, skipped.length());
@@ -45,6 +48,11 @@ final class CsvPreamble {
 
   char separator() {
     return separator;
+  }
+
+  /** Whether the header has a space after a separator, as a typed table may. */
+  boolean isSpaced() {
+    return spaced;
   }
 
   /** How many lines are above the header. */
@@ -88,8 +96,12 @@ final class CsvPreamble {
   }
 
   private List<String> cells(String row) throws IOException {
+    return cells(row, separatorOf(row));
+  }
+
+  private List<String> cells(String row, char between) throws IOException {
     List<String> cells = new ArrayList<>();
-    try (CsvParser parser = CsvTable.parser(new StringReader(row), separatorOf(row), quotes)) {
+    try (CsvParser parser = CsvTable.parser(new StringReader(row), between, quotes)) {
       parser.nextToken();
       while (parser.nextToken() == JsonToken.VALUE_STRING) {
         cells.add(parser.getText());
@@ -107,8 +119,8 @@ final class CsvPreamble {
         && (quoted || at == 0 || !Character.isLetterOrDigit(row.charAt(at - 1)));
   }
 
-  /** The commonest outside quotes. But a tab between names is never part of one. */
-  private char separatorOf(String row) {
+  /** The commonest outside quotes. But names between tabs may have commas. */
+  private char separatorOf(String row) throws IOException {
     int[] counts = new int[SEPARATORS.length()];
     int best = 0;
     boolean quoted = false;
@@ -119,7 +131,10 @@ final class CsvPreamble {
         best = which;
       }
     }
-    boolean tabbed = counts[SEPARATORS.indexOf('\t')] > 0 && TAB_BETWEEN_NAMES.matcher(row).find();
+    boolean tabbed =
+        counts[SEPARATORS.indexOf('\t')] > 0
+            && isHeader.test(cells(row, '\t'))
+            && !isHeader.test(cells(row, SEPARATORS.charAt(best)));
     return hinted != null ? hinted : tabbed ? '\t' : SEPARATORS.charAt(best);
   }
 }

@@ -15,9 +15,9 @@ public enum CsvQuotes {
   /**
    * Whether a value that spans lines looks like several rows between two stray quotes, such as
    * ditto marks. Commas are common in real values, so with them the lines have to line up as well.
-   * Prose has a space after its commas, and a row has none.
+   * Prose has a space after its commas, and a row has none unless the table is {@code spaced}.
    */
-  static boolean swallowsRows(List<String> cells, int columns, char separator) {
+  static boolean swallowsRows(List<String> cells, int columns, char separator, boolean spaced) {
     for (int column = 0; column < cells.size(); column++) {
       String cell = cells.get(column);
       if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
@@ -33,7 +33,8 @@ public enum CsvQuotes {
         }
       } else if (count(lines[0], separator) == columns - 1 - column
           && count(lines[lines.length - 1], separator) == column
-          && (!cell.contains(separator + " ")
+          && (spaced
+              || !cell.contains(separator + " ")
               || isBare(lines, separator)
               || holdsWholeRows(lines, columns, separator))) {
         return true;

@@ -19,14 +19,16 @@ import java.util.function.Predicate;
 final class CsvTable implements InputTable {
   private static final CsvFactory CSV =
       CsvFactory.builder()
-          .enable(CsvParser.Feature.TRIM_SPACES)
           .streamReadConstraints(
               StreamReadConstraints.builder().maxStringLength(LineReader.MAX_LINE_BYTES).build())
           .build();
 
+  private static final CsvFactory SPACED_CSV = CSV.copy().enable(CsvParser.Feature.TRIM_SPACES);
+
   private final Charset encoding;
   private final CsvQuotes quotes;
   private final char separator;
+  private final boolean spaced;
   private final CsvParser parser;
   private final List<String> columns;
   private final RepeatedHeaders headers;
@@ -54,7 +56,8 @@ final class CsvTable implements InputTable {
       separator = preamble.separator();
       linesAboveHeader = preamble.lines();
       nextNumber = linesAboveHeader + 1;
-      parser = parser(file.text(), separator, quotes);
+      spaced = preamble.isSpaced();
+      parser = parser(spaced ? SPACED_CSV : CSV, file.text(), separator, quotes);
     } catch (IOException e) {
       throw explained(e);
     }
@@ -67,7 +70,12 @@ final class CsvTable implements InputTable {
   }
 
   static CsvParser parser(Reader text, char separator, CsvQuotes quotes) throws IOException {
-    CsvParser parser = CSV.createParser(text);
+    return parser(CSV, text, separator, quotes);
+  }
+
+  private static CsvParser parser(CsvFactory factory, Reader text, char separator, CsvQuotes quotes)
+      throws IOException {
+    CsvParser parser = factory.createParser(text);
     CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(separator);
     parser.setSchema(quotes == CsvQuotes.OFF ? schema.withoutQuoteChar() : schema);
     return parser;
@@ -87,7 +95,7 @@ final class CsvTable implements InputTable {
         nextNumber += 1 + cells.stream().mapToLong(CsvTable::lineBreaks).sum();
         if (quotes == CsvQuotes.AUTO
             && CsvQuotes.swallowsRows(
-                cells, (columns == null ? cells : columns).size(), separator)) {
+                cells, (columns == null ? cells : columns).size(), separator, spaced)) {
           throw new BadInputException(
               "a double quote begins a value that seems to swallow the next rows; pass --quotes off if quotes are part of the values, or --quotes on if the value does span lines");
         }

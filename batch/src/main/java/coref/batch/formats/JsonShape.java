@@ -29,7 +29,7 @@ final class JsonShape {
   }
 
   /** Reads the first object, and refuses the file if that holds several rows. */
-  static void requireRows(JsonObjects objects, Predicate<List<String>> isHeader)
+  static void requireRows(JsonObjects objects, String fileName, Predicate<List<String>> isHeader)
       throws IOException {
     if (!objects.next()) {
       return;
@@ -38,7 +38,9 @@ final class JsonShape {
     boolean inArray = objects.parser().getParsingContext().getParent().inArray();
     shape.readFields();
     boolean alone = !inArray && !objects.next();
-    if (shape.rows != null && alone) {
+    boolean isLine =
+        fileName.matches("(?is).*\\.(ndjson|jsonl)(\\.gz)?") && isHeader.test(shape.fields);
+    if (shape.rows != null && alone && !isLine) {
       throw new BadInputException(
           "the rows are wrapped in the list \"%s\"; save that list alone. If the outer object is the one row, put it in [ ]"
               .formatted(shape.rows));

@@ -27,7 +27,9 @@ final class JsonTable implements InputTable {
   private final JsonObjects objects;
 
   JsonTable(InputFile file, Charset encoding, Predicate<List<String>> isHeader) throws IOException {
-    scan(new JsonObjects(file, encoding), first -> JsonShape.requireRows(first, isHeader));
+    scan(
+        new JsonObjects(file, encoding),
+        first -> JsonShape.requireRows(first, file.shortName(), isHeader));
     scan(new JsonObjects(file, encoding), this::findColumns);
     if (columns.isEmpty()) {
       throw new BadInputException("the file is empty; expected one mention on each line");

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -38,14 +39,17 @@ final class ParquetTable implements InputTable {
   private final Set<String> coded = new HashSet<>();
   private final List<String> columns = new ArrayList<>();
 
-  /** Pandas keeps an index of evenly spaced numbers in the metadata, and not as a column. */
+  /**
+   * Pandas keeps an index of evenly spaced numbers in the metadata, and not as a column. It is read
+   * only if a field needs it.
+   */
   private final JsonNode index;
 
   private RecordReader<Group> rows;
   private long left;
   private long number;
 
-  ParquetTable(InputFile input) throws IOException {
+  ParquetTable(InputFile input, Predicate<List<String>> isHeader) throws IOException {
     try {
       file =
           ParquetFileReader.open(
@@ -69,6 +73,7 @@ final class ParquetTable implements InputTable {
     index = pandas.path("index_columns").path(0);
     schema.getFields().forEach(field -> columns.add(field.getName()));
     if (isNamedRange(index, file.getRecordCount())
+        && !isHeader.test(columns)
         && !columns.contains(index.path("name").asText())) {
       columns.add(index.path("name").asText());
     }

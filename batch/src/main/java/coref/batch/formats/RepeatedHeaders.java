@@ -37,7 +37,8 @@ final class RepeatedHeaders {
     if (own.equals(keys)) {
       return true;
     }
-    if (own.stream().distinct().filter(names::contains).count() > 1 && isHeader.test(row)) {
+    long known = own.stream().distinct().filter(names::contains).count();
+    if (known > 1 && (2 * known >= row.size() || isHeader.test(row))) {
       throw new BadInputException(
           "this row is a second header, with other columns or another order; save each table in a file of its own");
     }

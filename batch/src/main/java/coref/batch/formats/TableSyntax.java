@@ -27,7 +27,7 @@ public record TableSyntax(TableFormat format, Charset encoding, CsvQuotes quotes
   public InputTable open(InputFile file, Predicate<List<String>> isHeader) throws IOException {
     return switch (format) {
       case CSV -> CsvTable.open(TextFile.open(file, encoding), quotes, isHeader);
-      case PARQUET -> new ParquetTable(file);
+      case PARQUET -> new ParquetTable(file, isHeader);
       case XLSX -> new WorkbookTable(file, sheet, isHeader);
       case JSON -> new JsonTable(file, encoding, isHeader);
       case FTM -> new PartyTable(new JsonObjects(file, encoding), FollowTheMoney::read);

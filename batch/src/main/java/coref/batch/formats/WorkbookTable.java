@@ -168,7 +168,7 @@ final class WorkbookTable implements InputTable {
           "the id in %s is a number of over 15 digits, which Excel rounds; store the column as text"
               .formatted(cell.getAddress()));
     }
-    return text.of(cell);
+    return reading == Reading.ID ? text.asId(cell) : text.of(cell);
   }
 
   /** The library has no one exception for a damaged file. */

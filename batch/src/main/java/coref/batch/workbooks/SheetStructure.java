@@ -21,11 +21,12 @@ import org.dhatim.fastexcel.reader.Row;
 public final class SheetStructure {
   private record MergedCell(Cell cell, int lastRow) {}
 
-  private final boolean awaitsCalculation;
   private final Queue<CellRangeAddress> ranges =
       new PriorityQueue<>(Comparator.comparingInt(CellRangeAddress::getFirstRow));
   private final Map<Integer, MergedCell> mergedByColumn = new HashMap<>();
   private final Set<CellAddress> uncomputed = new HashSet<>();
+  private final Set<CellAddress> zeros = new HashSet<>();
+  private boolean hasOtherResults;
 
   // Of the cell that the constructor is reading.
   private String address;
@@ -33,8 +34,11 @@ public final class SheetStructure {
   private boolean isFormula;
 
   public SheetStructure(WorkbookParts workbook, String sheetId) throws IOException {
-    awaitsCalculation = workbook.awaitsCalculation();
     workbook.readSheet(sheetId, this::visit);
+    // A writer that cannot compute stores nothing, or 0 for every formula.
+    if (hasOtherResults || !workbook.awaitsCalculation()) {
+      uncomputed.removeAll(zeros);
+    }
   }
 
   private void visit(XMLStreamReader element) throws XMLStreamException {
@@ -50,17 +54,21 @@ public final class SheetStructure {
       case "f" ->
           isFormula = address != null && !isText && uncomputed.add(new CellAddress(address));
       case "v" -> {
-        if (isFormula && isResult(element.getElementText())) {
-          uncomputed.remove(new CellAddress(address));
+        if (isFormula) {
+          noteResult(element.getElementText());
         }
       }
       default -> {}
     }
   }
 
-  /** A writer that cannot compute stores nothing, or 0. */
-  private boolean isResult(String value) {
-    return !value.isEmpty() && !(awaitsCalculation && value.equals("0"));
+  private void noteResult(String value) {
+    if (value.equals("0")) {
+      zeros.add(new CellAddress(address));
+    } else if (!value.isEmpty()) {
+      uncomputed.remove(new CellAddress(address));
+      hasOtherResults = true;
+    }
   }
 
   public boolean lacksResult(Cell cell) {

@@ -5,8 +5,6 @@ import java.math.MathContext;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
-import java.time.Year;
-import java.time.YearMonth;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -24,9 +22,8 @@ public final class WorkbookText {
   /** Quoted text, escaped characters, colours and locales. */
   private static final Pattern LITERALS = Pattern.compile("\"[^\"]*+\"|[\\\\_*].|\\[[^]\\[]*+]");
 
-  private static final String TEXT = "((?:\"[^\"]*+\"|\\\\.|[ -])*+)";
-  private static final Pattern CODE_WITH_LITERALS =
-      Pattern.compile(TEXT + "(?:[#0]++|General)" + TEXT);
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("\\d{1,18}");
+  private static final Pattern DATE = Pattern.compile("(\\d{4})-\\d\\d");
   private static final Pattern ESCAPE = Pattern.compile("_x(\\p{XDigit}{4})_");
   private static final Pattern ERROR = Pattern.compile("#(N/A|NAME\\?|DIV/0!|[A-Z]+!)");
 
@@ -35,6 +32,7 @@ public final class WorkbookText {
 
   private final boolean from1904;
   private final Map<String, String> codes = new HashMap<>();
+  private final Map<String, DigitMask> masks = new HashMap<>();
 
   public WorkbookText(boolean from1904) {
     this.from1904 = from1904;
@@ -42,6 +40,27 @@ public final class WorkbookText {
 
   /** Of a formula, its last result. An error such as #N/A is empty. */
   public String of(Cell cell) {
+    String text = asId(cell);
+    if (!(cell.getValue() instanceof BigDecimal) || cell.getDataFormatString() == null) {
+      return text;
+    }
+    if (WHOLE_NUMBER.matcher(text).matches()) {
+      return masks
+          .computeIfAbsent(cell.getDataFormatString(), DigitMask::new)
+          .apply(Long.parseLong(text));
+    }
+    // Excel makes up a day for a typed "Apr 1971", and hides it.
+    String code = codeOf(cell).toLowerCase(Locale.ROOT);
+    Matcher date = DATE.matcher(text);
+    return code.contains("y") && !code.contains("d") && date.lookingAt()
+        ? date.group(code.contains("m") ? 0 : 1)
+        : text;
+  }
+
+  /**
+   * A whole date, and a number without its format's letters. Stored ids depend on this spelling.
+   */
+  public String asId(Cell cell) {
     if (cell.getType() == CellType.ERROR) {
       return "";
     }
@@ -50,12 +69,9 @@ public final class WorkbookText {
           ? ""
           : unescaped(cell.getText());
     }
-    String code =
-        codes.computeIfAbsent(
-            Objects.requireNonNullElse(cell.getDataFormatString(), ""),
-            format -> LITERALS.matcher(format).replaceAll(""));
+    String code = codeOf(cell);
     if (isDate(cell.getDataFormatId(), code) && Math.abs(number.doubleValue()) <= LAST_SERIAL) {
-      return date(number.doubleValue(), code.toLowerCase(Locale.ROOT));
+      return date(number.doubleValue());
     }
     BigDecimal shown = number.round(DIGITS).stripTrailingZeros();
     // A longer number has lost digits, and its exponent lets the model see that.
@@ -65,21 +81,19 @@ public final class WorkbookText {
     String text = shown.toPlainString();
     boolean padded = code.startsWith("00") && code.matches("[0 -]+") && text.matches("\\d+");
     int zeros = padded ? code.replaceAll("[ -]", "").length() - text.length() : 0;
-    return withLiterals("0".repeat(Math.max(0, zeros)) + text, cell.getDataFormatString());
+    return "0".repeat(Math.max(0, zeros)) + text;
+  }
+
+  private String codeOf(Cell cell) {
+    return codes.computeIfAbsent(
+        Objects.requireNonNullElse(cell.getDataFormatString(), ""),
+        format -> LITERALS.matcher(format).replaceAll(""));
   }
 
   public static boolean isRounded(Cell cell) {
     return cell.getValue() instanceof BigDecimal number
         && number.signum() != 0
         && Math.abs((long) number.precision() - number.scale()) > DIGITS.getPrecision();
-  }
-
-  /** The letters of a code may be in its format, as in "SC"000000. */
-  private static String withLiterals(String digits, String format) {
-    Matcher parts = CODE_WITH_LITERALS.matcher(Objects.requireNonNullElse(format, ""));
-    return parts.matches() && digits.matches("\\d+")
-        ? (parts.group(1) + digits + parts.group(2)).replaceAll("[\"\\\\]", "")
-        : digits;
   }
 
   /** XML cannot hold control characters, so a workbook has _x000D_ for a carriage return. */
@@ -103,19 +117,14 @@ public final class WorkbookText {
     return builtIn || code.chars().anyMatch(c -> "yYdD".indexOf(c) >= 0);
   }
 
-  /**
-   * Without a day or a month that the format hides: Excel makes up a day for a typed "Apr 1971".
-   */
-  private String date(double serial, String code) {
+  private String date(double serial) {
     // Excel counts 29 February 1900, which never was. Other writers count back from March.
     LocalDate zero =
         from1904
             ? LocalDate.of(1904, 1, 1)
             : LocalDate.of(1899, 12, serial >= 1 && serial < 60 ? 31 : 30);
     LocalDateTime time = zero.atStartOfDay().plusSeconds(Math.round(serial * SECONDS_A_DAY));
-    if (code.contains("y") && !code.contains("d")) {
-      return (code.contains("m") ? YearMonth.from(time) : Year.from(time)).toString();
-    }
+
     return time.toLocalTime().equals(LocalTime.MIDNIGHT)
         ? time.toLocalDate().toString()
         : time.toString();

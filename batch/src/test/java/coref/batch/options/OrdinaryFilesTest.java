@@ -135,6 +135,17 @@ final class OrdinaryFilesTest {
   }
 
   @Test
+  void anIdKeepsTheSpellingUnderWhichItMayBeStored() throws IOException {
+    byte[] book =
+        workbook(
+            sheet -> {
+              sheet.value(1, 0, 7);
+              sheet.style(1, 0).format("\"EMP-\"0000").set();
+            });
+    assertThat(read("t.xlsx", book).get(0).id()).isEqualTo("0007");
+  }
+
+  @Test
   void aRoundedNumberIsNoId() throws IOException {
     byte[] book = workbook(sheet -> sheet.value(1, 0, 1_234_567_890_123_456L));
     assertThatThrownBy(() -> notes(book)).hasMessageContaining("over 15 digits");

@@ -27,9 +27,22 @@ public final class MissingValues {
           "undisclosed",
           "tbd");
 
-  /** In another spelling these may be true values, as "Nat" is. */
+  /** The same for any value but a name. */
+  private static final Set<String> FURTHER_WORDS =
+      Set.of(
+          "undefined",
+          "missing",
+          "blank",
+          "empty",
+          "unspecified",
+          "notspecified",
+          "notset",
+          "nodata",
+          "novalue");
+
+  /** Of databases, pandas and Excel. In another spelling these may be true values, as "Nat" is. */
   private static final Set<String> SPELLINGS =
-      Set.of("\\N", "NaT", "undefined", "missing", "(blank)");
+      Set.of("\\N", "NaT", "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#DIV/0!");
 
   private static final int MAX_LETTERS =
       WORDS.stream().mapToInt(String::length).max().orElseThrow();
@@ -38,6 +51,9 @@ public final class MissingValues {
 
   /** Whether the whole text stands for no value, whatever its case and punctuation. */
   public static boolean isMissing(String text) {
+    if (SPELLINGS.contains(text.strip())) {
+      return true;
+    }
     StringBuilder letters = new StringBuilder();
     for (int i = 0; i < text.length(); i = text.offsetByCodePoints(i, 1)) {
       int c = text.codePointAt(i);
@@ -47,6 +63,7 @@ public final class MissingValues {
         letters.appendCodePoint(Character.toLowerCase(c));
       }
     }
-    return SPELLINGS.contains(text.strip()) || WORDS.contains(letters.toString());
+    String word = letters.toString();
+    return WORDS.contains(word) || FURTHER_WORDS.contains(word);
   }
 }
