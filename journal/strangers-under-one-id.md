@@ -30,13 +30,13 @@ Strangers are a random mention of another entity, or the next one in the order o
 | --- | --- | --- | --- | --- |
 | aminer_authors | 0.00% of 18,067 | 0.0% of 5,951 | 1.66% of 7,464 | 98% |
 | febrl3 | 0.00% of 6,943 | 1.8% of 2,995 | 0.00% of 4,990 | 0% |
-| fec_committees | 0.01% of 59,115 | 7.7% of 22,908 | 0.04% of 50,932 | 15% |
-| historical_50k | 2.71% of 107,405 | 19.1% of 43,440 | 0.20% of 50,494 | 15% |
-| ofac_sanctions | 11.06% of 17,619 | 28.6% of 11,723 | 0.08% of 20,008 | 10% |
-| patstat_companies | 2.81% of 7,550 | 12.8% of 2,276 | 0.28% of 2,127 | 5% |
+| fec_committees | 0.01% of 59,115 | 7.7% of 22,908 | 0.04% of 50,932 | 14% |
+| historical_50k | 2.73% of 107,405 | 19.1% of 43,440 | 0.20% of 50,494 | 15% |
+| ofac_sanctions | 11.39% of 17,619 | 29.0% of 11,723 | 0.03% of 20,008 | 8% |
+| patstat_companies | 2.99% of 7,550 | 12.8% of 2,276 | 0.28% of 2,127 | 5% |
 
 What is held back is listed and reported, and `--shared-ids` lets it in. The examples that were looked at were mostly aliases with no word in common ("SEPAH" for "Islamic Revolutionary Guards Corps"), and other given names with little else in the row.
 The strangers that pass are namesakes, as nearly all neighbours in `aminer_authors` are, and rows that share a first word and have no attribute in common. From two rows alone, those look like a move or a marriage.
 
-The weights are not fitted. They were changed once after a look at these sets, so the figures are not those of unseen data. At first an equal date of birth weighed 3 and an equal year 1, which held back 4.0% of the single fields of `historical_50k`.
+The weights are not fitted. They were changed after a look at these sets, and after [an independent test](bugs/tables/strangers-pass-by-what-all-rows-share.md), so the figures are not those of unseen data. At first an equal date of birth weighed 3 and an equal year 1, which held back 4.0% of the single fields of `historical_50k`.
 And any shared value with six digits counted as an identifier, so equal coordinates let 0.9% of the random strangers of `patstat_companies` pass.

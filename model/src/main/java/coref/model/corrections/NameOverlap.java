@@ -1,5 +1,6 @@
 package coref.model.corrections;
 
+import coref.model.features.NameWords;
 import coref.model.features.Nicknames;
 import coref.model.features.ParsedName;
 import coref.model.text.EditDistance;
@@ -14,6 +15,8 @@ enum NameOverlap {
   NONE,
   /** As relatives have, or companies of one trade. */
   LATER_WORD,
+  /** It may be a title, a legal form, or a family name that is written first. */
+  COMMON_FIRST_WORD,
   /** As after a marriage. */
   FIRST_WORD,
   /** They differ only in spelling, in order, or by words that one of them leaves out. */
@@ -37,7 +40,17 @@ enum NameOverlap {
         || (person && first && areAlike(one.surname(true), other.surname(true)))) {
       return WHOLE;
     }
-    return first ? FIRST_WORD : LATER_WORD;
+    if (!first) {
+      return LATER_WORD;
+    }
+    boolean oneWordChanged = Math.min(wordsMissingFrom(a, b), wordsMissingFrom(b, a)) <= 1;
+    return oneWordChanged && !(person && NameWords.isLeadingFamilyName(a.get(0)))
+        ? FIRST_WORD
+        : COMMON_FIRST_WORD;
+  }
+
+  private static long wordsMissingFrom(List<String> name, List<String> words) {
+    return words.stream().filter(word -> name.stream().noneMatch(it -> areAlike(word, it))).count();
   }
 
   /** Whether each word of the part has a word of its own in the name. */

@@ -2,7 +2,6 @@ package coref.model.corrections;
 
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
-import coref.model.features.DateParser;
 import coref.model.features.Features;
 import coref.model.features.IdentifierParser;
 import coref.model.features.MentionAttributes;
@@ -15,8 +14,8 @@ import coref.model.text.WordNormalizer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -27,9 +26,6 @@ import java.util.stream.Stream;
  * first time. The error rates are in journal/strangers-under-one-id.md.
  */
 public final class PartyComparison {
-  /** A household or an office shares these, and a move changes them all, so they count once. */
-  private static final Set<String> CONTACT_KEYS = Set.of("address", "postcode", "phone", "email");
-
   /** Admission has no quarantine, so the work on any mention has to be small. */
   private static final int MAX_CHARS = 500;
 
@@ -37,6 +33,11 @@ public final class PartyComparison {
 
   /** A shorter number may be that of the row. */
   private static final int MIN_CODE_LENGTH = 6;
+
+  /** Under another key, a number may be that of a batch or an industry, which many rows share. */
+  private static final Pattern OWN_NUMBER_KEY =
+      Pattern.compile(
+          "(company|charity|entity|person|customer|client|member|supplier|vendor)?(id|no|nr|num|number|ref)");
 
   private final Mention mention;
   private final Features features;
@@ -85,6 +86,7 @@ public final class PartyComparison {
     return switch (best) {
       case WHOLE -> 4;
       case FIRST_WORD -> 0;
+      case COMMON_FIRST_WORD -> -1;
       case LATER_WORD -> person ? -3 : -2;
       case NONE -> person ? -5 : -2;
     };
@@ -116,15 +118,11 @@ public final class PartyComparison {
         .toList();
   }
 
-  /** Whether the value looks like an identifier, though its key is not known as one. */
   private boolean holdsCode(String key) {
-    String value = mention.attrs().get(key);
-    String date = DateParser.digits(value);
-    return AttributeKeys.mayIdentify(key)
-        && value.indexOf('.') < 0
-        && value.chars().filter(Character::isDigit).count() >= MIN_CODE_LENGTH
-        && IdentifierParser.code(value) != null
-        && (date == null || !DateParser.isPossible(date));
+    String code = IdentifierParser.code(mention.attrs().get(key));
+    return OWN_NUMBER_KEY.matcher(AttributeKeys.identity(key)).matches()
+        && code != null
+        && code.length() >= MIN_CODE_LENGTH;
   }
 
   private int birthDate(PartyComparison other) {
@@ -144,16 +142,32 @@ public final class PartyComparison {
     return EditDistance.between(a, b, 1) == 1;
   }
 
-  /** Values such as a city or a status are common, so only their disagreement counts. */
+  /**
+   * A household shares its contact details, and a move changes them all, so they count once. Values
+   * such as a city or a status are common, so only their disagreement counts.
+   */
   private int otherAttributes(PartyComparison other) {
-    List<String> contacts = sharedKeys(other).filter(CONTACT_KEYS::contains).toList();
+    List<String> contacts =
+        sharedKeys(other).filter(key -> holdsContact(key) && other.holdsContact(key)).toList();
     if (!contacts.isEmpty()) {
       List<String> agreeing = contacts.stream().filter(key -> agrees(key, other)).toList();
-      return agreeing.isEmpty() ? -1 : agreeing.equals(List.of("postcode")) ? 1 : 2;
+      boolean moved = contacts.contains("address") && !agreeing.contains("address");
+      return agreeing.isEmpty() ? -1 : moved || agreeing.equals(List.of("postcode")) ? 1 : 2;
     }
     List<String> rest = sharedKeys(other).filter(key -> !key.equals("birth_date")).toList();
     long differing = rest.stream().filter(key -> !agrees(key, other)).count();
     return differing > 0 && 2 * differing >= rest.size() ? -1 : 0;
+  }
+
+  /** False for a placeholder, such as 000-000-0000. */
+  private boolean holdsContact(String key) {
+    String value = mention.attrs().get(key);
+    return switch (key) {
+      case "address", "postcode" -> true;
+      case "email" -> value.contains("@");
+      case "phone" -> value.chars().filter(Character::isDigit).distinct().count() > 2;
+      default -> false;
+    };
   }
 
   private Stream<String> sharedKeys(PartyComparison other) {

@@ -41,6 +41,10 @@ public final class SyllabicNames {
     return false;
   }
 
+  static boolean isRomanizedFamilyName(String word) {
+    return ROMANIZED_FAMILY_NAMES.contains(word);
+  }
+
   /** Whether it is written as "Kim Min-jun" is: a listed family name, and then two syllables. */
   static boolean isRomanizedFamilyFirst(String text, String firstWord) {
     int hyphen = text.indexOf('-');

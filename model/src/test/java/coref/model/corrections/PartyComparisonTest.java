@@ -47,6 +47,10 @@ final class PartyComparisonTest {
           PERSON  | Ann Lee/identifier=4812           | Tom Orr/identifier=4812
           PERSON  | Ann Lee/batch=77120045            | Tom Orr/batch=77120045
           COMPANY | Quill Holdings Ltd                | Nib Holdings Ltd
+          PERSON  | Kim Minjun                        | Kim Seoyeon
+          PERSON  | Cllr Ann Lee                      | Cllr Tom Orr
+          COMPANY | Quill Ltd/naics_code=541110       | Nib Ltd/naics_code=541110
+          COMPANY | Quill Ltd/phone=000-000-0000      | Nib Ltd/phone=000-000-0000
           COMPANY | The Quill Company                 | The Nib Company
           COMPANY | Quill Ltd/imported=2027-01-07     | Nib Ltd/imported=2027-01-07
           COMPANY | Quill Ltd/crn=04471123/street=1 A | Nib Ltd/crn=09920417/street=1 A

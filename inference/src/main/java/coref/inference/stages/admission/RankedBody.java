@@ -100,6 +100,16 @@ final class RankedBody {
     return Source.spellingsOf(canonical).indexOf(other.canonical) > 0;
   }
 
+  /** The same without the source's name in its filing, if the other has that filing so. */
+  RankedBody inFilingOf(RankedBody other) {
+    return Source.spellingsOf(mention).stream()
+        .skip(1)
+        .filter(spelling -> spelling.doc().equals(other.mention.doc()))
+        .findFirst()
+        .map(spelling -> new RankedBody(rowOf(spelling)))
+        .orElse(this);
+  }
+
   boolean beats(RankedBody other) {
     return WINNER_FIRST.compare(this, other) < 0;
   }
