@@ -164,7 +164,7 @@ final class BackupRun {
       throws IOException, DeposedException {
     EpochPointer pointer = storage.pointer();
     if (!pointer.progress().dataLoss().ifCurrentAt(pointer.latest()).irreplaceable().isEmpty()) {
-      throw new IOException(
+      throw new BackupRefusedException(
           "Nothing expires while the service has lost files, since a salvage may need the earlier backups.");
     }
     boolean checks = target.isCheckRequested();
@@ -188,6 +188,10 @@ final class BackupRun {
       change(it -> it.with(it.contents().withPurged(snapshot.erasures().rewritten())));
     } catch (DamagedFileException e) {
       findings.add((findings.isEmpty() ? e.getMessage() + " " : "") + "Nothing expires meanwhile.");
+    } catch (IOException e) {
+      // The catalog may have dropped them already, and then no retry finds them again.
+      requireNoFindings(checks);
+      throw e;
     }
     requireNoFindings(checks);
   }
@@ -216,7 +220,7 @@ final class BackupRun {
         givenUp
             ? "The service has no copy, so that can no longer be restored."
             : "The service has no copy. Put it back, or give up what needs it with `coref backup --check`.");
-    throw new IOException(String.join(" ", sentences));
+    throw new BackupRefusedException(String.join(" ", sentences));
   }
 
   private void requireLead() throws IOException, DeposedException {

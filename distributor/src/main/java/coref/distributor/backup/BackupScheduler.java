@@ -50,6 +50,9 @@ public final class BackupScheduler implements AutoCloseable {
     private volatile Thread thread;
     private volatile long progressAt = System.nanoTime() - ACCESS_INTERVAL.toNanos();
 
+    /** When the first of the failures in a row was, or null. */
+    private volatile Long failingSince;
+
     boolean isRunning() {
       return thread != null && thread.isAlive();
     }
@@ -66,6 +69,18 @@ public final class BackupScheduler implements AutoCloseable {
       noteProgress();
       thread = ThreadPools.background("backup").newThread(work);
       thread.start();
+    }
+
+    /** Notes a failure, and returns how long they have lasted. */
+    Duration noteFailure() {
+      long now = System.nanoTime();
+      long since = Objects.requireNonNullElse(failingSince, now);
+      failingSince = since;
+      return Duration.ofNanos(now - since);
+    }
+
+    void forgetFailures() {
+      failingSince = null;
     }
 
     /** Returns whether it had stalled. */
@@ -146,7 +161,7 @@ public final class BackupScheduler implements AutoCloseable {
       } else if (target.hasBackup()
           && !running.access.isRunning()
           && running.access.isQuietFor(ACCESS_INTERVAL)) {
-        running.access.start(() -> copyAccess(state, target));
+        running.access.start(() -> copyAccess(state, target, running.access));
       }
     }
     OptionalLong heldSince =
@@ -185,9 +200,14 @@ public final class BackupScheduler implements AutoCloseable {
       BackupState state = BackupState.read(requests);
       TargetState target = state.target(address).orElse(null);
       if (target != null && isDue(target)) {
-        attempt(state, target, job).ifPresent(outcome -> record(address, it -> it.with(outcome)));
+        Optional<BackupOutcome> outcome = attempt(state, target, job);
+        if (outcome.isPresent()) {
+          job.forgetFailures();
+          record(address, it -> it.with(outcome.get()));
+        }
       }
     } catch (IOException | InterruptedException | DeposedException e) {
+      job.forgetFailures();
       LOG.info("The backup to {} is left for later: {}", address, e.toString());
     }
   }
@@ -216,6 +236,9 @@ public final class BackupScheduler implements AutoCloseable {
       storage
           .pointer()
           .retireBefore(0); // A deposed distributor leaves the request to its successor.
+      if (mayBeFailover(e, job)) {
+        return Optional.empty();
+      }
       return Optional.of(
           new BackupOutcome(
               request,
@@ -225,15 +248,22 @@ public final class BackupScheduler implements AutoCloseable {
     }
   }
 
-  private void copyAccess(BackupState state, TargetState target) {
+  /** A node's failure reaches a backup in too many forms to be told from the target's. */
+  private boolean mayBeFailover(Throwable failure, Job job) {
+    return !(failure instanceof BackupRefusedException)
+        && job.noteFailure().compareTo(source.failoverTime()) < 0;
+  }
+
+  private void copyAccess(BackupState state, TargetState target, Job job) {
     String address = target.address();
     try {
       writerOf(state, address).followAccess();
+      job.forgetFailures();
       if (target.accessError() != null) {
         record(address, it -> it.withAccessError(null));
       }
     } catch (IOException | RuntimeException e) {
-      if (target.accessError() == null) {
+      if (!mayBeFailover(e, job) && target.accessError() == null) {
         LOG.warn("The users and the audit trail cannot be copied to {}: {}", address, e.toString());
         record(address, it -> it.withAccessError(describe(e)));
       }

@@ -2,6 +2,7 @@ package coref.distributor.backup;
 
 import coref.store.FolderIdentity;
 import coref.store.backup.UploadTask;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,9 +11,15 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param location tells the service from a copy of its folder. Empty for a cluster
  * @param issuer the fingerprint of its secret
+ * @param failoverTime how long its own storage may fail after a node has. Work that fails is tried
+ *     again for so long
  */
 public record BackupSource(
-    String location, FolderIdentity.Source folders, String issuer, Uploaders uploaders) {
+    String location,
+    FolderIdentity.Source folders,
+    String issuer,
+    Uploaders uploaders,
+    Duration failoverTime) {
   /** The processes that copy files. */
   public interface Uploaders {
     /** The nodes to ask for the files of this key, best first. */

@@ -42,6 +42,10 @@ final class DistributorTerm {
 
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration BURST_WINDOW = Duration.ofMillis(200);
+
+  /** Enough for an election in ZooKeeper, and for the session of a dead node to end. */
+  private static final Duration FAILOVER_TIME = Duration.ofSeconds(30);
+
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
   private final NodeConfig node;
@@ -117,7 +121,8 @@ final class DistributorTerm {
             "",
             new NodeFolders(node, curator, members),
             DerivedTokens.fingerprint(node.secret().adminToken()),
-            new ShardUploaders(standby.servers(), placementController::current, members::get)));
+            new ShardUploaders(standby.servers(), placementController::current, members::get),
+            FAILOVER_TIME.multipliedBy(node.timeoutFactor())));
   }
 
   /** Reads how the predecessors have fared, and places the shards. */

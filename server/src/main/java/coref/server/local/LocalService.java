@@ -103,7 +103,11 @@ public final class LocalService implements AutoCloseable {
     Set<Long> identity = Set.of(FolderIdentity.of(folder, folder.resolve("epochs")));
     BackupSource backups =
         new BackupSource(
-            folder.toRealPath().toString(), () -> identity, tokens.fingerprint(), uploader);
+            folder.toRealPath().toString(),
+            () -> identity,
+            tokens.fingerprint(),
+            uploader,
+            Duration.ZERO);
     LocalEpochs epochs = new LocalEpochs(storage, environment, workers, server, backups, settings);
     parts.register(epochs::close);
 

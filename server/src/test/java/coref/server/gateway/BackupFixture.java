@@ -116,7 +116,8 @@ final class BackupFixture implements AutoCloseable {
                     folder.toRealPath().toString(),
                     () -> Set.of(FolderIdentity.of(folder, folder.resolve("epochs"))),
                     "",
-                    uploader))) {
+                    uploader,
+                    Duration.ZERO))) {
       byte[] line = GatewayFixture.mention(id, "Ada King").getBytes(UTF_8);
       Mention waiting = MentionJson.parse(line, 0, line.length);
       storage.log().appender().append(LogEntry.of(List.of(waiting)).get(0)).join();
