@@ -1,5 +1,6 @@
 """The Python client, against the service, and through a proxy that fails in every way that the API allows."""
 
+import dataclasses
 import http.client
 import ssl
 import threading
@@ -221,3 +222,15 @@ def test_entities_are_merged_and_mentions_set_apart_by_one_decision_each(client:
     eventually(lambda: client.entity(one.id).size == 9)
     listed = [(it.kind, it.status, it.bound, it.apart) for it in client.decisions(mention="Osric Venn1")]
     assert listed == [("different", "held", 10, ["Osric Venn0"]), ("same", "contradicted", 10, [])]
+
+
+def test_a_merge_is_refused_if_the_entity_that_was_fetched_first_has_been_merged_since(client: Client) -> None:
+    names = ["Wystan Orrery", "Philippa Dunnock", "Caspar Illingby"]
+    client.ingest([Mention(name, "person", name) for name in names], wait=True)
+    stale = client.search(names[0])[0]
+    client.merge(stale, client.search(names[1])[0])
+    eventually(lambda: client.mention(names[0]).entity == client.mention(names[1]).entity)
+    # Whichever id the two have kept, only the epoch shows that the caller has not seen the merge.
+    stale = dataclasses.replace(stale, id=client.mention(names[0]).entity)
+    with pytest.raises(Refused, match="merged or split"):
+        client.merge(stale, client.search(names[2])[0])

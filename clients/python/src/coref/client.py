@@ -138,8 +138,11 @@ class Client(Analysis, Backups, Following, Review, Screening):
     def merge(
         self, a: Entity, b: Entity, *, author: str | None = None, note: str | None = None, reference: str | None = None
     ) -> Decision:
-        """Rules that two entities are one. It is refused if either was merged or split since you fetched it."""
-        ruling = {"kind": "same", "epoch": min(a.epoch, b.epoch), "entities": [a.id, b.id]}
+        """Rules that two entities are one. It is refused if either was merged or split since you fetched it.
+
+        It binds the mentions that they had when you fetched the later of the two.
+        """
+        ruling = {"kind": "same", "epoch": max(a.epoch, b.epoch), "entities": [a.id, b.id], "seen": [a.epoch, b.epoch]}
         return self._decide(ruling | {"author": author, "note": note}, reference)
 
     def set_apart(

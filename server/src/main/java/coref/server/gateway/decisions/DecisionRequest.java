@@ -7,13 +7,15 @@ import coref.model.mentions.BadInputException;
 import coref.store.export.DecisionJson;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What the body of a request decides: on two mentions, or on whole entities.
  *
  * @param apart the mentions that a "different" on an entity sets apart, distinct and in order
+ * @param seen by entity, the epoch at which the caller saw it, if that is given
  */
-public record DecisionRequest(Decision decision, List<String> apart) {
+public record DecisionRequest(Decision decision, List<String> apart, Map<String, Long> seen) {
   /** One worker regroups them together. */
   private static final int MAX_APART = 10_000;
 
@@ -21,7 +23,7 @@ public record DecisionRequest(Decision decision, List<String> apart) {
 
   public static DecisionRequest parse(JsonNode json) {
     if (ON_ENTITIES.stream().noneMatch(json::hasNonNull)) {
-      return new DecisionRequest(DecisionJson.parsePair(json), List.of());
+      return new DecisionRequest(DecisionJson.parsePair(json), List.of(), Map.of());
     }
     boolean same = Decision.Kind.of(json.path("kind").textValue()) == Decision.Kind.SAME;
     for (String field :
@@ -38,15 +40,34 @@ public record DecisionRequest(Decision decision, List<String> apart) {
       throw new BadInputException(
           "\"epoch\" is not a number from 1 on; give that of the answer in which you saw the entities");
     }
-    return same ? same(json.path("entities"), epoch.asLong()) : different(json, epoch.asLong());
+    return same ? same(json, epoch.asLong()) : different(json, epoch.asLong());
   }
 
-  private static DecisionRequest same(JsonNode ids, long epoch) {
+  private static DecisionRequest same(JsonNode json, long epoch) {
+    JsonNode ids = json.path("entities");
     if (!ids.isArray() || ids.size() != 2 || entity(ids.get(0)).equals(entity(ids.get(1)))) {
       throw new BadInputException("\"entities\" is not a list of two different ids; give two");
     }
     return new DecisionRequest(
-        new Decision(Decision.Kind.SAME, entity(ids.get(0)), entity(ids.get(1)), epoch), List.of());
+        new Decision(Decision.Kind.SAME, entity(ids.get(0)), entity(ids.get(1)), epoch),
+        List.of(),
+        seen(json.get("seen"), ids, epoch));
+  }
+
+  private static Map<String, Long> seen(JsonNode epochs, JsonNode ids, long latest) {
+    if (epochs == null) {
+      return Map.of();
+    }
+    if (!epochs.isArray()
+        || epochs.size() != 2
+        || !epochs
+            .valueStream()
+            .allMatch(it -> it.isIntegralNumber() && it.canConvertToLong() && it.asLong() >= 1)) {
+      throw new BadInputException("\"seen\" is not a list of two epochs; give one for each entity");
+    }
+    return Map.of(
+        entity(ids.get(0)), Math.min(latest, epochs.get(0).asLong()),
+        entity(ids.get(1)), Math.min(latest, epochs.get(1).asLong()));
   }
 
   private static DecisionRequest different(JsonNode json, long epoch) {
@@ -60,7 +81,7 @@ public record DecisionRequest(Decision decision, List<String> apart) {
     }
     List<String> apart = ids.valueStream().map(JsonNode::textValue).distinct().sorted().toList();
     return new DecisionRequest(
-        Decision.settingApart(entity(json.path("entity")), apart, epoch), apart);
+        Decision.settingApart(entity(json.path("entity")), apart, epoch), apart, Map.of());
   }
 
   /** An id that is not would be looked up, and stored, as another. */

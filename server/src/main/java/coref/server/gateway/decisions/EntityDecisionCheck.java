@@ -14,13 +14,18 @@ import coref.query.shard.ChangeLogQueries.Stay;
 import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.Manifest;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Sees by the newest snapshot that a decision's entities are still those which the analyst saw. */
 public record EntityDecisionCheck(
-    Decision decision, List<String> apart, Manifest snapshot, SnapshotReader reader) {
+    Decision decision,
+    List<String> apart,
+    Map<String, Long> seen,
+    Manifest snapshot,
+    SnapshotReader reader) {
   /**
    * A very large entity exchanges a few mentions with others in most epochs. One in so many is no
    * merge or split.
@@ -36,15 +41,15 @@ public record EntityDecisionCheck(
       return completedFuture(
           refusal(404, "Epoch %d has not been published.".formatted(decision.epoch())));
     }
+    long earliest = seen.values().stream().reduce(decision.epoch(), Math::min);
     boolean known =
-        decision.epoch() >= snapshot.changeLog().since()
-            && snapshot.provenance().hasHistoryFrom(decision.epoch());
-    if (!known && decision.epoch() < snapshot.epoch()) {
+        earliest >= snapshot.changeLog().since() && snapshot.provenance().hasHistoryFrom(earliest);
+    if (!known && earliest < snapshot.epoch()) {
       return completedFuture(
           refusal(
               409,
               "What the entities had in epoch %d is no longer known. Look at them again."
-                  .formatted(decision.epoch())));
+                  .formatted(earliest)));
     }
     return first(decision.entities().stream().map(this::objectionTo).toList())
         .thenCompose(
@@ -54,11 +59,15 @@ public record EntityDecisionCheck(
                     : apart.isEmpty() ? objectionToTypes() : objectionToApart());
   }
 
+  private long seenAt(String entity) {
+    return seen.getOrDefault(entity, decision.epoch());
+  }
+
   private CompletableFuture<Optional<ProblemException>> objectionTo(String id) {
     return reader
         .entity(id, 1, null)
         .thenCombine(
-            new Watchlist(reader, decision.epoch()).read(List.of(EntityIds.parse(id))),
+            new Watchlist(reader, seenAt(id)).read(List.of(EntityIds.parse(id))),
             (found, since) ->
                 found.isEmpty()
                     ? noEntity(id, snapshot.epoch())
@@ -81,7 +90,7 @@ public record EntityDecisionCheck(
           "Entity %s has been merged or split since you saw it. Look at it again.".formatted(id));
     }
     if (sizeThen == 0) {
-      return noEntity(id, decision.epoch());
+      return noEntity(id, seenAt(id));
     }
     return apart.size() < sizeThen
         ? Optional.empty()

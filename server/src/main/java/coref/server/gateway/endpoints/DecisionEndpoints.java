@@ -91,6 +91,7 @@ public final class DecisionEndpoints implements AutoCloseable {
   private record DecisionDraft(
       Decision decision,
       List<String> apart,
+      Map<String, Long> seen,
       boolean revokes,
       String author,
       String note,
@@ -136,6 +137,7 @@ public final class DecisionEndpoints implements AutoCloseable {
                   new DecisionDraft(
                       asked.decision(),
                       asked.apart(),
+                      asked.seen(),
                       false,
                       author(request, text(json, "author", AUTHOR_LENGTH)),
                       text(json, "note", NOTE_LENGTH),
@@ -150,7 +152,8 @@ public final class DecisionEndpoints implements AutoCloseable {
             decision ->
                 submit(
                     request,
-                    new DecisionDraft(decision, List.of(), true, author, "", drawPlace(request))))
+                    new DecisionDraft(
+                        decision, List.of(), Map.of(), true, author, "", drawPlace(request))))
         .orElseGet(() -> get(request));
   }
 
@@ -214,7 +217,8 @@ public final class DecisionEndpoints implements AutoCloseable {
             state ->
                 state.filter(DecisionState::isActive).isPresent()
                     ? completedFuture(Optional.empty())
-                    : new EntityDecisionCheck(decision, draft.apart, snapshot, reader).objection());
+                    : new EntityDecisionCheck(decision, draft.apart, draft.seen, snapshot, reader)
+                        .objection());
   }
 
   /** A snapshot lacks the latest notes, so they have a limit of their own. */
