@@ -16,7 +16,7 @@ DIVIDED = {"StorageFaultsTest": 4, "VoterFaultsTest": 4, "VoterChangeFaultsTest"
 WITH_TLS = {"rpc", "coordination", "replication", "workers", "node"}
 
 # They install packages, so they cannot run in a network of their own.
-ONLINE = {"test_release.py", "test_spark.py"}
+ONLINE = {"test_release.py", "test_spark.py", "python-numbered-file-replaces-rows"}
 
 
 @dataclass(frozen=True)
@@ -81,8 +81,8 @@ def case_jobs() -> Iterator[Job]:
         if line and not line.startswith("#"):
             name = line.split()[0]
             (script,) = ROOT.glob(f"cases/*/{name}")
-            starts_cluster = "cluster" in script.read_text(encoding="utf-8").lower()
-            yield Job(f"cases/{name}", ["cases/test", name], cores=CLUSTER_CORES if starts_cluster else 1)
+            cores = CLUSTER_CORES if "cluster" in script.read_text(encoding="utf-8").lower() else 1
+            yield Job(f"cases/{name}", ["cases/test", name], cores=cores, online=name in ONLINE)
 
 
 def other_jobs() -> Iterator[Job]:
