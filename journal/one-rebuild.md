@@ -122,5 +122,5 @@ slices into 4 nodes while killing a client during its upload, and then the distr
 - **Ids that the export does not know** can be given out again: those made after it, and the retired ones of the first version's exports, which have no redirects. A new id is one of 2^34, so
   by arithmetic 3,691 unknown ids and 250,000 new entities give 0.05 such cases, and more among namesakes. Keeping a range of ids for each restore would end that, and make each stored id a byte longer. It would not
   separate two restores of one export, and every stage that mints would have to know the range, so the [runbook](../docs/backup.md#restoring) gives the odds and the remedy instead. With
-  redirects, none of 3,691 retired ids came back in four more days.
+  redirects, none of 3,691 retired ids came back in four more days. (Since [mended](bugs/salvage/salvage-reuses-ids.md), by long, salted ids.)
 - Nothing larger than a million mentions, or than four nodes, was tried.
