@@ -1,5 +1,7 @@
 package coref.store.snapshot;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
+
 /**
  * How far a snapshot has come with erasures. They are counted from the founding of the service, and
  * a purge is known by the number of erasures that it covers. See docs/erasure.md.
@@ -18,6 +20,7 @@ package coref.store.snapshot;
  * @param purge the one under way, or null
  * @param purgeFailures how often in a row its next step has failed
  */
+@RecordBuilder
 public record ErasureState(
     long requests,
     long purgeRequests,
@@ -29,7 +32,8 @@ public record ErasureState(
     boolean purgeRequested,
     long wanted,
     PurgeProgress purge,
-    int purgeFailures) {
+    int purgeFailures)
+    implements ErasureStateBuilder.With {
   public static final ErasureState NONE = new ErasureState(0, 0, 0, 0, 0, 0, 0, false, 0, null, 0);
 
   /** The steps of a purge, in order. */
@@ -107,33 +111,11 @@ public record ErasureState(
 
   /** The same as if a purge of all its erasures had been asked for. */
   public ErasureState withPurgeRequested() {
-    return new ErasureState(
-        requests,
-        purgeRequests,
-        applied,
-        rewritten,
-        rewrittenEpoch,
-        purgedEpoch,
-        waitingSince,
-        false,
-        applied,
-        purge,
-        purgeFailures);
+    return withWanted(applied);
   }
 
   public ErasureState with(PurgeProgress progress, int failures) {
-    return new ErasureState(
-        requests,
-        purgeRequests,
-        applied,
-        rewritten,
-        rewrittenEpoch,
-        purgedEpoch,
-        waitingSince,
-        false,
-        wanted,
-        progress,
-        failures);
+    return withPurge(progress).withPurgeFailures(failures);
   }
 
   /** The same once the shards are doubled. A purge goes on at the same key. */
