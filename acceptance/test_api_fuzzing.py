@@ -89,6 +89,8 @@ def test_so_does_a_request_about_things_that_exist(service: Service, data: st.Da
     operation("GET", "/v1/reconcile", query={"queries": json.dumps({"q0": data.draw(reconciliations | documents)})})
     revised = {"id": pair[0], "revision": data.draw(st.integers(0, 1000)), "name": data.draw(st.text(min_size=1))}
     operation("POST", "/v1/mentions", body=revised | {"type": data.draw(st.sampled_from(["person", "company"]))})
+    # Random parameters are nearly always refused, so a random mention goes without them too.
+    operation("POST", "/v1/mentions", query={}, body=revised | {"id": data.draw(st.text()), "type": "person"})
 
 
 def test_afterwards_epochs_still_come_and_verify(service: Service, tmp_path: Path) -> None:

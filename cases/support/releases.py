@@ -12,7 +12,7 @@ from harness import SEED, Service, chance, coref, log, ndjson, person, read_ment
 from upkeep import call, catch_up, decide, erase, export, path_of, status_of
 
 FIRST = "f378582"  # It has no erasure and no idle search.
-FORMATS = {FIRST: "1.0.0", "3a1c9726": "4.4.28", "66293c16": "5.5.31"}
+FORMATS = {FIRST: "1.0.0", "3a1c9726": "4.4.28", "66293c16": "5.5.31", "33ad79b8": "6.7.32"}
 MENTIONS = int(os.environ.get("MENTIONS", 12_000))
 
 Checks = Iterator[tuple[str, object]]

@@ -75,6 +75,8 @@ public final class AuditTrail implements AutoCloseable {
   /** An answer with more entities, as that of a screening, takes several entries. */
   private static final int ENTITIES_PER_ENTRY = 1000;
 
+  private static final int MENTIONS_PER_ENTRY = 100;
+
   private record WaitingRead(byte[] entry, CompletableFuture<Void> stored) {}
 
   private final AccessStore store;
@@ -131,6 +133,19 @@ public final class AuditTrail implements AutoCloseable {
   public CompletableFuture<Void> record(ApiRequest request, String action, Map<String, ?> details) {
     byte[] entry = entry(request, action, details);
     return request.standing().stillWanted().thenCompose(wanted -> append(List.of(entry)));
+  }
+
+  /** The same with a list of mentions, which takes several entries if it is long. */
+  public CompletableFuture<Void> recordAbout(
+      ApiRequest request, String action, Map<String, ?> details, List<String> mentions) {
+    Map<String, Object> part = new TreeMap<>(details);
+    List<byte[]> entries = new ArrayList<>();
+    for (List<String> some :
+        mentions.isEmpty() ? List.of(mentions) : Lists.partition(mentions, MENTIONS_PER_ENTRY)) {
+      part.put("mentions", some);
+      entries.add(entry(request, action, part));
+    }
+    return request.standing().stillWanted().thenCompose(wanted -> append(entries));
   }
 
   public CompletableFuture<Void> append(List<byte[]> entries) {

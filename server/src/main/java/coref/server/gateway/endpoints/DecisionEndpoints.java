@@ -311,11 +311,10 @@ public final class DecisionEndpoints implements AutoCloseable {
     details.put("kind", decision.kind().label());
     if (decision.isOnEntities()) {
       details.put("entities", decision.entities());
-      details.put("mentions", draft.apart.stream().limit(DecisionState.Extent.MAX_LISTED).toList());
-    } else {
-      details.put("mentions", decision.mentions());
     }
-    return audit.record(request, draft.revokes ? "revoke_decision" : "decide", details);
+    List<String> mentions = decision.isOnEntities() ? draft.apart : decision.mentions();
+    return audit.recordAbout(
+        request, draft.revokes ? "revoke_decision" : "decide", details, mentions);
   }
 
   private static DecisionEvent attribute(DecisionDraft draft, long place, Manifest snapshot) {
