@@ -31,6 +31,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 **The model and the data**
 
 - [Feeds: rejects, filings, and where mentions are read from](feeds.md)
+- [A load does not replace a stranger](strangers-under-one-id.md)
+- [The service says whether mentions are in](barriers-and-receipts.md)
 - [A log of changed mentions](the-log-of-changed-mentions.md)
 - [Handing a data frame to the resolver](frames-as-parquet.md)
 - [Two early models, and why neither shipped](two-early-models.md)
@@ -83,6 +85,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 - [Decisions that hold by construction](decisions.md)
 - [Decisions on whole entities](decisions-on-entities.md)
+- [One solver for all decisions](one-solver.md)
 - [Making and revoking in order, without a clock](ordering-rulings.md)
 - [Explanations and reconciliation from the search's own summaries](explanations-and-reconciliation.md)
 - [Reconciliation allows for lookalikes](reconciling-strangers.md)
@@ -133,6 +136,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 **The promises**
 
 - [Where the end of the log is kept](cutting-the-log.md)
+- [A backup has one root](backup-catalog.md)
+- [One budget for the memory of requests](memory-of-requests.md)
 - [Three log writers, and one transaction for a mark](log-writers.md)
 - [One commit for all streams, and paced logged reads](one-commit-for-all-streams.md)
 - [Watching the members of a large cluster](watching-the-members.md)

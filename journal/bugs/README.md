@@ -43,6 +43,20 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [An export kept replaced revisions that were cut short](backups/right-ends-during-an-export.md)
 - [An export replaced a backup by less than a backup](backups/slice-replaces-a-backup.md)
 - [An export never ended over a slow link](backups/slow-downlink.md)
+- [A check dropped intact files of the audit trail](backups/backup-check-drops-intact-trail.md)
+- [A check passed a target whose kept times could not be restored](backups/backup-check-passes-damage.md)
+- [A backup deleted another target below its own](backups/backup-deletes-a-target-within.md)
+- [A backup went to a bare mount point](backups/backup-to-a-bare-mount-point.md)
+- [A copy of a service replaced the original's backups](backups/copied-service-takes-over-the-backup.md)
+- [An election in ZooKeeper ended a requested backup](backups/election-fails-a-backup.md)
+- [A backup deleted other people's files](backups/pruning-deletes-foreign-files.md)
+- [An old copy of a service damaged the backup at which it was refused](backups/refused-backup-destroys-the-target.md)
+- [A disk that came back got a gap in its audit trail](backups/remounted-backup-cannot-be-restored.md)
+- [A restored service replaced a later export](backups/restored-service-replaces-a-later-export.md)
+- [One cut listing deleted the earlier backups](backups/s3-cut-listing-deletes-backups.md)
+- [A cut listing left purged bytes in the target](backups/s3-cut-listing-keeps-erased-bytes.md)
+- [The clean-up after a failure deleted the only backup](backups/s3-outage-deletes-every-backup.md)
+- [A slice replaced another table](backups/slice-replaces-a-table.md)
 
 ## Clusters
 
@@ -62,6 +76,10 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A worker that started slowly was ended as it registered](clusters/slow-worker-is-ended.md)
 - [A suspended machine kept its leases on the epoch and the tokens](clusters/suspended-machine.md)
 - [A second node with another's id stored data that no drain or purge knew of](clusters/two-nodes-one-id.md)
+- [A node that died during its drain vanished from the status](clusters/dead-draining-node-vanishes.md)
+- [`cluster drain` and `cluster split` could wait for ever](clusters/drain-and-split-wait-for-ever.md)
+- [A failed attempt's task failed the next attempt too](clusters/old-task-fails-the-next-attempt.md)
+- [`cluster restart` went ahead beside a lost node](clusters/restart-beside-a-lost-node.md)
 
 ## Commands
 
@@ -81,6 +99,26 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Smaller slips of the commands](commands/small-slips-of-the-commands.md)
 - [`evaluate` took Müller and Möller for one entity](commands/truth-in-another-encoding.md)
 - [With two silent nodes, a command gave up before it had tried the others](commands/two-silent-urls.md)
+- [An erasure hid a new conflict](commands/erasure-hides-a-new-conflict.md)
+- [A long watchlist missed an erasure](commands/long-watchlist-misses-an-erasure.md)
+- [Python refused changes that the service had](commands/python-changes-to-an-old-epoch.md)
+- [Python merged an entity as it was before the caller saw it](commands/python-merge-of-two-epochs.md)
+
+## Connectors
+
+- [Rejects went to a file that had been deleted](connectors/deleted-rejects-file-loses-records.md)
+- [A topic that retention had emptied counted as read](connectors/kafka-emptied-topic-exits-0.md)
+- [A feed whose offsets had expired skipped records](connectors/kafka-expired-offsets-skip-records.md)
+- [`--until-end` stopped at an open transaction](connectors/kafka-open-transaction-ends-early.md)
+- [A feed kept its position in a topic that was created again](connectors/kafka-recreated-topic-skips-records.md)
+- [A second run of a Kafka feed waited for nothing](connectors/kafka-repeated-wait-returns-early.md)
+- [A mention came back without some of its fields](connectors/python-mention-drops-flat-fields.md)
+- [Python raised no Conflict for a filing](connectors/python-misses-a-conflict-of-a-filing.md)
+- [Python ignored the source for a key "ID"](connectors/python-source-ignored-for-capital-id.md)
+- [A cut-off answer of S3 counted as a success](connectors/s3-cut-answers.md)
+- [An error in reading chose a file's format](connectors/s3-slowdown-makes-lines-a-table.md)
+- [A stalled upload never ended](connectors/s3-stalled-upload-hangs.md)
+- [An object that the store unpacked was cut short](connectors/s3-unzipped-object-is-cut-short.md)
 
 ## Decisions
 
@@ -97,6 +135,19 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [An alternative's gain left out an overruled "same"](decisions/overruled-same-in-no-gain.md)
 - [A decision got a 200, and was then revoked for the limit of 10,000](decisions/room-after-revoking.md)
 - [A page said "Nothing was saved" of a decision that stood](decisions/saved-after-all.md)
+- [A chain grew past its limit of 10,000 decisions](decisions/chain-outruns-its-limit.md)
+- [A contradicted merge did not name the decision against it](decisions/contradicted-merge-names-no-cause.md)
+- [A request with a slow body undid a later revocation](decisions/late-request-undoes-a-later-one.md)
+- [After a restore, a decision on entities bound the wrong mentions](decisions/merge-binds-later-mentions.md)
+- [A merge was broken although all decisions could be obeyed](decisions/merge-broken-for-a-bystander.md)
+- [A correction undid a merge from which a stray had been removed](decisions/merge-falls-apart-beside-a-stray.md)
+- [A merge stayed broken after its obstacle had left](decisions/merge-is-not-tried-again.md)
+- [A merge was listed as held while one of its mentions was quarantined](decisions/merge-with-quarantined-is-held.md)
+- [One merge kept every snapshot unsettled while a feed ran](decisions/merged-entity-never-settles.md)
+- [A merge that was obeyed was listed as not in force](decisions/obeyed-merge-listed-as-contradicted.md)
+- [An older merge gave way to a newer one](decisions/older-merge-gives-way.md)
+- [The review queue did not answer the suggestion that it showed](decisions/review-answers-another-question.md)
+- [After a revocation, the absorbed entity's id led to the other person](decisions/unmerged-id-names-a-stranger.md)
 
 ## Disks
 
@@ -121,6 +172,11 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [`serve` could call a sound file corrupt for good](disks/sound-file-called-corrupt.md)
 - [Nodes that started on each other's disks erased the cluster](disks/swapped-disks.md)
 - [Two unloadable bookies of four, or one of three, never started again](disks/unloadable-bookies.md)
+- [A node whose folder was gone still counted as whole](disks/emptied-store-counts-as-whole.md)
+- [Nothing kept a node's files from exhausting its bookie's heap](disks/files-exhaust-the-bookie.md)
+- [One nearly full node kept a drain or a rebuild from ending](disks/full-node-blocks-rebuild.md)
+- [A short epoch could be published with two copies of its files](disks/short-epoch-is-not-checked.md)
+- [One file that could not be deleted stopped all repair on its node](disks/undeletable-file-stops-repair.md)
 
 ## Epochs
 
@@ -139,6 +195,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The smaller part of a split kept the id](epochs/smaller-part-keeps-id.md)
 - [A steady feed ran `serve` out of open files](epochs/steady-feed-open-files.md)
 - [A gateway counted a trimmed stream as waiting](epochs/trimmed-stream-in-the-backlog.md)
+- [A new distributor forgot that merges were owed](epochs/new-distributor-forgets-merges.md)
+- [A split of the shards moved mentions](epochs/split-changes-entities.md)
 
 ## Erasure
 
@@ -162,6 +220,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A purge reported done while an aborted restore's copy stayed](erasure/purge-misses-aborted-restore.md)
 - [`purge --wait` hung if anybody erased meanwhile](erasure/purge-waits-for-weeks.md)
 - [An erasure that was acknowledged during a restore missed the restored epoch](erasure/restore-skips-erasure.md)
+- [A namesake got an erased person's id](erasure/erased-entity-id-names-a-newcomer.md)
 
 ## Queries
 
@@ -184,6 +243,26 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [`search --json` rounded the numbers of unknown fields](queries/search-json-changes-numbers.md)
 - [`coref search` mixed two epochs under the heading of one](queries/search-over-epochs.md)
 - [A Chinese name with its surname set apart was not found by its syllables](queries/surname-set-apart.md)
+- [`DATE` was an attribute, and not the filing's date](queries/capital-date-is-evidence.md)
+- [A date was found under `filing_date`, and not under `filingDate` or `appointed_on`](queries/date-filter-depends-on-its-key.md)
+- [An idle service refused a watchlist](queries/idle-service-refuses-a-watchlist.md)
+- ["X Limited" did not find "X Ltd"](queries/limited-does-not-find-ltd.md)
+- [A comma between two phone numbers or e-mail addresses hid them](queries/list-with-commas-hides-a-value.md)
+- [Many long pages at once exhausted the heap](queries/long-pages-exhaust-the-heap.md)
+- [A row's eight addresses hid the holder of its phone number](queries/many-addresses-hide-a-holder.md)
+- [A search by birth date missed 40% of a register that writes the month first](queries/month-first-date-hides-a-person.md)
+- [One request of filings ended each server to which it was sent](queries/one-request-of-filings-ends-the-server.md)
+- [A search by phone found strangers, and missed the holder](queries/phone-with-a-label-finds-strangers.md)
+- [A profile counted 1.5 and 15 as one value](queries/profile-folds-different-values.md)
+- [`Ave NW` did not find `Ave N.W.`](queries/punctuation-hides-an-address.md)
+- ["Q2 2019" was read as February](queries/quarter-is-read-as-a-month.md)
+- [A person born 30 years later was an automatic match](queries/reconcile-matches-another-birth-date.md)
+- [A range of changes that ended before it began replaced the page](queries/reversed-range-replaces-the-page.md)
+- [A burst of lists to screen was refused whole](queries/screening-burst-answers-nobody.md)
+- [The largest holder of an address came on the second page](queries/search-pages-not-by-size.md)
+- [A second search by phone ran as one by name](queries/second-search-is-by-name.md)
+- [Clients that read steadily were cut off](queries/steady-readers-are-cut-off.md)
+- [Sixteen watchlists at once ended a server](queries/watchlists-end-the-server.md)
 
 ## Refits
 
@@ -197,6 +276,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A source that arrived during a refit never got its own](refits/source-arrives-during-a-refit.md)
 - [A source that arrived while a refit was on trial got none of its own](refits/source-arrives-during-a-trial.md)
 - [A small corpus of long mentions was refitted at once, and ran out of memory](refits/wide-corpus-refitted-at-once.md)
+- [Of two tunings at once, one was lost](refits/tunings-at-once-lose-one.md)
 
 ## Restores
 
@@ -224,6 +304,21 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A slice that was sent again could lose its audit trail](restores/slice-sent-again-loses-its-trail.md)
 - [Slices of two epochs all exited 0, and restored nothing](restores/slices-of-two-epochs.md)
 - [An upload over a slow link never finished](restores/slow-uplink.md)
+- [The restore of an export undid an erasure from before the export](restores/export-drops-confirmed-orders.md)
+- [A replay in several passes could revoke decisions](restores/replay-reads-a-decision-too-early.md)
+- [A restore changed entity ids and the score](restores/restore-differs-from-its-backup.md)
+- [A restore, or the loss of the model, forgot the tuning](restores/restore-forgets-a-tuning.md)
+- [A restore brought back a removed user's token without a word](restores/restore-revives-erased-and-revoked.md)
+- [A restore took an older backup for the newest](restores/restore-takes-an-older-backup.md)
+- [A time after the newest backup passed for restored](restores/restore-to-a-time-after-the-backup.md)
+- [A restore to a time dropped a decision on entities](restores/restore-to-a-time-drops-a-merge.md)
+- [A restore to a time included a load that was published later](restores/restore-to-a-time-includes-a-later-load.md)
+- [A restore to a time skipped the log of a missing backup](restores/restore-to-a-time-skips-a-backup.md)
+- [A restore to an epoch's own time lacked that epoch](restores/restore-to-published-at-is-an-epoch-short.md)
+- [A second restore could use the epoch numbers of the first](restores/second-restore-reuses-epochs.md)
+- [A strictness that was set before a restore wiped the restored weights](restores/strictness-wipes-restored-weights.md)
+- [A table that was sent during a restore lost to the backup's older rows](restores/table-sent-during-a-restore-loses.md)
+- [A wait ended with success at a restored service](restores/wait-outlives-a-restore.md)
 
 ## Salvage
 
@@ -253,6 +348,11 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A second salvage hid what the first had given up](salvage/second-salvage-hides-the-first.md)
 - [A salvage that was never published revoked an acknowledged decision](salvage/unpublished-salvage-revokes.md)
 - [`ingest --wait` exited 0 after a salvage had given up its mentions](salvage/wait-outlives-salvage.md)
+- [A salvage did not list the waiting decisions that it ended](salvage/salvage-drops-a-waiting-merge.md)
+- [A salvage gave up a log that the backup had](salvage/salvage-ignores-a-backed-up-log.md)
+- [A salvage gave up mentions that a backup had](salvage/salvage-ignores-backups.md)
+- [A "same" that a salvage had revoked still held a stranger](salvage/salvage-leaves-a-stranger.md)
+- [The list of losses was incomplete, and did not say so](salvage/salvage-list-omits-entities.md)
 
 ## Security
 
@@ -269,6 +369,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A stranger could open ZooKeeper sessions](security/stranger-opens-session.md)
 - [An upload that stopped kept its connection for four minutes, and not two](security/timed-out-upload-stays-open.md)
 - [A weak secret could be guessed offline, at one HMAC a guess](security/weak-secret.md)
+- [The right to ingest could test a guess at a name, and leave no trace](security/sample-tests-a-guess.md)
 
 ## Spark
 
@@ -314,6 +415,28 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Polars' integers of 128 bits were stored as garbage](tables/wide-integers-of-polars.md)
 - [A date in a Parquet struct was read in another field's zone](tables/zone-of-a-neighbour.md)
 - [A date in a table of fastparquet moved back a day](tables/zone-of-fastparquet.md)
+- [A birth date in parts was no birth date](tables/birth-date-as-a-struct-is-ignored.md)
+- [The command that began earlier won](tables/earlier-command-undoes-a-correction.md)
+- [The filings of two sources were one](tables/filings-of-two-sources-merge.md)
+- [The header of a joined file became a person](tables/joined-files-make-a-header-a-person.md)
+- [A second header with another word for the name became a person](tables/joined-header-with-other-words.md)
+- [A whole table in one JSON object became one mention](tables/json-by-columns-is-one-mention.md)
+- [Merged cells lost their values](tables/merged-cells-lose-their-values.md)
+- [A `doc` of NULL linked strangers](tables/null-filing-links-strangers.md)
+- ["Missing" and `#REF!` named a filing](tables/other-words-for-no-filing.md)
+- [Two parts gave their rows the same numbers](tables/parts-number-rows-alike.md)
+- [A column `_email` was read as `email`](tables/private-column-is-evidence.md)
+- [In Python, the next day's numbered file replaced rows of the last](tables/python-numbered-file-replaces-rows.md)
+- [Sound files were called damaged](tables/sound-files-are-called-damaged.md)
+- [The new guards refused sound files](tables/sound-files-are-newly-refused.md)
+- [A quote after a space swallowed a row](tables/spaced-quote-swallows-a-row.md)
+- [Strangers passed for corrections by a value or a first word that all rows share](tables/strangers-pass-by-what-all-rows-share.md)
+- [Two stray quotes swallowed a row](tables/stray-quote-swallows-the-next-row.md)
+- [A table passed the check of its ids by its first 1,000 rows](tables/table-of-strangers-passes-by-its-head.md)
+- [Strangers replaced stored people if they were a minority, or were not sampled](tables/table-replaces-strangers.md)
+- [A cell was not read as its format shows it](tables/workbook-format-is-not-followed.md)
+- [Codes lost letters or zeros in formats of several parts](tables/workbook-formats-of-codes.md)
+- [A workbook's escapes stayed in its text](tables/workbook-keeps-its-escapes.md)
 
 ## Upgrades
 
@@ -327,6 +450,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [After an upgrade that was given up, the next one reported a loss and never began](upgrades/upgrade-after-going-back.md)
 - [An upgrade moved mentions of a settled snapshot](upgrades/upgrade-moves-mentions.md)
 - [An upgrade still moved a mention of a settled snapshot](upgrades/upgrade-takes-an-entity-apart.md)
+- [After an upgrade, a corrected row left its filing](upgrades/correction-leaves-its-filing.md)
+- [A workbook's ids changed in an upgrade](upgrades/workbook-ids-change-in-an-upgrade.md)
 
 ## Users
 
@@ -353,6 +478,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The users could not be listed with a voter down, though their table was on three disks](users/saved-users-not-listed.md)
 - [A ticket that was lost with two disks outranked a later revocation](users/ticket-on-two-disks.md)
 - [Changing the secret did not end personal tokens](users/tokens-after-new-secret.md)
+- [The audit trail named only 100 of the mentions set apart](users/audit-misses-mentions-set-apart.md)
+- [A refused split was in the audit trail](users/refused-split-in-the-trail.md)
+- [Watching a retired entity left no entry about it](users/watchlist-missing-from-audit.md)
 
 ## Voters
 
@@ -371,3 +499,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [With three voters, writes were on two disks](voters/two-of-three-disks.md)
 - [A write that was lost before its third disk was confirmed](voters/write-lost-before-its-third-disk.md)
 - [Replacing the seeds' machines founded a second cluster](voters/zone-of-the-seeds.md)
+- [Decisions and erasures got a 503 when a voter restarted](voters/decisions-while-voters-restart.md)
+- [One death during a change of the voters stopped the cluster](voters/node-dies-while-a-voter-joins.md)
+- [Queries got a 503 while ZooKeeper's leader was drained](voters/queries-while-the-leader-drains.md)
+- [Two nodes of three answered no query, and gave a wrong reason](voters/staged-epoch-stops-queries.md)
+- [A voter with unreadable settings forgot its lists of voters](voters/unreadable-settings-forget-the-voters.md)
