@@ -1,22 +1,24 @@
-"""A retired id leads to the entity that took most of its mentions, and on from there if that is retired too."""
+"""A retired id leads to the entity that took most of its mentions, and on from there if that is retired too.
+
+Once its merge is revoked, it may also lead to any entity that its mentions can have reached, by the feed of changes.
+"""
 
 import collections
+import math
+from collections.abc import Callable
 
 from .explanations_and_changes import whole_changes
-from .history import Violation
+from .history import REFUSED, History, Violation
 
 ERASED = None
 """The successor of an entity whose mentions were all erased."""
 
-UNMERGED = "unmerged"
-"""The successor of an id whose merge may have been revoked. It then follows its mentions, which the feed does not list."""
-
 
 def retired_ids_lead_to_most_of_their_mentions(history):
-    read, merges = _feed(history)
+    read, successors = _allowed_successors(history)
     for exchange in history.answers("entity"):
         wanted, epoch, answered = exchange["id"], exchange["epoch"], exchange["body"]["id"]
-        if epoch in read and not {answered, UNMERGED} & (allowed := _successors(merges, wanted, 0, epoch)):
+        if epoch in read and answered not in (allowed := successors(wanted, epoch)):
             yield Violation("entity-ids", f"{wanted} leads to {answered} in epoch {epoch}, not to {allowed}", exchange)
 
 
@@ -30,14 +32,38 @@ def retired_ids_are_never_used_again(history):
 
 def leads_to_an_erased_entity(history):
     """A test of a request for an entity. A run that got stuck may not have read the feed up to its epoch."""
-    read, merges = _feed(history)
+    read, successors = _allowed_successors(history)
 
     def test(exchange):
         if exchange["epoch"] not in read:
             return bool(history.erasures) and history.last_epoch is None
-        return bool({ERASED, UNMERGED} & _successors(merges, exchange["id"], 0, exchange["epoch"]))
+        return ERASED in successors(exchange["id"], exchange["epoch"])
 
     return test
+
+
+def _allowed_successors(history: History) -> tuple[set[int], Callable[[str, int], set]]:
+    """The epochs read, and where an id may lead in an epoch."""
+    read, merges = _feed(history)
+    moves = [change for pages in history.listings("merges", "splits") for change in whole_changes(pages)]
+    moves.sort(key=lambda change: change["epoch"])
+    revoked_at: dict[str, float] = {}
+    for request in history.requests("revoke-entities"):
+        if request["status"] not in REFUSED and request["binding"]["kind"] == "same":
+            for entity in request["binding"]["entities"]:
+                revoked_at.setdefault(entity, request["start"])
+
+    def successors(entity: str, epoch: int) -> set:
+        allowed = _successors(merges, entity, 0, epoch)
+        if entity in allowed or history.first_seen[epoch] < revoked_at.get(entity, math.inf):
+            return allowed
+        reached = {entity}
+        for move in moves:
+            if move["epoch"] <= epoch and move["entity"] in reached:
+                reached.update(share["entity"] for share in move["into"])
+        return {last for holder in reached for last in _successors(merges, holder, 0, epoch)}
+
+    return read, successors
 
 
 def _feed(history):
@@ -50,11 +76,6 @@ def _feed(history):
                 most = max((share["mentions"] for share in change["into"]), default=0)
                 targets = [share["entity"] for share in change["into"] if share["mentions"] == most]
                 merges[change["entity"]][change["epoch"]] = [ERASED] if change.get("kind") == "erased" else targets
-    for request in history.entity_rulings:
-        if request["op"] == "revoke-entities" and request["binding"]["kind"] == "same":
-            for entity in request["binding"]["entities"]:
-                for targets in merges.get(entity, {}).values():
-                    targets.append(UNMERGED)
     return read, merges
 
 

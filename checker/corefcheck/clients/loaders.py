@@ -4,7 +4,9 @@ import collections
 
 from . import mentions
 
-ROWS = 40
+ROWS = 60
+RENAMED_ROWS = 40
+"""These name another party from load to load, which needs `shared_ids`. The others are sent without it."""
 SLICE = 10
 READINGS = 4
 """A row has so many bodies, so that a load often leaves it unchanged, or brings an old body back."""
@@ -16,15 +18,15 @@ class Loaders:
         self._writers = writers
         self._urls = urls
         self._ids = [f"{prefix}table:{row}" for row in range(ROWS)]
-        self._unsent: collections.deque[tuple[int, object]] = collections.deque(maxlen=5 * ROWS // SLICE)
+        self._unsent: collections.deque[tuple[int, object, bool]] = collections.deque(maxlen=5 * ROWS // SLICE)
 
     def step(self, rng) -> None:
         """Begins a load, or sends a slice of one of the last few. So slices and their retries overtake each other."""
         if len(self._unsent) < ROWS // SLICE or rng.random() < 0.1:
             self._begin(rng)
             return
-        load, batch = part = rng.choice(self._unsent)
-        sent = self._writers.send(rng.choice(self._urls), batch, load=load)
+        load, batch, shared_ids = part = rng.choice(self._unsent)
+        sent = self._writers.send(rng.choice(self._urls), batch, load=load, shared_ids=shared_ids)
         if sent["status"] == 200 and rng.random() < 0.8:
             self._unsent.remove(part)
 
@@ -39,8 +41,9 @@ class Loaders:
         rows = [self._row(number, rng.randrange(READINGS)) for number in range(ROWS)]
         for start in range(0, ROWS, SLICE):
             batch = self._writers.batch_of(rng, rows[start : start + SLICE], reused=False)
-            self._unsent.append((begun["body"]["load"], batch))
+            self._unsent.append((begun["body"]["load"], batch, start < RENAMED_ROWS))
 
     def _row(self, number: int, reading: int) -> dict:
-        kind, name, attrs = mentions.subject(10 + number + ROWS * (reading % 2))
+        renamed = number < RENAMED_ROWS and reading % 2
+        kind, name, attrs = mentions.subject(10 + number + ROWS * renamed)
         return {"id": self._ids[number], "type": kind, "name": name, "attrs": attrs, "context": f"reading {reading}"}

@@ -69,11 +69,14 @@ class Readers:
         self.changes(rng, epoch)
 
     def follow_merges(self, rng):
-        """Reads which ids were retired since the last call. Whether it has come to the newest epoch."""
+        """Reads which ids were split or retired since the last call. Whether it has come to the newest epoch."""
         span = {"from": self.merges_read_to, "to": self.newest, "kind": self.retiring_kinds}
         if span["from"] >= span["to"]:
             return True
-        pages = self.pages(rng, rng.choice(self._urls), "merges", "/v1/changes", 1000, 1000, span)
+        url = rng.choice(self._urls)
+        if not self.pages(rng, url, "splits", "/v1/changes", 1000, 1000, span | {"kind": "split"}):
+            return False
+        pages = self.pages(rng, url, "merges", "/v1/changes", 1000, 1000, span)
         if pages:
             self._retired.extend(change["entity"] for page in pages for change in page["changes"])
             self.merges_read_to = span["to"]

@@ -56,7 +56,8 @@ class Writers:
         return self.batch_of(rng, [self._next(rng) for _ in range(size)])
 
     def send(self, url, batch, **notes):
-        path = "/v1/mentions" + (f"?load={notes['load']}&shared_ids=true" if "load" in notes else "")
+        path = "/v1/mentions" + (f"?load={notes['load']}" if "load" in notes else "")
+        path += "&shared_ids=true" if notes.get("shared_ids") else ""
         exchange = self._api.call(url, "ingest", path, batch.data, timeout=15, batch=batch.number, **notes)
         if exchange["status"] == 200:
             self.acknowledged_at[url] = exchange["start"]
