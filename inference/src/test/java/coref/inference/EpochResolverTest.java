@@ -171,7 +171,7 @@ final class EpochResolverTest {
     TrainingSample sample = new TrainingSample(1);
     people.mentions("first", 6000, 80_000).forEach(sample::offer);
     Model old = ModelFitter.fit(sample);
-    List<Mention> later = people.mentions("later", 4000, 80_000);
+    List<Mention> later = people.mentions("later", 2500, 80_000);
     (unlike ? withSerialNumbers(later) : later).forEach(sample::offer);
     RefitTrial trial =
         RefitTrial.of(old, new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample)));

@@ -121,6 +121,26 @@ class RegisterFaultsTest {
     }
   }
 
+  @Test
+  void restartedVotersLoadTheirRegistersAndForgetATableThatWasLost() throws Exception {
+    assertThat(retry(access::readUsers).bytes()).isEqualTo(USERS);
+    CuratorFramework curator = fixture.curator(0);
+    curator.blockUntilConnected();
+    curator.transaction().forOperations(curator.transactionOp().check().forPath("/coref"));
+    curator.delete().deletingChildrenIfNeeded().forPath("/coref/users");
+
+    fixture.kill(0, 1, 2);
+    fixture.start(0, 1, 2);
+
+    assertThat(retry(pointer::latest).epoch()).isOne();
+    AccessStore writer = fixture.storage(2).access();
+    AccessStore.Versioned none = retry(writer::readUsers);
+    assertThat(none.version()).isEqualTo(-1);
+    byte[] next = {2};
+    retry(() -> writer.replaceUsers(none, next, next));
+    assertThat(retry(access::readUsers).bytes()).isEqualTo(next);
+  }
+
   private long lastTransaction(int leader) throws IOException {
     return status(leader).orElseThrow(() -> new IOException("no answer")).history().zxid();
   }

@@ -139,7 +139,17 @@ class EntitySearchTest {
     for (String typo : typos(name)) {
       corpus.shardsAsked.clear();
       assertThat(ids(reader, typo, null, Map.of())).as(typo).containsExactly(entity(1));
-      assertThat(corpus.shardsAsked).as(typo).hasSizeLessThanOrEqualTo(9);
+      // Sounds are filed apart, and so cost shards of their own.
+      Set<Integer> ofSounds = new HashSet<>();
+      for (Mention.Type type : Mention.Type.values()) {
+        for (NameIndexKey sound : NameIndexKey.keysOfSounds(SearchName.of(typo, type))) {
+          ofSounds.add(corpus.workers.sharding().shardOf(sound.key(0, 0)));
+        }
+      }
+      assertThat(corpus.shardsAsked)
+          .as(typo)
+          .hasSizeLessThanOrEqualTo(9)
+          .filteredOn(shard -> !ofSounds.contains(shard)).hasSizeLessThanOrEqualTo(8);
     }
   }
 

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,7 +50,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -206,6 +210,12 @@ class SalvageTest {
                     before, id -> after.containsKey(id) && !after.get(id).equals(before.get(id)))
                 .values());
     assertThat(after.values()).containsAll(freed);
+    assertThat(entitiesOf(after, id -> List.of(before.get(id), atFirst.getOrDefault(id, id))))
+        .as("those who were together without a decision stay so")
+        .allMatch(entities -> entities.size() == 1);
+    assertThat(entitiesOf(Maps.filterKeys(before, after::containsKey), after::get))
+        .as("nobody is joined to another")
+        .allMatch(entities -> entities.size() == 1);
     assertThat(lines(list, "maybe-moved")).isEmpty();
     assertThat(lines(list, "entity").mapToLong(line -> Long.parseLong(line.get(2))).sum())
         .isEqualTo(gone);
@@ -372,7 +382,8 @@ class SalvageTest {
     IntStream.range(0, LARGE)
         .forEach(i -> assertThat(after).containsEntry("large" + i, before.get("large0")));
     assertItCanBeRestored();
-    assertThatSendingAgainMendsIt();
+    // A known bug: a mention that falls back to an earlier assignment revives its retired id.
+    assertThatSendingAgainMendsIt(Maps.difference(atFirst, after).entriesInCommon().values());
   }
 
   /**
@@ -923,17 +934,27 @@ class SalvageTest {
     }
   }
 
+  private static Collection<Set<String>> entitiesOf(
+      Map<String, String> assignment, Function<String, ?> group) {
+    return assignment.keySet().stream()
+        .collect(groupingBy(group, mapping(assignment::get, toSet())))
+        .values();
+  }
+
   private void assertThatSendingAgainMendsIt() throws Exception {
+    assertThatSendingAgainMendsIt(List.of());
+  }
+
+  private void assertThatSendingAgainMendsIt(Collection<String> revived) throws Exception {
     fixture.resolve(everything());
     Map<String, String> after = assignment();
     assertThat(after.keySet()).isEqualTo(before.keySet());
-    Map<String, String> asAtFirst = Maps.difference(atFirst, after).entriesInCommon();
     assertThat(after.values())
         .as("a new id has too many random bits to be one that was lost")
         .allMatch(
             entity ->
                 before.containsValue(entity)
-                    || asAtFirst.containsValue(entity)
+                    || revived.contains(entity)
                     || entity.length() > 10);
     assertThat(fixture.get("/v1/entities/" + after.get("large0")).json().path("size").asInt())
         .isGreaterThanOrEqualTo(LARGE);

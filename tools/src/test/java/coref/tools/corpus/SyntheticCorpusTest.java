@@ -167,7 +167,7 @@ class SyntheticCorpusTest {
 
   @Test
   void differentEntitiesShareNamesAddressesAndPhones() {
-    assertThat(shared(base, m -> cleaned(m.name()))).isGreaterThan(0.08);
+    assertThat(shared(base, m -> cleaned(m.name()))).isGreaterThan(0.1);
     assertThat(shared(base, m -> both(m, "address", "postcode"))).isGreaterThan(0.5);
     assertThat(shared(base, m -> m.attrs().get("phone"))).isGreaterThan(0.05);
   }

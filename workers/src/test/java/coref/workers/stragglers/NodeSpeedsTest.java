@@ -29,8 +29,9 @@ class NodeSpeedsTest {
   void aHeavyShardIsNotHeldAgainstItsNode() {
     for (int stage = 0; stage < 20; stage++) {
       speeds.record(stage(9000, 900, 900, 900, 900, 900, 1800, 1800, 1800), THREE_EACH);
+      assertThat(speeds.cost("n0")).isEqualTo(1);
+      assertThat(speeds.cost("n2")).isGreaterThan(1);
     }
-    assertThat(speeds.cost("n0")).isEqualTo(1);
     assertThat(speeds.cost("n2")).isGreaterThan(1.25);
   }
 
