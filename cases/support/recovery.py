@@ -86,8 +86,8 @@ def filings(prefix, count):
     return [person(f"{prefix}-{i}", name, **attrs) for i in range(count)]
 
 
-def settle(service):
-    return require(catch_up(service), "the service did not settle")
+def settle(service, seconds=300):
+    return require(catch_up(service, seconds), "the service did not settle")
 
 
 def ask(service, method, path, body=None):
@@ -153,5 +153,5 @@ def restored_ids(folder, target):
     """The ids of the mentions that a restore of the target gives."""
     with Restartable(folder / f"restored-{target.name}", port=PORT) as service:
         at(service, "restore", target, check=True)
-        settle(service)
+        settle(service, 120)
         return set(service.assignment())
