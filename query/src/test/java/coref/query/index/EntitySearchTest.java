@@ -149,7 +149,8 @@ class EntitySearchTest {
       assertThat(corpus.shardsAsked)
           .as(typo)
           .hasSizeLessThanOrEqualTo(9)
-          .filteredOn(shard -> !ofSounds.contains(shard)).hasSizeLessThanOrEqualTo(8);
+          .filteredOn(shard -> !ofSounds.contains(shard))
+          .hasSizeLessThanOrEqualTo(8);
     }
   }
 

@@ -4,9 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toMap;
-import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,12 +48,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
-import java.util.function.Function;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -953,9 +952,7 @@ class SalvageTest {
         .as("a new id has too many random bits to be one that was lost")
         .allMatch(
             entity ->
-                before.containsValue(entity)
-                    || revived.contains(entity)
-                    || entity.length() > 10);
+                before.containsValue(entity) || revived.contains(entity) || entity.length() > 10);
     assertThat(fixture.get("/v1/entities/" + after.get("large0")).json().path("size").asInt())
         .isGreaterThanOrEqualTo(LARGE);
     assertThat(fixture.get("/v1/changes?from=0").status()).isEqualTo(200);

@@ -1,0 +1,49 @@
+# A review of the changed tests
+
+A reader who wrote none of the changes asked of each: was the old test wrong, and is the new one as strict?
+
+## Changed since `33ad79b8`
+
+| test | was the old one wrong? | verdict |
+|-|-|-|
+| `SalvageTest.assertThatSendingAgainMendsIt` | **No.** It had met a bug: a salvage puts a retired id back in use | Strict again in all tests but the one that meets the bug. `salvage-revives-a-retired-id` shows it: 25 of 40 ids, at `33ad79b8` too. `RecordRepair.CheckEntitiesStage` deletes the redirect |
+| `SalvageTest`, a lost record | Yes: it forbade the split after a revocation | Freed mentions could go anywhere. Now none may join another, or leave those it was with at first |
+| The checker's `successors.py` | Yes: a revocation now moves a redirect | Such an id could lead anywhere or answer 404, even before the revocation or after a refused one. Now only afterwards, and only where the feed can have taken its mentions. It does not require the move; `unmerged-id-names-a-stranger` does |
+| The checker's `writers.py` | Yes: its rows change their party on purpose | No load without `shared_ids` was left. Twenty further rows now go without it |
+| `random-histories`, redirects | Yes, as for `successors.py` | It took any known id. Now only one that held most of the mentions, unless the epoch cannot be read or there are over 1,024 |
+| `random-histories`, decisions | No | Wider, but pairs that a decision on entities reaches are judged by rules, not predicted. `ONLY_PAIRS=1` gives the earlier workload |
+| `random-histories`, empty `attrs` and order by size | Yes | As strict |
+| `sound-files-are-newly-refused` | In part: its two-line address is ambiguous | It had been dropped. It is back: loaded, or refused with `--quotes on` and then loaded whole |
+| Six copied cases that call `recovery.settle` | No | They waited 300 s for 120. Put back. The other copies differ only in names and layout |
+| `MentionAttacherTest`, `RestorePlanTest`, `BackupTargetsTest`, `test_feeds.py` | Yes: each required behaviour that was mended | As strict or stricter |
+| `LoadsTest`, `SalvagerTest`, `AccessArchiveTest`, `EntityDecisionsTest`, `AttributeTermsTest` | Code was replaced or moved | Their assertions live on |
+| `BackupRestoreTest`, `test_backup.py`, `SegmentFaultsTest` | | Stricter: suspended tokens, an exact message, no wait of 5 s |
+
+The rest gained assertions, or followed a renaming.
+
+## Loosened between `66293c16` and `33ad79b8`
+
+| test | verdict |
+|-|-|
+| `late-decision-without-ticket`, `only-try-of-a-removal-comes-late` | Put back, and **both fail**. The first can hold only if a plain request may not make a revoked decision again. The second has a new control, since its old one met the bug too |
+| `SyntheticCorpusTest` | 10% again. It passed on seeds 1 to 24 |
+| `EpochResolverTest` | 2,500 again. It passed on seeds 1 to 40 |
+| `EntitySearchTest` | 8 shards again, not counting those of the index of sounds, which came later. With those, 9 |
+| `NodeSpeedsTest` | Judging by one stage is gone. The heavy shard is now checked after every stage |
+| `ShardTest` | 23 layers fail in two of four draws. That rule of merging is gone, and 33 follows from today's. It costs speed only. Left |
+| `ClusterStorageTest` | `RegisterFaultsTest` now loses the table and restarts real voters |
+| `SparkDriverTest` | Its mechanism is gone. Real JVMs meet such faults in `mentions-exhaust-the-workers`, `full-disk-keeps-post` and `read-only-worker-folder`; `./test` has only the first |
+| `nodesLostOneAfterAnotherLoseNothing` | Left. `node-dies-while-a-voter-joins` strikes in the window that it lost |
+| `revisions-outgrow-their-room` | Strict enough: it fails with its bug planted, and holds without |
+| `random-histories`, three terms and `--above` | Left. Each excused mention must agree after a refit |
+| `changes_are_kept`, `upgrade-under-kills` | The old ones were wrong: they forbade a documented 410, and awaited a conversion between equal formats |
+| Two minutes for founding, P97, P198 | Changes of the product, not of a test |
+
+The checker's planted bugs were not run again.
+
+## Kills and a placeholder
+
+`kills-hide-a-placeholder` and `fourth-kill-hides-a-placeholder` failed with seed 11: 488 entities, where 490 were required.
+The cases were wrong. `66293c16` joins the same twelve pairs, and both builds do so without any kill. Beside the name, those share a month of birth, a home or an employer. The bug had left 328 entities.
+
+The bound of 490 stays, unless a run without kills gives fewer. Then the kills must not cost one entity, and 480 are the least.
