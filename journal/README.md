@@ -86,6 +86,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Decisions that hold by construction](decisions.md)
 - [Decisions on whole entities](decisions-on-entities.md)
 - [One solver for all decisions](one-solver.md)
+- [One reader for each kind of value](one-reader-for-each-value.md)
 - [Making and revoking in order, without a clock](ordering-rulings.md)
 - [Explanations and reconciliation from the search's own summaries](explanations-and-reconciliation.md)
 - [Reconciliation allows for lookalikes](reconciling-strangers.md)
@@ -137,6 +138,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 - [Where the end of the log is kept](cutting-the-log.md)
 - [A backup has one root](backup-catalog.md)
+- [A restore gives what was there, or refuses](exact-restores.md)
+- [A newcomer follows, and does not observe](newcomers-follow.md)
 - [One budget for the memory of requests](memory-of-requests.md)
 - [Three log writers, and one transaction for a mark](log-writers.md)
 - [One commit for all streams, and paced logged reads](one-commit-for-all-streams.md)
