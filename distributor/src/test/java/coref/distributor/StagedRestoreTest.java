@@ -241,7 +241,8 @@ final class StagedRestoreTest {
             upload("assignments", assignments),
             staging.upload(StagedChunk.MODEL, new ByteArrayInputStream(bytes)));
     SnapshotClaim claim = new SnapshotClaim(9, 400, 1, 0, model.version());
-    staging.submit(new RestoreSubmission(claim, 0, 1, 0, chunks, false, unsettled, fit, null));
+    staging.submit(
+        new RestoreSubmission(claim, 0, 1, 0, chunks, false, unsettled, fit, null, null));
     return model.version();
   }
 

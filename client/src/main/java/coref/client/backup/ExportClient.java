@@ -87,13 +87,14 @@ public final class ExportClient {
           "epoch %d with %d mentions, and this service is only at epoch %d with %d"
               .formatted(earlier.epoch(), earlier.mentions(), epoch, mentions));
     }
-    JsonNode gap = snapshot.path("gap");
-    if (earlier.mentions() > 0
-        && gap.path("after").asLong() < earlier.epoch()
-        && earlier.epoch() < gap.path("before").asLong()) {
-      throw refusal(
-          "epoch %d, which may have what this service lacks since its restore or salvage"
-              .formatted(earlier.epoch()));
+    for (JsonNode gap : snapshot.path("gaps")) {
+      if (earlier.mentions() > 0
+          && gap.path("after").asLong() < earlier.epoch()
+          && earlier.epoch() < gap.path("before").asLong()) {
+        throw refusal(
+            "epoch %d, which may have what this service lacks since its restore or salvage"
+                .formatted(earlier.epoch()));
+      }
     }
   }
 

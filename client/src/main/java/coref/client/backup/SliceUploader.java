@@ -135,7 +135,8 @@ record SliceUploader(
         renumber,
         !header.settled(),
         header.lastFit(),
-        header.publishedAt());
+        header.publishedAt(),
+        header.gaps());
   }
 
   private boolean submit(RestoreSubmission submission) throws IOException, InterruptedException {

@@ -116,6 +116,7 @@ public record BackupRestorer(
             EpochReport.NONE,
             old.restoredAs(restore)
                 .after(/* last= */ null)
+                .withEarlierGaps(old.gaps())
                 .withPins(List.of())
                 .with(old.erasures().purgeRequested() ? pending.withPurgeRequested() : pending)
                 .withTuning(tuningOf(plan, backup)));

@@ -174,7 +174,8 @@ final class BackupRun {
     BackupCatalog sound = target.isRequested() ? check.run(before, snapshot) : before;
     findings.addAll(check.findings());
     BackupCatalog left = checks || findings.isEmpty() ? sound : before;
-    Duration period = Duration.ofSeconds(target.request().keepSeconds());
+    // An adopted backup has brought its period along since this attempt began.
+    Duration period = Duration.ofSeconds(changed(it -> it).request().keepSeconds());
     BackupCatalog kept =
         left.retaining(BackupRetention.of(left.points(), left.snapshots()::contains, period));
     try {
@@ -387,11 +388,13 @@ final class BackupRun {
   }
 
   private void change(UnaryOperator<TargetState> change) throws IOException {
-    if (BackupState.update(
+    var unused = changed(change);
+  }
+
+  private TargetState changed(UnaryOperator<TargetState> change) throws IOException {
+    return BackupState.update(
             storage.pointer().requests(), all -> all.changing(backup.address(), change))
         .target(backup.address())
-        .isEmpty()) {
-      throw new BackupRefusedException("The target was forgotten meanwhile.");
-    }
+        .orElseThrow(() -> new BackupRefusedException("The target was forgotten meanwhile."));
   }
 }

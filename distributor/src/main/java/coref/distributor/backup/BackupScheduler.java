@@ -158,7 +158,7 @@ public final class BackupScheduler implements AutoCloseable {
       }
       if (running.access.interruptIfStalled()) {
         record(address, it -> it.withAccessError(stalled));
-      } else if (target.hasBackup()
+      } else if (target.mayHaveBackup()
           && !running.access.isRunning()
           && running.access.isQuietFor(ACCESS_INTERVAL)) {
         running.access.start(() -> copyAccess(state, target, running.access));

@@ -48,7 +48,8 @@ public final class OwnBackups {
   public OwnBackups(OperatorRequests requests, Provenance provenance) throws IOException {
     this.provenance = provenance;
     BackupState state = BackupState.read(requests);
-    for (TargetState target : state.targets().stream().filter(TargetState::hasBackup).toList()) {
+    for (TargetState target :
+        state.targets().stream().filter(TargetState::mayHaveBackup).toList()) {
       try {
         Backup backup = Backup.open(target.address());
         if (!backup.owner().startsWith(state.ownerPrefix(provenance))) {

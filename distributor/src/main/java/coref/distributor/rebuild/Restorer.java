@@ -147,7 +147,11 @@ final class Restorer {
     // The export's model may have been fitted to mentions that were erased since.
     ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, System.currentTimeMillis());
     return passes.result(
-        restored, new Provenance(FormatVersions.CURRENT, restore).with(erasures).wanting(tuning));
+        restored,
+        new Provenance(FormatVersions.CURRENT, restore)
+            .with(erasures)
+            .withEarlierGaps(slices.get(0).gaps())
+            .wanting(tuning));
   }
 
   /** Of a slice that came twice, those of both hold. */

@@ -98,6 +98,11 @@ final class BackupFixture implements AutoCloseable {
     return new RestoreClient(client, line -> {}).restoreBackup(target.toString(), time, 0);
   }
 
+  void restoreExport(Path export) throws Exception {
+    new RestoreClient(client, line -> {})
+        .restore(List.of(export), ExportContents.verifier(folder.getParent()), 0);
+  }
+
   void confirmTokens() throws Exception {
     client.post("/v1/token-confirmations", "");
   }

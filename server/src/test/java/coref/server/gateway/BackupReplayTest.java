@@ -1,7 +1,9 @@
 package coref.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.client.backup.ExportClient;
 import coref.client.backup.RestoreClient;
 import coref.store.export.ExportFile;
 import coref.store.restore.EpochGap;
@@ -117,6 +119,32 @@ class BackupReplayTest {
   private static void awaitStrictness(BackupFixture service, int strictness) throws Exception {
     GatewayFixture.await(
         () -> service.client.get("/v1/tuning").at("/in_force/strictness").asInt() == strictness);
+  }
+
+  private void export(BackupFixture service, String name) throws Exception {
+    new ExportClient(service.client, folder.resolve(name)).write("latest", 0, 1);
+  }
+
+  @Test
+  void anExportThatARestoreHasLeftOutStaysAfterFurtherRestoresOfEitherKind() throws Exception {
+    old.resolve(0, 20);
+    export(old, "earlier");
+    old.backUp(target);
+    old.resolve(20, 20);
+    export(old, "later");
+    fresh.restore(target, null);
+    export(fresh, "move");
+
+    try (BackupFixture second = new BackupFixture(folder.resolve("second"), 2);
+        BackupFixture third = new BackupFixture(folder.resolve("third"), 2)) {
+      second.restoreExport(folder.resolve("move"));
+      second.backUp(folder.resolve("again"));
+      third.restore(folder.resolve("again"), null);
+
+      assertThatThrownBy(() -> export(third, "later")).hasMessageContaining("this service lacks");
+      export(third, "earlier");
+      export(third, "move");
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -143,6 +144,26 @@ class BackupTargetsTest {
     new BackupClient(service.client, line -> {}).forget(target.toString());
     service.backUp(target);
     assertThat(restoredMentions(null)).isEqualTo(99);
+  }
+
+  @Test
+  void aForgottenBackupKeepsItsPeriodUnderAnyNameUnlessAnotherIsAskedFor() throws Exception {
+    long year = Duration.ofDays(365).toSeconds();
+    BackupClient backups = new BackupClient(service.client, line -> {});
+    service.backUp(Map.of("to", target.toString(), "keep_seconds", year));
+    backups.forget(target.toString());
+    target = Files.createSymbolicLink(folder.resolve("link"), target);
+
+    service.backUp(target);
+    assertThat(keepSeconds()).isEqualTo(year);
+
+    backups.forget(target.toString());
+    service.backUp(Map.of("to", target.toString(), "keep_seconds", 60));
+    assertThat(keepSeconds()).isEqualTo(60);
+  }
+
+  private long keepSeconds() throws Exception {
+    return service.client.get("/v1/backups").at("/targets/0/keep_seconds").asLong();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.store.DurableFiles;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupState;
 import coref.store.export.ExportFile;
@@ -46,7 +47,7 @@ class BackupUpgradeTest {
   }
 
   /** The service and its target name each other's paths, which were others when they were made. */
-  private BackupFixture oldService() throws IOException {
+  private void adjustPaths() throws IOException {
     try (LocalStorage storage = LocalStorage.open(folder.resolve("data"), 2)) {
       OperatorRequests requests = storage.pointer().requests();
       String then =
@@ -60,6 +61,10 @@ class BackupUpgradeTest {
       Path marker = target.resolve(Backup.MARKER);
       Files.writeString(marker, Files.readString(marker).replace(then, now));
     }
+  }
+
+  private BackupFixture oldService() throws IOException {
+    adjustPaths();
     return new BackupFixture(folder.resolve("data"), 2);
   }
 
@@ -90,6 +95,46 @@ class BackupUpgradeTest {
         BackupFixture now = emptyService()) {
       assertThat(then.restore(target, answer("time")).path("mentions").asLong()).isEqualTo(69);
       assertThat(now.restore(target, null).path("mentions").asLong()).isEqualTo(89);
+    }
+  }
+
+  @Test
+  void itsServiceContinuesItAfterHavingForgottenIt() throws Exception {
+    adjustPaths();
+    try (LocalStorage storage = LocalStorage.open(folder.resolve("data"), 2)) {
+      var unused = BackupState.update(storage.pointer().requests(), it -> it.without(any -> true));
+    }
+
+    try (BackupFixture service = new BackupFixture(folder.resolve("data"), 2)) {
+      service.backUp(target);
+    }
+
+    assertThat(Backup.open(target.toString()).catalog().points()).hasSize(3);
+  }
+
+  @Test
+  void aTuningThatOnlyAnOlderModelHoldsOutlastsBothRestoresAndAnUpgrade() throws Exception {
+    Path tuned = folder.resolve("tuned");
+    var unused =
+        UpgradeTest.unpack(Path.of("src/test/resources/backups/format-1-tuned.zip"), tuned);
+    Path data = tuned.resolve("data");
+    // A service that the older version has restored has no request for its tuning.
+    List<String> requests = DurableFiles.names(data.resolve("epochs"), "tuning.*");
+    assertThat(requests).isNotEmpty();
+    for (String name : requests) {
+      Files.delete(data.resolve("epochs/" + name));
+    }
+
+    try (BackupFixture ofBackup = emptyService();
+        BackupFixture ofExport = emptyService();
+        BackupFixture upgraded = new BackupFixture(data, 2)) {
+      ofBackup.restore(tuned.resolve("backup"), null);
+      ofExport.restoreExport(tuned.resolve("export"));
+      for (BackupFixture service : List.of(ofBackup, ofExport, upgraded)) {
+        service.resolve(80, 1);
+        assertThat(service.client.get("/v1/tuning").at("/in_force/strictness").asInt())
+            .isEqualTo(6);
+      }
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param snapshots the epochs whose manifests, segments and models are kept
  * @param withoutLog the numbers of points whose log was given up, or whose predecessor was
  * @param access the files of the {@link AccessArchive}, in order and without gaps
+ * @param keepSeconds for how long its points were to be kept, or 0 if that is not known
  */
 public record BackupCatalog(
     String owner,
@@ -27,7 +28,8 @@ public record BackupCatalog(
     List<PointName> points,
     Set<Long> snapshots,
     Set<Long> withoutLog,
-    List<RecordRange> access) {
+    List<RecordRange> access,
+    long keepSeconds) {
 
   /**
    * Names one version of a catalog.
@@ -85,16 +87,27 @@ public record BackupCatalog(
   }
 
   private BackupCatalog with(List<PointName> kept, Set<Long> epochs, Set<Long> numbers) {
-    return new BackupCatalog(owner, id, parent, kept, epochs, numbers, access);
+    return new BackupCatalog(owner, id, parent, kept, epochs, numbers, access, keepSeconds);
   }
 
   public BackupCatalog withAccess(List<RecordRange> ranges) {
-    return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, ranges);
+    return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, ranges, keepSeconds);
+  }
+
+  public BackupCatalog withKeepSeconds(long seconds) {
+    return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, access, seconds);
   }
 
   /** The same contents, as the next version. */
   public BackupCatalog committedBy(long writer) {
     return new BackupCatalog(
-        owner, new CommitId(writer, id.sequence + 1), id, points, snapshots, withoutLog, access);
+        owner,
+        new CommitId(writer, id.sequence + 1),
+        id,
+        points,
+        snapshots,
+        withoutLog,
+        access,
+        keepSeconds);
   }
 }

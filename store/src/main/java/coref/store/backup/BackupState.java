@@ -11,6 +11,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -22,15 +23,22 @@ import java.util.function.UnaryOperator;
  *     have nothing else to tell them apart
  * @param counter the last number that was given to a request or to a point
  * @param written the last catalog of each recent writer, in any target, the oldest first
+ * @param lastListed the counter when the service began to write catalogs. None of its points of
+ *     format 1 has a higher number
  */
 public record BackupState(
-    long service, long counter, List<TargetState> targets, List<CommitId> written) {
+    long service,
+    long counter,
+    List<TargetState> targets,
+    List<CommitId> written,
+    Long lastListed) {
   private static final int MAX_WRITERS = 256;
   private static final ObjectMapper JSON =
       Backup.JSON.copy().setVisibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE);
 
   public BackupState {
     written = written == null ? List.of() : written;
+    lastListed = Objects.requireNonNullElse(lastListed, counter);
   }
 
   /** It may lag. */
@@ -40,7 +48,7 @@ public record BackupState(
 
   private static BackupState fromBytes(byte[] bytes) throws IOException {
     return bytes.length == 0
-        ? new BackupState(0, 0, List.of(), List.of())
+        ? new BackupState(0, 0, List.of(), List.of(), 0L)
         : JSON.readValue(bytes, BackupState.class);
   }
 
@@ -65,9 +73,20 @@ public record BackupState(
     return targets.stream().filter(target -> target.address().equals(address)).findFirst();
   }
 
+  /** The target in use whose address leads there. */
+  public Optional<TargetState> targetAt(String realAddress) {
+    return targets.stream()
+        .filter(it -> it.isInUse() && realAddress.equals(it.realAddress()))
+        .findFirst();
+  }
+
   public BackupState withNextNumber() {
     return new BackupState(
-        counter == 0 ? new SecureRandom().nextLong() : service, counter + 1, targets, written);
+        counter == 0 ? new SecureRandom().nextLong() : service,
+        counter + 1,
+        targets,
+        written,
+        lastListed);
   }
 
   /** In place of the one with the same address, if there is one. */
@@ -76,7 +95,7 @@ public record BackupState(
         new ArrayList<>(without(it -> it.address().equals(target.address())).targets);
     all.add(target);
     all.sort(Comparator.comparing(TargetState::address));
-    return new BackupState(service, counter, all, written);
+    return new BackupState(service, counter, all, written, lastListed);
   }
 
   /** A target that has been forgotten stays so. */
@@ -86,7 +105,7 @@ public record BackupState(
 
   public BackupState without(Predicate<TargetState> unwanted) {
     return new BackupState(
-        service, counter, targets.stream().filter(unwanted.negate()).toList(), written);
+        service, counter, targets.stream().filter(unwanted.negate()).toList(), written, lastListed);
   }
 
   /** Whether this service has written that catalog, and not a copy of the service. */
@@ -100,6 +119,10 @@ public record BackupState(
     all.removeIf(it -> it.writer() == catalog.writer());
     all.add(catalog);
     return new BackupState(
-        service, counter, targets, all.subList(Math.max(0, all.size() - MAX_WRITERS), all.size()));
+        service,
+        counter,
+        targets,
+        all.subList(Math.max(0, all.size() - MAX_WRITERS), all.size()),
+        lastListed);
   }
 }

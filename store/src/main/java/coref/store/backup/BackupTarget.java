@@ -74,6 +74,11 @@ public interface BackupTarget {
     return S3 + address.substring(S3.length()).replaceAll("/+", "/").replaceFirst("/$", "");
   }
 
+  /** The address of a target that exists, without symbolic links. */
+  static String realAddress(String address) throws IOException {
+    return address.startsWith(S3) ? address : Path.of(address).toRealPath().toString();
+  }
+
   /** The address is {@linkplain #normalize normalized}. Nothing is read or written yet. */
   static BackupTarget at(String address) throws IOException {
     if (!address.startsWith(S3)) {

@@ -35,7 +35,8 @@ public final class ListedCatalog {
         points,
         points.stream().map(PointName::epoch).filter(manifests::contains).collect(toSet()),
         Set.of(),
-        accessIn(backup));
+        accessIn(backup),
+        /* keepSeconds= */ 0);
   }
 
   /** A manifest is written just before its point, so it shows that the newest point is missing. */

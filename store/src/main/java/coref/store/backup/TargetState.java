@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param accessError why the users and the audit trail could not be brought up to date, or null
  * @param heldLog the service has all of its log since this epoch. Null if it holds none back
  * @param lastCommit null until the service has accepted a catalog there
+ * @param realAddress the address without symbolic links, or null until the target was opened
  */
 public record TargetState(
     String address,
@@ -22,7 +23,8 @@ public record TargetState(
     BackupProgress progress,
     String accessError,
     BackupPoint.PublishedCut heldLog,
-    LastCommit lastCommit) {
+    LastCommit lastCommit,
+    String realAddress) {
 
   /**
    * The catalog that the target is known to have had last.
@@ -38,10 +40,19 @@ public record TargetState(
    *
    * @param everySeconds 0 if backups are made on request only
    * @param lastCheck the number of the last request that all files be read and checked
+   * @param inheritsKeep whether no period was asked for, so that an adopted backup keeps its own
    */
-  public record BackupRequest(long number, long everySeconds, long keepSeconds, long lastCheck) {
+  public record BackupRequest(
+      long number, long everySeconds, long keepSeconds, long lastCheck, boolean inheritsKeep) {
     public static final BackupRequest DEFAULT =
-        new BackupRequest(0, 0, Duration.ofDays(7).toSeconds(), 0);
+        new BackupRequest(0, 0, Duration.ofDays(7).toSeconds(), 0, true);
+
+    /** The same for a target whose backup has had this period so far. */
+    public BackupRequest inheriting(long seconds) {
+      return inheritsKeep && seconds > keepSeconds
+          ? new BackupRequest(number, everySeconds, seconds, lastCheck, true)
+          : this;
+    }
   }
 
   /**
@@ -104,11 +115,17 @@ public record TargetState(
         null,
         null,
         null,
+        null,
         null);
   }
 
   public boolean hasBackup() {
     return contents != null && contents.takenAt != 0;
+  }
+
+  /** Also true if the service has adopted a backup there, and has completed none since. */
+  public boolean mayHaveBackup() {
+    return hasBackup() || (contents != null && contents.lastPoint > 0);
   }
 
   public boolean isRequested() {
@@ -134,7 +151,7 @@ public record TargetState(
 
   public TargetState with(BackupRequest other) {
     return new TargetState(
-        address, other, outcome, contents, progress, accessError, heldLog, lastCommit);
+        address, other, outcome, contents, progress, accessError, heldLog, lastCommit, realAddress);
   }
 
   /** The attempt under way has ended. */
@@ -147,17 +164,18 @@ public record TargetState(
         null,
         accessError,
         hasBackup() ? heldLog : null,
-        lastCommit);
+        lastCommit,
+        realAddress);
   }
 
   public TargetState with(BackupContents other) {
     return new TargetState(
-        address, request, outcome, other, progress, accessError, heldLog, lastCommit);
+        address, request, outcome, other, progress, accessError, heldLog, lastCommit, realAddress);
   }
 
   public TargetState with(BackupProgress other) {
     return new TargetState(
-        address, request, outcome, contents, other, accessError, heldLog, lastCommit);
+        address, request, outcome, contents, other, accessError, heldLog, lastCommit, realAddress);
   }
 
   /** The target has this catalog, and the service runs on these folders. */
@@ -171,16 +189,21 @@ public record TargetState(
                 .limit(LastCommit.MAX_FOLDERS)
                 .toList());
     return new TargetState(
-        address, request, outcome, contents, progress, accessError, heldLog, other);
+        address, request, outcome, contents, progress, accessError, heldLog, other, realAddress);
+  }
+
+  public TargetState withRealAddress(String real) {
+    return new TargetState(
+        address, request, outcome, contents, progress, accessError, heldLog, lastCommit, real);
   }
 
   public TargetState withAccessError(String error) {
     return new TargetState(
-        address, request, outcome, contents, progress, error, heldLog, lastCommit);
+        address, request, outcome, contents, progress, error, heldLog, lastCommit, realAddress);
   }
 
   public TargetState holdingLog(BackupPoint.PublishedCut since) {
     return new TargetState(
-        address, request, outcome, contents, progress, accessError, since, lastCommit);
+        address, request, outcome, contents, progress, accessError, since, lastCommit, realAddress);
   }
 }

@@ -70,7 +70,8 @@ public record ExportFolder(Path folder) {
       boolean settled,
       LastFit lastFit,
       String publishedAt,
-      String history) {
+      String history,
+      List<Provenance.Gap> gaps) {
     public boolean has(ExportFile kind) {
       return ExportFile.FIRST.contains(kind) || digests.containsKey(kind);
     }
@@ -178,7 +179,11 @@ public record ExportFolder(Path folder) {
           json.path("settled").asBoolean(true) && !json.hasNonNull("refit_given_up"),
           LastFit.of(json.path("fit")),
           json.path("published_at").textValue(),
-          json.path("history").asText(Provenance.NEW.historyId()));
+          json.path("history").asText(Provenance.NEW.historyId()),
+          json.path("gaps")
+              .valueStream()
+              .map(it -> new Provenance.Gap(it.path("after").asLong(), it.path("before").asLong()))
+              .toList());
     } catch (JacksonException e) {
       throw new InvalidExportException(
           folder.resolve(SNAPSHOT) + " is not JSON: " + e.getOriginalMessage());

@@ -8,6 +8,7 @@ import coref.store.export.ExportFile;
 import coref.store.export.LastFit;
 import coref.store.export.SnapshotClaim;
 import coref.store.snapshot.EpochNumbers;
+import coref.store.snapshot.Provenance;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param unsettled whether the exported snapshot had work left
  * @param fit null if the export does not say
  * @param published when the exported snapshot was, in ISO 8601, or null
+ * @param gaps as the exported snapshot names them. They mean nothing once epochs are renumbered
  */
 public record RestoreSubmission(
     SnapshotClaim snapshot,
@@ -33,12 +35,18 @@ public record RestoreSubmission(
     boolean renumber,
     boolean unsettled,
     @JsonInclude(JsonInclude.Include.NON_NULL) LastFit fit,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("published_at") String published) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("published_at") String published,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Provenance.Gap> gaps) {
   public RestoreSubmission {
     if (snapshot == null || chunks == null || chunks.stream().anyMatch(chunk -> chunk == null)) {
       throw new BadInputException("\"snapshot\" and \"chunks\" are required");
     }
     chunks = new PackedChunks(chunks);
+    gaps = gaps == null || renumber ? List.of() : gaps;
+    if (gaps.stream().anyMatch(gap -> gap == null)) {
+      throw new BadInputException(
+          "\"gaps\" has a null; expected those of the export's snapshot.json");
+    }
     if (part < 0 || part >= parts || parts > Sharding.BUCKETS) {
       throw new BadInputException("there is no slice %d of %d".formatted(part, parts));
     }
@@ -56,7 +64,7 @@ public record RestoreSubmission(
 
   public RestoreSubmission(
       SnapshotClaim snapshot, int part, int parts, long above, List<StagedChunk> chunks) {
-    this(snapshot, part, parts, above, chunks, false, false, null, null);
+    this(snapshot, part, parts, above, chunks, false, false, null, null, null);
   }
 
   /** A slip of the finger must not use up the numbers that are left after this epoch. */
@@ -84,7 +92,8 @@ public record RestoreSubmission(
         renumber,
         unsettled,
         fit,
-        published);
+        published,
+        gaps);
   }
 
   /**
@@ -97,7 +106,7 @@ public record RestoreSubmission(
     }
     long used = EpochGap.lastPossiblyUsed(snapshot.epoch(), ageAt(now));
     return new RestoreSubmission(
-        snapshot, part, parts, used, chunks, renumber, unsettled, fit, null);
+        snapshot, part, parts, used, chunks, renumber, unsettled, fit, null, gaps);
   }
 
   private Duration ageAt(Instant now) {
@@ -121,7 +130,8 @@ public record RestoreSubmission(
         renumber,
         unsettled,
         fit,
-        published);
+        published,
+        gaps);
   }
 
   /** Whether it names a backup, with its first chunk, and so has none of an export's lines. */

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * @param splits the epochs at whose end the shards were doubled, in order
  * @param tuning the one that was wanted when the epoch began, as {@link Tuning#toText} gives it, or
  *     null if none ever was
+ * @param earlierGaps the {@link #gaps} of the snapshot that was restored
  */
 @RecordBuilder
 public record Provenance(
@@ -38,7 +39,8 @@ public record Provenance(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EpochPin> pins,
     @JsonInclude(JsonInclude.Include.NON_NULL) ChangeLogState changeLog,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> splits,
-    @JsonInclude(JsonInclude.Include.NON_NULL) String tuning)
+    @JsonInclude(JsonInclude.Include.NON_NULL) String tuning,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Gap> earlierGaps)
     implements ProvenanceBuilder.With {
   /** Of a service that this build has founded. */
   public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
@@ -163,10 +165,11 @@ public record Provenance(
     orders = orders == null ? RecentOrders.NONE : orders;
     pins = pins == null ? List.of() : List.copyOf(pins);
     splits = splits == null ? List.of() : List.copyOf(splits);
+    earlierGaps = earlierGaps == null ? List.of() : List.copyOf(earlierGaps);
   }
 
   public Provenance(FormatVersions format, RestoreInfo restore) {
-    this(format, 0, restore, null, null, null, 0, null, null, null, null);
+    this(format, 0, restore, null, null, null, 0, null, null, null, null, null);
   }
 
   public Provenance after(SalvageInfo last) {
@@ -314,18 +317,20 @@ public record Provenance(
   /** The epochs between two, without those. */
   public record Gap(long after, long before) {}
 
-  /** The epochs that may have held what a restore or a salvage has since left out, or null. */
-  public Gap gap() {
+  /** The epochs that may have held what any restore or salvage has since left out. */
+  public List<Gap> gaps() {
     if (salvage != null) {
-      return new Gap(0, salvage.epoch);
+      return List.of(new Gap(0, salvage.epoch));
     }
     if (restore == null) {
-      return null;
+      return List.of();
     }
-    long exported = restore.exportedEpoch();
-    return new Gap(
-        restore.inherited.stream().mapToLong(InheritedEpochs::last).reduce(exported, Math::max),
-        restore.epoch);
+    long restored =
+        restore.inherited.stream()
+            .mapToLong(InheritedEpochs::last)
+            .reduce(restore.exportedEpoch(), Math::max);
+    return Stream.concat(earlierGaps.stream(), Stream.of(new Gap(restored, restore.epoch)))
+        .toList();
   }
 
   /** As {@link coref.inference.context.ModelStore#idSalt} has it. */

@@ -36,7 +36,7 @@ final class RestoreSubmissionTest {
   private static long floorOf(Instant published, Instant now) {
     SnapshotClaim claim = new SnapshotClaim(7, 0, 0, 0, null);
     return new RestoreSubmission(
-            claim, 0, 1, 0, List.of(), false, false, null, published.toString())
+            claim, 0, 1, 0, List.of(), false, false, null, published.toString(), null)
         .skippingUsedEpochs(now)
         .floor();
   }

@@ -82,7 +82,8 @@ public record BackupEndpoints(
                       state.counter(),
                       every.orElse(last.everySeconds()),
                       keep.orElse(last.keepSeconds()),
-                      check ? state.counter() : last.lastCheck())));
+                      check ? state.counter() : last.lastCheck(),
+                      keep.isEmpty() && last.inheritsKeep())));
         };
     return update(request, "backup", details, change)
         .thenApply(

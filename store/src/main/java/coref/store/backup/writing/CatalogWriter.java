@@ -5,6 +5,7 @@ import coref.store.backup.Backup;
 import coref.store.backup.BackupCatalog;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.BackupState;
+import coref.store.backup.BackupTarget;
 import coref.store.backup.CatalogFiles;
 import coref.store.backup.PointName;
 import coref.store.backup.TargetState;
@@ -61,6 +62,36 @@ final class CatalogWriter {
         || condition.test(BackupState.update(requests, state -> state));
   }
 
+  /** Under two names, each backup would take the other's new files for leftovers. */
+  void requireOnlyName(TargetState target) throws IOException {
+    String real = BackupTarget.realAddress(address);
+    if (real.equals(target.realAddress())) {
+      return;
+    }
+    String name =
+        BackupState.update(
+                requests,
+                state ->
+                    state.targetAt(real).isPresent()
+                        ? state
+                        : state.changing(address, it -> it.withRealAddress(real)))
+            .targetAt(real)
+            .map(TargetState::address)
+            .orElse(address);
+    if (!name.equals(address)) {
+      throw new BackupRefusedException(
+          "%s is the same folder as the target %s. Use that name, or `--forget` it first. Nothing was changed."
+              .formatted(address, name));
+    }
+  }
+
+  /** The highest number that a point of this service can have there, if no catalog tells. */
+  long lastPoint(TargetState target) throws IOException {
+    return target.contents() == null
+        ? BackupState.read(requests).lastListed()
+        : target.contents().lastPoint();
+  }
+
   /** A copy of the service knows the same catalog, until one of the two writes the next. */
   void requireSameFolders(TargetState target) throws IOException {
     if (target.lastCommit() != null
@@ -82,7 +113,14 @@ final class CatalogWriter {
     Set<Long> now = folders.read();
     var unused =
         BackupState.update(
-            requests, state -> state.changing(address, it -> it.with(none).at(catalog.id(), now)));
+            requests,
+            state ->
+                state.changing(
+                    address,
+                    it ->
+                        it.with(none)
+                            .with(it.request().inheriting(catalog.keepSeconds()))
+                            .at(catalog.id(), now)));
   }
 
   /** Records that this catalog describes the backups that were recorded for the target. */
@@ -95,7 +133,12 @@ final class CatalogWriter {
 
   /** Stores a changed catalog in place of the one whose id it still has. */
   void commit(Backup backup, BackupCatalog changed) throws IOException {
-    BackupCatalog next = changed.committedBy(writer);
+    long keepSeconds =
+        BackupState.read(requests)
+            .target(address)
+            .map(it -> it.request().keepSeconds())
+            .orElse(changed.keepSeconds());
+    BackupCatalog next = changed.withKeepSeconds(keepSeconds).committedBy(writer);
     advance(changed, next);
     new CatalogFiles(backup).write(next);
     advance(next, next);

@@ -43,6 +43,7 @@ record TargetClaim(
     if (!BackupMarker.isClaimOf(service, backup.owner())) {
       throw backup.ofAnotherService();
     }
+    writer.requireOnlyName(state);
     BackupCatalog catalog = backup.isListedFormat() ? acceptListed(backup) : acceptStored(backup);
     if (!new CatalogFiles(backup).hasBothCopiesOf(catalog)) {
       writer.commit(backup, catalog);
@@ -117,7 +118,7 @@ record TargetClaim(
   /** Without a catalog, only the numbers of the points tell whether the service has made them. */
   private BackupCatalog acceptListed(Backup backup) throws IOException {
     BackupCatalog catalog = ListedCatalog.of(backup);
-    long lastPoint = state.contents() == null ? 0 : state.contents().lastPoint();
+    long lastPoint = writer.lastPoint(state);
     if (catalog.newest().filter(it -> it.number() > lastPoint).isPresent()) {
       throw unknown();
     }

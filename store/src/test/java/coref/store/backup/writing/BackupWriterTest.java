@@ -126,6 +126,17 @@ class BackupWriterTest {
   }
 
   @Test
+  void aSecondNameOfTheFolderIsRefusedAndTheFirstGoesOn() throws IOException {
+    String link = Files.createSymbolicLink(folder.resolve("link"), folder) + "/backup";
+    update(state -> state.with(TargetState.unused(link)));
+    BackupWriter second = new BackupWriter(link, storage, "service", () -> folders, "issuer");
+
+    assertRefused(() -> second.open(true), "same folder as the target " + target);
+
+    copyAnEntry();
+  }
+
+  @Test
   void aServiceThatDoesNotKnowTheCatalogStaysRefusedEvenIfItForgetsTheTarget() throws IOException {
     BackupState older = update(state -> state);
     copyAnEntry();
