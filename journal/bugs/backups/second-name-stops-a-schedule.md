@@ -3,6 +3,6 @@
 - **Found by:** an independent test of the fixes for backups.
 - **Showed:** After one backup through a symbolic link, the schedule failed as if the disk had been swapped.
 - **Cause:** The service took one folder for two targets. By the code, two backups at once could also have deleted each other's new segments as leftovers.
-- **Fix:** Each target's real path is recorded by compare-and-set before a catalog is accepted, and a second target with that path is refused. Comparing catalogs would refuse a copy of a target too, and looking at the other targets would hang with their disks.
+- **Fix:** Each target's device and inode are recorded by compare-and-set before a catalog is accepted, and a second target is refused while the first still has the same. Real paths, which were tried first, miss a bind mount. Comparing catalogs would refuse a copy of a target too, and looking at all other targets would hang with their disks.
 - **Test:** `second-name-stops-a-schedule`, and `BackupWriterTest`.
-- **Cost:** None. A second mount of the same folder is not recognized.
+- **Cost:** None. Two mounts of one share that have different device numbers are not recognized.

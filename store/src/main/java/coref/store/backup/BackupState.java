@@ -73,13 +73,6 @@ public record BackupState(
     return targets.stream().filter(target -> target.address().equals(address)).findFirst();
   }
 
-  /** The target in use whose address leads there. */
-  public Optional<TargetState> targetAt(String realAddress) {
-    return targets.stream()
-        .filter(it -> it.isInUse() && realAddress.equals(it.realAddress()))
-        .findFirst();
-  }
-
   public BackupState withNextNumber() {
     return new BackupState(
         counter == 0 ? new SecureRandom().nextLong() : service,

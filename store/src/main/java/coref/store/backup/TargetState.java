@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param accessError why the users and the audit trail could not be brought up to date, or null
  * @param heldLog the service has all of its log since this epoch. Null if it holds none back
  * @param lastCommit null until the service has accepted a catalog there
- * @param realAddress the address without symbolic links, or null until the target was opened
+ * @param folderKey its {@link BackupTarget#folderKey} when it was last opened, or null
  */
 public record TargetState(
     String address,
@@ -24,7 +24,7 @@ public record TargetState(
     String accessError,
     BackupPoint.PublishedCut heldLog,
     LastCommit lastCommit,
-    String realAddress) {
+    String folderKey) {
 
   /**
    * The catalog that the target is known to have had last.
@@ -151,7 +151,7 @@ public record TargetState(
 
   public TargetState with(BackupRequest other) {
     return new TargetState(
-        address, other, outcome, contents, progress, accessError, heldLog, lastCommit, realAddress);
+        address, other, outcome, contents, progress, accessError, heldLog, lastCommit, folderKey);
   }
 
   /** The attempt under way has ended. */
@@ -165,17 +165,17 @@ public record TargetState(
         accessError,
         hasBackup() ? heldLog : null,
         lastCommit,
-        realAddress);
+        folderKey);
   }
 
   public TargetState with(BackupContents other) {
     return new TargetState(
-        address, request, outcome, other, progress, accessError, heldLog, lastCommit, realAddress);
+        address, request, outcome, other, progress, accessError, heldLog, lastCommit, folderKey);
   }
 
   public TargetState with(BackupProgress other) {
     return new TargetState(
-        address, request, outcome, contents, other, accessError, heldLog, lastCommit, realAddress);
+        address, request, outcome, contents, other, accessError, heldLog, lastCommit, folderKey);
   }
 
   /** The target has this catalog, and the service runs on these folders. */
@@ -189,21 +189,21 @@ public record TargetState(
                 .limit(LastCommit.MAX_FOLDERS)
                 .toList());
     return new TargetState(
-        address, request, outcome, contents, progress, accessError, heldLog, other, realAddress);
+        address, request, outcome, contents, progress, accessError, heldLog, other, folderKey);
   }
 
-  public TargetState withRealAddress(String real) {
+  public TargetState withFolderKey(String key) {
     return new TargetState(
-        address, request, outcome, contents, progress, accessError, heldLog, lastCommit, real);
+        address, request, outcome, contents, progress, accessError, heldLog, lastCommit, key);
   }
 
   public TargetState withAccessError(String error) {
     return new TargetState(
-        address, request, outcome, contents, progress, error, heldLog, lastCommit, realAddress);
+        address, request, outcome, contents, progress, error, heldLog, lastCommit, folderKey);
   }
 
   public TargetState holdingLog(BackupPoint.PublishedCut since) {
     return new TargetState(
-        address, request, outcome, contents, progress, accessError, since, lastCommit, realAddress);
+        address, request, outcome, contents, progress, accessError, since, lastCommit, folderKey);
   }
 }

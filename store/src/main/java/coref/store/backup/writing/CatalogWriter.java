@@ -15,6 +15,8 @@ import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -64,25 +66,38 @@ final class CatalogWriter {
 
   /** Under two names, each backup would take the other's new files for leftovers. */
   void requireOnlyName(TargetState target) throws IOException {
-    String real = BackupTarget.realAddress(address);
-    if (real.equals(target.realAddress())) {
+    Optional<String> key = BackupTarget.folderKey(address);
+    if (key.isEmpty() || key.get().equals(target.folderKey())) {
       return;
     }
-    String name =
-        BackupState.update(
-                requests,
-                state ->
-                    state.targetAt(real).isPresent()
-                        ? state
-                        : state.changing(address, it -> it.withRealAddress(real)))
-            .targetAt(real)
-            .map(TargetState::address)
-            .orElse(address);
-    if (!name.equals(address)) {
-      throw new BackupRefusedException(
-          "%s is the same folder as the target %s. Use that name, or `--forget` it first. Nothing was changed."
-              .formatted(address, name));
+    List<String> others = othersWith(key.get(), BackupState.update(requests, state -> state));
+    for (String other : others) {
+      // The folder may have been renamed since, or another disk may have had these numbers.
+      if (BackupTarget.folderKey(other).equals(key)) {
+        throw new BackupRefusedException(
+            "%s is the same folder as the target %s. Use that name, or `--forget` it first. Nothing was changed."
+                .formatted(address, other));
+      }
     }
+    Predicate<BackupState> isFirst = state -> others.containsAll(othersWith(key.get(), state));
+    BackupState result =
+        BackupState.update(
+            requests,
+            state ->
+                isFirst.test(state)
+                    ? state.changing(address, it -> it.withFolderKey(key.get()))
+                    : state);
+    if (!isFirst.test(result)) {
+      requireOnlyName(target);
+    }
+  }
+
+  private List<String> othersWith(String folderKey, BackupState state) {
+    return state.targets().stream()
+        .filter(it -> it.isInUse() && folderKey.equals(it.folderKey()))
+        .map(TargetState::address)
+        .filter(it -> !it.equals(address))
+        .toList();
   }
 
   /** The highest number that a point of this service can have there, if no catalog tells. */

@@ -137,6 +137,17 @@ class BackupWriterTest {
   }
 
   @Test
+  void aRenamedFolderIsNoSecondName() throws IOException {
+    target = Files.move(target, folder.resolve("renamed"));
+    forgetAndNameAgain();
+    writer = newWriter();
+
+    var unused = writer.open(true);
+
+    copyAnEntry();
+  }
+
+  @Test
   void aServiceThatDoesNotKnowTheCatalogStaysRefusedEvenIfItForgetsTheTarget() throws IOException {
     BackupState older = update(state -> state);
     copyAnEntry();
