@@ -24,9 +24,7 @@ const entitiesBeforeSame = new Map();
 export async function compare({ a, b, suggested }) {
   if (!a || !b) throw new Problem(400, "A comparison needs two mentions.");
   const sides = await Promise.all([a, b].map((id) => get(path`mentions/${id}`)));
-  const [onFirst, onSecond] = await Promise.all([a, b].map(decisionsOn));
-  const shared = new Set(onSecond.map(({ id }) => id));
-  const decisions = onFirst.filter(({ id }) => shared.has(id));
+  const decisions = await decisionsOnBoth([a, b]);
   const together = sides[0].entity === sides[1].entity;
   const content = [
     heading("Are these the same?", `These two mentions are in ${together ? "one entity" : "different entities"}.`),
@@ -36,10 +34,22 @@ export async function compare({ a, b, suggested }) {
       "div",
       { class: "columns comparison" },
       card(null, sideBySide(sides)),
-      card("Your decision", decisionForm(sides, suggested === "same" && !together)),
+      card("Your decision", decisionForm(sides, suggested === "same" && !together, decisions)),
     ),
   ];
   return { title: "Compare", epoch: Math.min(sides[0].epoch, sides[1].epoch), content };
+}
+
+async function decisionsOnBoth(mentions) {
+  const [onFirst, onSecond] = await Promise.all(mentions.map(decisionsOn));
+  const shared = new Set(onSecond.map(({ id }) => id));
+  return onFirst.filter(({ id }) => shared.has(id));
+}
+
+async function requireUnanswered(mentions, shownDecisions) {
+  const shown = new Set(shownDecisions.map(({ id }) => id));
+  if ((await decisionsOnBoth(mentions)).every(({ id, status }) => shown.has(id) || status === "revoked")) return;
+  throw new Problem(409, "Somebody has decided on these two meanwhile. Reload the page to see.");
 }
 
 /** Same binds two mentions, so it may move just one of them. A retired id leads to its successor. */
@@ -113,7 +123,7 @@ function agreement(values) {
 }
 
 /** For a suggested merge the question is about the entities, so Same merges those. */
-function decisionForm(sides, isOfMerge) {
+function decisionForm(sides, isOfMerge, shownDecisions) {
   if (!mayDecide()) return h("p", { class: "muted" }, "You lack the right to decide. Your operator can grant it.");
   const outcome = h("div");
   const mentions = sides.map(({ mention }) => mention.id);
@@ -131,7 +141,8 @@ function decisionForm(sides, isOfMerge) {
   const hint = (words) => h("p", { class: "muted small" }, words);
   function submitted({ choice, note, reference }) {
     if (choice === "same" && entities[0] !== entities[1]) entitiesBeforeSame.set(JSON.stringify(mentions), entities);
-    decide({ ...bodies[choice], note: note.trim() || undefined }, outcome, { reference });
+    const check = isOfMerge ? () => requireUnanswered(mentions, shownDecisions) : undefined;
+    decide({ ...bodies[choice], note: note.trim() || undefined }, outcome, { reference, check });
   }
   return form(
     { class: "decide" },

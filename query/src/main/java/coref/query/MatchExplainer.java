@@ -70,7 +70,7 @@ record MatchExplainer(ShardClient client, SearchRequest query) {
   private static String valueOf(String key, Condition wanted, List<Mention> mentions) {
     String identity = AttributeKeys.identity(key);
     return mentions.stream()
-        .flatMap(mention -> MentionAttributes.of(mention).entrySet().stream())
+        .flatMap(mention -> MentionAttributes.withParts(mention).entrySet().stream())
         .filter(attr -> AttributeKeys.identity(attr.getKey()).equals(identity))
         .flatMap(
             attr ->

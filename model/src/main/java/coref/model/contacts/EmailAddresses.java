@@ -18,6 +18,14 @@ public final class EmailAddresses {
    */
   private static final Pattern LABEL = Pattern.compile("^[^@]*[<:]|" + REMARK);
 
+  /** Not any word in front is a label: "ann lee@example.org" is not lee@example.org. */
+  private static final Pattern WORDS_BEFORE =
+      Pattern.compile(
+          "(?i)^(?:[^@]*(?: -|]) |\\s*(?:(?:e-?mail|work|home|office|private|personal) +){1,3}(?!\\s*[@.]))");
+
+  private static final Pattern WORDS_AFTER =
+      Pattern.compile("(@[^\\s@]+\\.\\p{L}{2,}+)[>,]?[\\s\\[]++(?!\\.)[^@]*+$");
+
   private EmailAddresses() {}
 
   /** The text of each address, with its label. */
@@ -33,6 +41,10 @@ public final class EmailAddresses {
   }
 
   public static String withoutLabel(String address) {
-    return address.indexOf('@') < 0 ? address : LABEL.matcher(address).replaceAll("");
+    if (address.indexOf('@') < 0) {
+      return address;
+    }
+    String bare = WORDS_BEFORE.matcher(LABEL.matcher(address).replaceAll("")).replaceFirst("");
+    return WORDS_AFTER.matcher(bare).replaceFirst("$1");
   }
 }

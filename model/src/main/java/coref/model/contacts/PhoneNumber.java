@@ -3,6 +3,7 @@ package coref.model.contacts;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -35,17 +36,38 @@ public record PhoneNumber(String written, String digits) {
           "(?i)(?<=\\d)[ ,(-]{0,3}(?:x|ext\\p{L}{0,6}|#)[ .:]{0,3}\\d{1,6}(?![ -]?\\d)"
               + "|(?<=\\d) ?\\(\\d\\d?(?:[-/:]\\d\\d?)?(?: ?\\p{L}|\\)(?![ .-]?\\d))"
               + "|(?<= )\\d\\d?(?::\\d\\d|(?:-\\d\\d?)?[ap]m\\b)"
+              + "|(?<= )(?:24(?:/7|h| ?hours?| ?hrs?)|1st|2nd|3rd|\\dth)\\b"
+              + "|(?<=[ (])\\d\\d?\\.[03]0 ?- ?\\d\\d?\\.[03]0(?!\\.?\\d)"
+              + "|(?<=\\p{L}\\.? ?)\\d(?= - )"
               + "|(?<=\\d{6})[.,]00?(?!\\.?\\d)"
               + "|(?<=\\p{L} )"
               + "(?:(?:19|20)\\d\\d-[01]\\d-[0-3]\\d|\\d\\d?[./]\\d\\d?[./](?:19|20)\\d\\d)(?!\\d)");
 
   private static final Pattern SCIENTIFIC = Pattern.compile("\\d[.,]\\d+[Ee]\\+?\\d\\d?");
 
+  private static final Pattern COUNTRY =
+      Pattern.compile("(?>[17]|2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|\\d{3})");
+
   /** A country's code and a trunk prefix. In the first few countries a 0 belongs to the number. */
   private static final Pattern TRUNK_AFTER_COUNTRY =
-      Pattern.compile(
-          "^(?!39|22[59]|24[12]|378)"
-              + "((?>[17]|2[07]|3[0-469]|4[013-9]|5[1-8]|6[0-6]|8[1246]|9[0-58]|\\d{3}))0");
+      Pattern.compile("^(?!39|22[59]|24[12]|378)(" + COUNTRY.pattern() + ")0");
+
+  /** By country, the trunk prefixes that elsewhere begin a number, without their leading zeros. */
+  private static final Map<String, List<String>> OTHER_TRUNK_PREFIXES =
+      Map.of(
+          "36", List.of("6"),
+          "52", List.of("1", "44", "45"),
+          "370", List.of("8"),
+          "993", List.of("8"),
+          "998", List.of("8"));
+
+  /** The prefixes for calls abroad of Australia, North America, Japan and Russia. */
+  private static final Pattern EXIT_PREFIX =
+      Pattern.compile("^(?:0011(?=\\d{10})|(?:011|010|810)(?=\\d{11}))");
+
+  /** An area's code before a slash, or enough digits for a number before a list's next item. */
+  private static final Pattern NEXT_NUMBER =
+      Pattern.compile("0\\d{2,4}/|(?:\\p{Nd}[^\\p{Nd},/]*+){" + LOCAL_DIGITS + "}");
 
   /** The numbers in a text, in their order. */
   public static List<PhoneNumber> allIn(String text) {
@@ -72,11 +94,19 @@ public record PhoneNumber(String written, String digits) {
     return digits.substring(Math.max(0, digits.length() - LOCAL_DIGITS));
   }
 
-  /** The shorter numbers that are the same as this one. */
+  /** The numbers without a plus sign that are the same as this one, some with a trunk prefix. */
   public List<String> endings() {
     List<String> endings = new ArrayList<>();
     for (int from = 1; from <= digits.length() - LOCAL_DIGITS; from++) {
       endings.add(digits.substring(from));
+    }
+    Matcher country = COUNTRY.matcher(digits);
+    if (digits.startsWith("+") && country.find()) {
+      String national = digits.substring(country.end());
+      endings.add(country.group() + "0" + national);
+      OTHER_TRUNK_PREFIXES
+          .getOrDefault(country.group(), List.of())
+          .forEach(prefix -> endings.add(prefix + national));
     }
     return endings;
   }
@@ -96,7 +126,7 @@ public record PhoneNumber(String written, String digits) {
     for (Matcher group = GROUP.matcher(run); group.find(); end = group.end()) {
       String gap = run.substring(end, group.start());
       boolean listed = gap.contains(",") || gap.contains("/");
-      if (listed || (several && gap.contains(" "))) {
+      if (listed || (several && gap.contains(" ") && beginsNumber(run.substring(group.start())))) {
         PhoneNumber before = of(run.substring(start, end));
         if (listed ? before.isComplete() : digitsOf(before.written).length() >= NATIONAL_DIGITS) {
           numbers.add(before);
@@ -113,21 +143,33 @@ public record PhoneNumber(String written, String digits) {
     }
   }
 
+  private static boolean beginsNumber(String text) {
+    return NEXT_NUMBER.matcher(text).lookingAt();
+  }
+
   private static PhoneNumber of(String written) {
     return new PhoneNumber(written.strip(), normalized(written));
   }
 
   private static String normalized(String written) {
     String all = digitsOf(written.replace("(0)", ""));
-    boolean fromAmerica = all.startsWith("011") && all.length() > 3 + NATIONAL_DIGITS;
-    String digits = LEADING_ZEROS.matcher(fromAmerica ? all.substring(3) : all).replaceFirst("");
-    boolean international =
-        fromAmerica || all.startsWith("00") || written.contains("+") || written.contains("＋");
+    String dialled = EXIT_PREFIX.matcher(all).replaceFirst("");
+    String digits = LEADING_ZEROS.matcher(dialled).replaceFirst("");
+    boolean plus = written.contains("+") || written.contains("＋");
+    // Unlike in "+044 113 496 0123", no country's code follows the plus in "+0113 496 0123".
+    boolean national = all.startsWith("0") && digits.length() <= NATIONAL_DIGITS;
+    boolean international = !dialled.equals(all) || all.startsWith("00") || (plus && !national);
     if (international && digits.length() > LOCAL_DIGITS) {
       return "+" + TRUNK_AFTER_COUNTRY.matcher(digits).replaceFirst("$1");
     }
     // The trunk prefix of Russia and its neighbours is 8.
-    return all.length() == NATIONAL_DIGITS + 1 && all.startsWith("8") ? all.substring(1) : digits;
+    if (all.length() == NATIONAL_DIGITS + 1 && all.startsWith("8")) {
+      return all.substring(all.startsWith("80") ? 2 : 1);
+    }
+    // A zero among the last seven digits is no prefix.
+    boolean cut =
+        !digits.isEmpty() && digits.length() < LOCAL_DIGITS && all.length() >= LOCAL_DIGITS;
+    return cut ? all.substring(all.length() - LOCAL_DIGITS) : digits;
   }
 
   private static String digitsOf(String text) {

@@ -174,6 +174,10 @@ public final class AttributeValue {
     Set<String> forms = new LinkedHashSet<>();
     if (date != null) {
       forms.addAll(date.indexedForms());
+      if (!DateValue.isDateKey(key) && date.usual() != null) {
+        // Under such a key a sought year is a mere number, which asks for no layout.
+        forms.add(date.usual().substring(0, 4));
+      }
     }
     if (date == null || !DateValue.isDateKey(key) || normalForm().equals(letters)) {
       forms.add(letters);
@@ -212,6 +216,7 @@ public final class AttributeValue {
    * sought forms. Punctuation decides what an organization's legal form is, and what a date is.
    */
   public boolean formsOverlap() {
-    return key.equals("org") || (date != null && !DateValue.isDateKey(key));
+    return key.equals("org")
+        || (date != null && (date.eitherCentury() || !DateValue.isDateKey(key)));
   }
 }

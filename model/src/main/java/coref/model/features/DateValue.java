@@ -5,6 +5,7 @@ import coref.model.text.WordNormalizer;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -15,8 +16,9 @@ import java.util.regex.Pattern;
  * model has learned.
  *
  * @param readings as yyyy, yyyymm or yyyymmdd, by {@linkplain DateLayout#learned layout}
+ * @param eitherCentury whether it also stands for the date 100 years earlier, as 04/19/35 does
  */
-record DateValue(Map<String, String> readings) {
+record DateValue(Map<String, String> readings, boolean eitherCentury) {
   /** Stands for the layout of a date that has only one reading. */
   private static final String ANY_LAYOUT = "";
 
@@ -26,20 +28,28 @@ record DateValue(Map<String, String> readings) {
   /** Unless it is of a birth, a year of two digits that seems earlier is of this century. */
   private static final String FIRST_SHORT_YEAR = "1940";
 
+  /** From this year on, two digits may as well be a founding in the past as an expiry to come. */
+  private static final String FIRST_AMBIGUOUS_YEAR = "2028";
+
+  /** As in appointed_on or member_since. */
+  private static final List<String> DATE_KEY_ENDINGS =
+      List.of("edon", "edat", "since", "until", "validfrom", "validto");
+
   private static final Pattern DATE_KEY =
       Pattern.compile("(?<!man|candi|vali|consoli|liqui|accommo|up)date|update(?:$|d)");
 
   private static final Pattern BIRTH_KEY = Pattern.compile("birth|born|dob");
   private static final Pattern SHORT_NUMBER = Pattern.compile("\\d{5,6}");
 
-  /** What is a date under any key, unlike a reference such as "MD-2019-04" or "Marine 2019". */
+  /** What is a date under any key, unlike a reference such as "MD-2019-04" or "3/2018". */
   private static final Pattern PLAIN =
       Pattern.compile(
           """
           (?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,\\s]+)?
-          (?: \\d{4} (?:[-/.\\s]\\d\\d?){1,2}
+          (?: \\d{4} (?:[-/.\\s]\\d\\d?){2}
+            | \\d{4}-\\d\\d
             | \\d{4}年 \\d\\d?月 (?:\\d\\d?日)?
-            | (?:\\d\\d?[-/.\\s]\\s?){1,2} \\d{4}
+            | (?:\\d\\d?[-/.\\s]\\s?){2} \\d{4}
             | \\d\\d?/\\d\\d?/\\d\\d
             | \\d\\d?(?:st|nd|rd|th)? [-/.\\s]* (?:(?:of|de)\\s)? \\p{L}{3,} [-/.,\\s]* (?:de\\s)?
               (?:\\d\\d){1,2}
@@ -61,11 +71,16 @@ record DateValue(Map<String, String> readings) {
     }
     boolean ofBirth = BIRTH_KEY.matcher(key).find();
     Map<String, String> readings = new LinkedHashMap<>();
+    boolean eitherCentury = false;
     for (Order order : Order.values()) {
       String date = DateLayout.withOrder(order).digits(value);
       if (date != null
           && (expected || (date.length() > YEAR_DIGITS && DateParser.isPossible(date)))) {
-        readings.put(order.name(), ofBirth ? date : withRecentYear(date, value));
+        String reading = ofBirth ? date : withRecentYear(date, value);
+        if (readings.isEmpty()) {
+          eitherCentury = !reading.equals(date) && reading.compareTo(FIRST_AMBIGUOUS_YEAR) >= 0;
+        }
+        readings.put(order.name(), reading);
       }
       // With dots the day comes first, unless the fit learns otherwise of birth dates.
       if (!DateLayout.dependsOnOrder(value) || (!ofBirth && value.lastIndexOf('.', 2) > 0)) {
@@ -82,11 +97,12 @@ record DateValue(Map<String, String> readings) {
         }
       }
     }
-    return readings.isEmpty() ? null : new DateValue(readings);
+    return readings.isEmpty() ? null : new DateValue(readings, eitherCentury);
   }
 
   static boolean isDateKey(String key) {
-    return key.contains("date") && DATE_KEY.matcher(key).find();
+    return (key.contains("date") && DATE_KEY.matcher(key).find())
+        || DATE_KEY_ENDINGS.stream().anyMatch(key::endsWith);
   }
 
   /** Whether the text is a date and nothing else. */
@@ -123,7 +139,7 @@ record DateValue(Map<String, String> readings) {
             String part = date.substring(0, end);
             boolean certain =
                 usual() != null && readings.values().stream().allMatch(it -> it.startsWith(part));
-            forms.add(certain ? part : layout + part);
+            inEachCentury(part).forEach(it -> forms.add(certain ? it : layout + it));
           }
         });
     return forms;
@@ -142,10 +158,13 @@ record DateValue(Map<String, String> readings) {
     for (String layout : layouts) {
       String date = readings.getOrDefault(layout, usual());
       if (date != null) {
-        forms.add(date);
-        forms.add(layout + date);
+        inEachCentury(date).forEach(it -> Collections.addAll(forms, it, layout + it));
       }
     }
     return forms;
+  }
+
+  private List<String> inEachCentury(String date) {
+    return eitherCentury ? List.of(date, "19" + date.substring(2)) : List.of(date);
   }
 }

@@ -25,7 +25,9 @@ public final class IdentifierParser {
   private static final int MAX_LENGTH = 200;
 
   private static final Pattern HIDDEN =
-      Pattern.compile("[*•●＊]+|#{2,}|(?<![A-Za-z])[Xx]{2,}(?:[ .-][Xx]+)+|(?<![A-Za-z])[Xx]{3,}+");
+      Pattern.compile(
+          "[*•●＊]+|#{2,}|(?<![A-Za-z])[Xx]{2,}(?:[ .-][Xx]+)+|(?<![A-Za-z])[Xx]{3,}+"
+              + "|\\.{3,}|…+|_{2,}|(?i:^end(?:ing|s) (?:in |with )?)");
   private static final Pattern WHOLE_FLOAT = Pattern.compile("(\\d+(?=[.,]00?$)|\\d{4,})[.,]0+");
   private static final Pattern SCIENTIFIC =
       Pattern.compile("\\d(?:[.,]\\d+[Ee]\\+?|[Ee]\\+)\\d{1,2}");
@@ -66,7 +68,7 @@ public final class IdentifierParser {
         return false;
       }
     }
-    return true;
+    return !text.contains("__") && !text.regionMatches(true, 0, "end", 0, 3);
   }
 
   private static String readDecorated(String written) {

@@ -57,6 +57,7 @@ public record BestRecord(
     private final Map<String, FoldedValues> attrs = new TreeMap<>();
     private final Map<String, String> keysByIdentity = new HashMap<>();
     private final Map<NameSpelling, Long> nameHashes = new HashMap<>();
+    private final PhoneGroups phones = new PhoneGroups();
     private int number;
     private boolean skippedValues;
 
@@ -80,7 +81,8 @@ public record BestRecord(
             skippedValues = true;
             return;
           }
-          String form = new AttributeValue(AttributeKeys.identity(sent), part).exactForm();
+          AttributeValue value = new AttributeValue(AttributeKeys.identity(sent), part);
+          String form = key.equals("phone") ? phones.formOf(value) : value.exactForm();
           attrs
               .computeIfAbsent(key, it -> new FoldedValues())
               .add(Hashes.of(form), NameSpelling.shorten(part), number, date);

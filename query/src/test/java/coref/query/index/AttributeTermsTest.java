@@ -51,6 +51,21 @@ final class AttributeTermsTest {
           address      | Box 7, 114 55 Solna        | Box 7 11455 Solna    | Box 71 1455 Solna
           address      | 110 125th St, W.1 4AB      | 110 125TH ST W14AB   | 1101 25th St, W1 4AB
           address      | 7 Mill Rd; Leeds           | 7 Mill Rd, Leeds     | 7 Mill Rd, York
+          address      | 12 North Ash Road          | 12 N. Ash Rd         | 12 Nash Road
+          address      | 1 Weston Rd, U.S.A.        | 1 Weston Road USA    | 1 Won Rd USA
+          address      | 1,200 Main St              | 1200 Main Street     | 1-200 Main St
+          address      | PO Box 1 234               | P.O. Box 1234        | PO Box 12 34
+          address      | Apt 101, 23 Mill Rd        | Apt101 23 Mill Rd    | Apt 10, 123 Mill Rd
+          phone        | +7 916 0012345             | 001 23 45            | 101 23 45
+          phone        | +370 612 34567             | 8 612 34567          | 7 612 34567
+          phone        | +0113 496 4125             | +44 113 496 4125     | 0114 496 4125
+          phone        | +90 212 123 45 67 / 0532 7654321 | 0212 1234567   | 0532 1234567
+          email        | Work - a@x.org [old]       | Email a@x.org        | b a@x.org
+          founding_date | 04/19/35                  | 1935                 | 1936
+          expiry_date  | 04/19/35                   | 2035-04-19           | 2036
+          case_no      | 3/2018                     | 3-2018               | 2018
+          case_no      | 12/2019                    | 12 2019              | 2019/12
+          start        | 24/09/18                   | 2018                 | 2024
           org          | Co-op Bank Ltd             | Coop Bank            | OP Bank
           """)
   void aValueIsFoundByAnotherSpellingAndNotByAnotherValue(

@@ -67,6 +67,18 @@ final class SearchNameTest {
     assertThat(theirs.score(mine) > SearchName.NO_MATCH).isEqualTo(alike);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Acme Pty Ltd, Acme Proprietary Limited, Acme Pte Ltd",
+    "Acme Pte Ltd, Acme Private Limited, Acme Ltd",
+    "AB Acme, Aktiebolaget Acme, AG Acme"
+  })
+  void aLegalFormEqualsOnlyItsOwnAbbreviation(String name, String same, String other) {
+    assertThat(SearchName.of(name, Mention.Type.COMPANY).words())
+        .isEqualTo(SearchName.of(same, Mention.Type.COMPANY).words())
+        .isNotEqualTo(SearchName.of(other, Mention.Type.COMPANY).words());
+  }
+
   @Test
   void aValueKeepsItsOrder() {
     assertThat(new AttributeValue("city", "北京 市").mainForm()).isEqualTo("beijingshi");
