@@ -16,7 +16,7 @@ Chosen: one list for the last seven digits, and the endings as terms in the prof
 
 ## Addresses
 
-Abbreviating word by word misses "Northwest" for "North West". Two lists, for the plain and the written-out letters, would make the total of a common address inexact. So street words are abbreviated inside the joined letters. The price is that "1 Weston Rd" equals "1 Won Rd".
+Abbreviating word by word misses "Northwest" for "North West". Two lists, for the plain and the written-out letters, would make the total of a common address inexact. So street words are abbreviated inside the joined letters. Doing so with directions was a mistake, since "North Ash Rd" equalled "Nash Rd". They are now written out.
 
 A gap between two numbers counts unless they look like a postcode. The first rule took only whole words for numbers, and the property test showed that it missed "Apt13 - 17".
 
