@@ -4,6 +4,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.ChainSize;
+import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.model.Decision;
 import java.util.List;
@@ -16,8 +17,12 @@ import java.util.stream.Stream;
  */
 public record ChainLimitQuery(List<Decision> decisions)
     implements ShardQuery<List<ChainLimitQuery.Link>> {
-  /** A decision, and the chains of its two mentions. */
-  public record Link(Decision decision, ChainSize first, ChainSize second) {}
+  /**
+   * A decision, and the chains of its two mentions.
+   *
+   * @param lastMade the ticket with which it was last made before its revocation, or 0
+   */
+  public record Link(Decision decision, long lastMade, ChainSize first, ChainSize second) {}
 
   @Override
   public Kind kind() {
@@ -44,10 +49,14 @@ public record ChainLimitQuery(List<Decision> decisions)
   public void answer(ShardLookup shard, ByteWriter out) {
     DecisionStore store = new DecisionStore(shard.rows());
     List<Decision> further =
-        decisions.stream().filter(decision -> !store.stands(decision)).toList();
+        decisions.stream()
+            .filter(
+                decision -> store.stateOfPair(decision).filter(DecisionState::isActive).isEmpty())
+            .toList();
     out.varint(further.size());
     for (Decision decision : further) {
       decision.writeTo(out);
+      out.fixed64(store.stateOfPair(decision).map(DecisionState::lastMade).orElse(0L));
       for (String mention : decision.mentions()) {
         ChainSize size = ChainSize.of(mention, shard.rows());
         out.fixed64(size.chain()).varint(size.ends());
@@ -58,7 +67,8 @@ public record ChainLimitQuery(List<Decision> decisions)
   @Override
   public List<Link> readAnswer(ByteReader in) {
     Supplier<ChainSize> size = () -> new ChainSize(in.fixed64(), in.varint());
-    return Stream.generate(() -> new Link(Decision.readFrom(in), size.get(), size.get()))
+    return Stream.generate(
+            () -> new Link(Decision.readFrom(in), in.fixed64(), size.get(), size.get()))
         .limit(in.count())
         .toList();
   }

@@ -78,13 +78,14 @@ public record DecisionStore(RowReader rows) {
     return states;
   }
 
-  /** Whether this decision on two mentions was made, and not revoked since. */
-  public boolean stands(Decision pair) {
+  /** The state of this decision on two mentions, even if it is revoked. */
+  public Optional<DecisionState> stateOfPair(Decision pair) {
     long[] ofFirst = keysOn(pair.first());
     return Arrays.stream(keysOn(pair.second()))
         .filter(key -> Arrays.binarySearch(ofFirst, key) >= 0)
         .mapToObj(this::state)
-        .anyMatch(state -> state.decision().equals(pair) && state.isActive());
+        .filter(state -> state.decision().equals(pair))
+        .findAny();
   }
 
   /** The decision on entities that has this end, and its key. */

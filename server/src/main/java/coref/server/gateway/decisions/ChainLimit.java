@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * wait at other gateways.
  */
 public final class ChainLimit {
-  /** A decision that no snapshot shows after so many epochs was revoked, or was never stored. */
+  /** A decision that no snapshot shows after so many epochs was erased, or was never stored. */
   private static final int EPOCHS_TO_WAIT = 3;
 
   /** Reads one snapshot. It leaves out the decisions that stand there. */
@@ -27,10 +27,12 @@ public final class ChainLimit {
     CompletableFuture<List<Link>> chains(List<Decision> pairs);
   }
 
-  /** The epoch that was the newest when each was admitted. */
-  private final Map<Decision, Long> waiting = new HashMap<>();
+  private final Map<Decision, Admission> waiting = new HashMap<>();
 
   private Chains newest;
+
+  /** The newest epoch when a decision was admitted, and its {@link Link#lastMade} in that epoch. */
+  private record Admission(long epoch, long lastMade) {}
 
   /** One snapshot's chains, with the waiting decisions added. */
   private static final class Chains {
@@ -100,14 +102,14 @@ public final class ChainLimit {
       }
       chains.add(link);
     }
-    waiting.put(decision, chains.epoch);
+    waiting.put(decision, new Admission(chains.epoch, link.lastMade()));
     return Optional.of(true);
   }
 
   private synchronized Chains chainsAt(long epoch, ChainReader reader) {
     if (newest == null || newest.epoch < epoch) {
       newest = new Chains(epoch, reader);
-      waiting.values().removeIf(since -> since + EPOCHS_TO_WAIT < epoch);
+      waiting.values().removeIf(since -> since.epoch + EPOCHS_TO_WAIT < epoch);
     }
     Chains chains = newest;
     if (chains.ready == null || chains.ready.isCompletedExceptionally()) {
@@ -122,8 +124,14 @@ public final class ChainLimit {
 
   private synchronized void addWaiting(List<Link> links, Chains chains) {
     if (chains == newest) {
-      links.forEach(chains::add);
+      links.stream().filter(this::isStillWaiting).forEach(chains::add);
       waiting.keySet().retainAll(chains.added);
     }
+  }
+
+  /** If the snapshot shows a later making, the decision has been stored and then revoked. */
+  private boolean isStillWaiting(Link link) {
+    Admission admission = waiting.get(link.decision());
+    return admission != null && admission.lastMade == link.lastMade();
   }
 }
