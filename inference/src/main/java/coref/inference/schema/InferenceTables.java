@@ -109,10 +109,13 @@ public record InferenceTables(
 
   /**
    * Handle to the ids of the entities in which the mention was merged, for a sample of those that
-   * this epoch's revocations have freed. It is empty in every snapshot. Older records have other
-   * rows under its id, which a rebuild deletes.
+   * revocations have freed. A snapshot has only those of ids that another "same" still holds.
+   * During an epoch that revokes a "same", the decision store's first key has a row without ids.
+   * Older records have other rows under its id, which a rebuild deletes.
+   *
+   * <p>It keeps the name that their files have, since a shard refuses two names for one id.
    */
-  public static final Table UNMERGED = new Table(56, "unmerged", Kind.PACKED);
+  public static final Table UNMERGED = new Table(56, "obstructed", Kind.PACKED);
 
   /** They belong to the record, though their ids lie among those of the query index. */
   public static final List<Table> OF_BINDINGS = List.of(BINDINGS, BINDINGS_TO_CHECK, UNMERGED);
