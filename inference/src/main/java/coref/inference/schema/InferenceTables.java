@@ -112,6 +112,8 @@ public record InferenceTables(
    * revocations have freed. A snapshot has only those of ids that another "same" still holds.
    * During an epoch that revokes a "same", the decision store's first key has a row without ids.
    * Older records have other rows under its id, which a rebuild deletes.
+   *
+   * <p>It keeps the name that their files have, since a shard refuses two names for one id.
    */
   public static final Table UNMERGED = new Table(56, "obstructed", Kind.PACKED);
 
