@@ -97,7 +97,8 @@ def test_what_cannot_be_read_is_named(store, service: Service):
 
     assert "a Delta table" in service.run("ingest", "s3://filings/delta/day=1/", expect=2).stderr
     assert "s3://filings/typo: no such object" in service.run("ingest", "s3://filings/typo", expect=2).stderr
-    refused = coref("ingest", "s3://filings/", "--url", service.url, expect=1, AWS_SECRET_ACCESS_KEY="wrong")
+    wrong_key = {"COREF_TOKEN": service.token, "AWS_SECRET_ACCESS_KEY": "wrong"}
+    refused = coref("ingest", "s3://filings/", "--url", service.url, expect=1, **wrong_key)
     assert "signature" in refused.stderr
 
 

@@ -507,6 +507,12 @@ class EntitySearchTest {
     corpus.publish();
     assertThat(corpus.rowLengths(IndexTables.POSTING_HEADS)).hasSize(1);
     assertThat(corpus.rowLengths(IndexTables.POSTING_TAILS)).isEmpty();
+    // The count of the new spelling overflows if the profile was full. Now it has room.
+    assertThat(corpus.rowLengths(IndexTables.OVERFLOW_TERMS)).hasSizeLessThanOrEqualTo(1);
+    for (String id : List.copyOf(corpus.mentions.keySet())) {
+      corpus.put(new Mention(id, null, PERSON, "Bo Day", Map.of(), null), entity(0));
+    }
+    corpus.publish();
     assertThat(corpus.rowLengths(IndexTables.OVERFLOW_TERMS)).isEmpty();
   }
 
