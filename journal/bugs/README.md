@@ -57,6 +57,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A cut listing left purged bytes in the target](backups/s3-cut-listing-keeps-erased-bytes.md)
 - [The clean-up after a failure deleted the only backup](backups/s3-outage-deletes-every-backup.md)
 - [A slice replaced another table](backups/slice-replaces-a-table.md)
+- [Forgetting a target shortened its history](backups/forget-shortens-the-history.md)
+- [A second name of a target stopped its schedule](backups/second-name-stops-a-schedule.md)
+- [After a second restore, an export replaced a later one](backups/second-restore-replaces-a-later-export.md)
 
 ## Clusters
 
@@ -119,6 +122,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [An error in reading chose a file's format](connectors/s3-slowdown-makes-lines-a-table.md)
 - [A stalled upload never ended](connectors/s3-stalled-upload-hangs.md)
 - [An object that the store unpacked was cut short](connectors/s3-unzipped-object-is-cut-short.md)
+- [A topic that is created again between two runs goes unnoticed](connectors/kafka-recreated-between-runs.md)
 
 ## Decisions
 
@@ -263,6 +267,17 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A second search by phone ran as one by name](queries/second-search-is-by-name.md)
 - [Clients that read steadily were cut off](queries/steady-readers-are-cut-off.md)
 - [Sixteen watchlists at once ended a server](queries/watchlists-end-the-server.md)
+- [An address found another address](queries/address-finds-another-address.md)
+- [A dismissed suggestion could still be merged](queries/answered-suggestion-is-merged.md)
+- [Changes since a time can skip an epoch](queries/changes-since-a-time-skip-an-epoch.md)
+- [An identifier masked with dots made a match](queries/dotted-mask-is-a-match.md)
+- [A legal form in front lowered a name's score](queries/legal-form-first-is-missed.md)
+- [A long phone number in a list was cut](queries/long-phone-in-a-list-is-cut.md)
+- [Labels without brackets hid a value](queries/other-labels-hide-the-holder.md)
+- [Some prefixes hid a phone number](queries/phone-prefixes-hide-the-holder.md)
+- [A profile showed one phone number as two](queries/profile-splits-one-phone.md)
+- [Short dates depended on their key](queries/short-dates-depend-on-their-key.md)
+- [A key such as company_name found nobody](queries/stored-key-finds-nobody.md)
 
 ## Refits
 
@@ -319,6 +334,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A strictness that was set before a restore wiped the restored weights](restores/strictness-wipes-restored-weights.md)
 - [A table that was sent during a restore lost to the backup's older rows](restores/table-sent-during-a-restore-loses.md)
 - [A wait ended with success at a restored service](restores/wait-outlives-a-restore.md)
+- [A restore to a time dropped a tuning](restores/restore-to-a-time-drops-a-tuning.md)
 
 ## Salvage
 
@@ -353,6 +369,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A salvage gave up mentions that a backup had](salvage/salvage-ignores-backups.md)
 - [A "same" that a salvage had revoked still held a stranger](salvage/salvage-leaves-a-stranger.md)
 - [The list of losses was incomplete, and did not say so](salvage/salvage-list-omits-entities.md)
+- [A salvage ignored a target that was named again](salvage/salvage-ignores-a-target-named-again.md)
 
 ## Security
 
@@ -452,6 +469,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [An upgrade still moved a mention of a settled snapshot](upgrades/upgrade-takes-an-entity-apart.md)
 - [After an upgrade, a corrected row left its filing](upgrades/correction-leaves-its-filing.md)
 - [A workbook's ids changed in an upgrade](upgrades/workbook-ids-change-in-an-upgrade.md)
+- [An older version's backup lost its tuning](upgrades/earlier-backup-forgets-its-tuning.md)
+- [A backup that was forgotten before an upgrade was refused](upgrades/forgotten-earlier-backup-is-refused.md)
 
 ## Users
 
@@ -504,3 +523,4 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Queries got a 503 while ZooKeeper's leader was drained](voters/queries-while-the-leader-drains.md)
 - [Two nodes of three answered no query, and gave a wrong reason](voters/staged-epoch-stops-queries.md)
 - [A voter with unreadable settings forgot its lists of voters](voters/unreadable-settings-forget-the-voters.md)
+- [The leader's death while a voter joins can stop the others](voters/leader-dies-while-a-voter-joins.md)
