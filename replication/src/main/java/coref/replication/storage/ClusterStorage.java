@@ -239,16 +239,18 @@ public final class ClusterStorage implements Storage {
     }
     // A node on an empty folder starts its voter only once the others are up.
     Map<NodeAddress, NodeStatus> up = supervisors.join();
+    Set<NodeAddress> lost = LostVoters.inForce(node);
+    // Voters that have restarted also wait for a newcomer, until it is declared lost.
     List<NodeAddress> silent =
-        ensemble.voters().stream()
+        ensemble.all().values().stream()
+            .filter(it -> ensemble.voters().contains(it) || !lost.contains(it))
             .filter(it -> !heard.containsKey(it))
             .filter(it -> !up.containsKey(it) || !up.get(it).cluster().isEmpty())
             .toList();
     if (silent.isEmpty()) {
       return heard.size() < ensemble.size()
           ? Optional.empty()
-          : RecoveryQuorum.of(
-                  ensemble, VoterStatus.NOBODY, heard.values(), LostVoters.inForce(node))
+          : RecoveryQuorum.of(ensemble, VoterStatus.NOBODY, heard.values(), lost)
               .tooManyEmpty(List.of());
     }
     return Optional.of(
