@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 
 /**
  * A whole filing as one line of JSON: an object with a list "mentions", and without a name. No
@@ -38,8 +39,14 @@ public final class FilingJson {
    * @throws BadInputException if the filing or any of its mentions is bad
    */
   public static Optional<List<Mention>> parse(byte[] line, int from, int length) {
+    List<Mention> mentions = new ArrayList<>();
+    return read(line, from, length, mentions::add) ? Optional.of(mentions) : Optional.empty();
+  }
+
+  /** As {@link #parse}, but gives each mention as it is made. False if the line is no filing. */
+  static boolean read(byte[] line, int from, int length, Consumer<Mention> consumer) {
     if (!new String(line, from, length, ISO_8859_1).contains("mentions\"")) {
-      return Optional.empty();
+      return false;
     }
     Map<String, String> fields;
     try (JsonParser json =
@@ -49,20 +56,21 @@ public final class FilingJson {
       if (json.nextToken() != null
           || !fields.getOrDefault("mentions", "").startsWith("[")
           || fields.keySet().stream().anyMatch(key -> key.strip().equalsIgnoreCase("name"))) {
-        return Optional.empty();
+        return false;
       }
     } catch (IOException broken) {
-      return Optional.empty(); // Reading it as a mention names the fault.
+      return false; // Reading it as a mention names the fault.
     }
     try {
-      return Optional.of(mentions(fields, (long) MAX_GROWTH * length));
+      readMentions(fields, (long) MAX_GROWTH * length, consumer);
+      return true;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static List<Mention> mentions(Map<String, String> filing, long maxBytes)
-      throws IOException {
+  private static void readMentions(
+      Map<String, String> filing, long maxBytes, Consumer<Mention> consumer) throws IOException {
     String list = filing.remove("mentions");
     String doc = doc(filing.remove(filing.containsKey("doc") ? "doc" : "id"));
     Map<String, String> shared = new LinkedHashMap<>(filing);
@@ -72,24 +80,22 @@ public final class FilingJson {
     if (!filing.isEmpty()) {
       shared.put(OTHER_FIELDS, object(filing));
     }
-    List<Mention> mentions = new ArrayList<>();
+    int number = 1;
     try (JsonParser json = MentionJson.parserAtStartOf(list)) {
-      for (long bytes = 0; json.nextToken() != JsonToken.END_ARRAY; ) {
+      for (long bytes = 0; json.nextToken() != JsonToken.END_ARRAY; number++) {
         if (!json.isExpectedStartObjectToken()) {
           throw new BadInputException("it is not a JSON object; give it a type and a name");
         }
         Map<String, String> own = fields(json);
-        own.putIfAbsent("id", quoted(doc + "#" + (mentions.size() + 1)));
+        own.putIfAbsent("id", quoted(doc + "#" + number));
         shared.forEach(own::putIfAbsent);
         byte[] line = MentionJson.unicode(object(own), "mentions").getBytes(UTF_8);
         bytes += line.length;
-        mentions.add(parseMention(line, bytes > maxBytes));
+        consumer.accept(parseMention(line, bytes > maxBytes));
       }
     } catch (BadInputException e) {
-      throw new BadInputException(
-          "mention %d of the filing: %s".formatted(mentions.size() + 1, e.getMessage()));
+      throw new BadInputException("mention %d of the filing: %s".formatted(number, e.getMessage()));
     }
-    return mentions;
   }
 
   private static Mention parseMention(byte[] line, boolean hasGrownTooMuch) {

@@ -3,7 +3,9 @@ package coref.model.mentions;
 import coref.dataflow.codec.ByteWriter;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -178,12 +180,21 @@ public final class LineReader {
 
   /** Gives the current line's mention, or those of the filing that it is. */
   public void forEachMention(Consumer<Mention> consumer) {
+    List<Mention> mentions = new ArrayList<>(1);
+    streamMentions(mentions::add);
+    mentions.forEach(consumer);
+  }
+
+  /** The same, one in memory at a time. So it may give some of a filing that then proves bad. */
+  public void streamMentions(Consumer<Mention> consumer) {
     Mention mention;
     try {
       mention = mention();
     } catch (BadInputException noMention) {
       // Filings are looked for only here, so that they cost ordinary lines nothing.
-      FilingJson.parse(buffer, start, end - start).orElseThrow(() -> noMention).forEach(consumer);
+      if (!FilingJson.read(buffer, start, end - start, consumer)) {
+        throw noMention;
+      }
       return;
     }
     consumer.accept(mention);

@@ -9,6 +9,7 @@ import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader;
 import coref.query.results.MentionErasedException;
+import coref.query.transport.ShardTransport;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -42,6 +44,13 @@ final class LoadEndpoint implements AutoCloseable {
   private static final int CONCURRENT_LOOKUPS = 64;
   private static final int MAX_AUDITED_IDS = 20;
   private static final int TIMEOUT_SECONDS = 10;
+
+  /** Longer stored mentions are read one at a time, since parsing can multiply their size. */
+  private static final int MAX_CONCURRENT_ANSWER_BYTES = 16 << 10;
+
+  private static final class LongAnswerException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   private final Deployment deployment;
   private final SnapshotSelector epochs;
@@ -133,13 +142,15 @@ final class LoadEndpoint implements AutoCloseable {
     if (!sample.isEmpty()) {
       epochs.requireSearchable(snapshot);
     }
-    SnapshotReader reader =
-        new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));
+    ShardTransport shards = deployment.shards(snapshot, /* bulk= */ false);
+    SnapshotReader anyLength = new SnapshotReader(snapshot, shards);
+    SnapshotReader shortOnly =
+        new SnapshotReader(snapshot, shards.meteredBy(LoadEndpoint::requireShort));
     IdOverlap overlap = new IdOverlap(sample);
     for (List<Mention> rows : Lists.partition(sample, CONCURRENT_LOOKUPS)) {
-      var lookups = rows.stream().map(row -> stored(row.id(), reader)).toList();
+      var lookups = rows.stream().map(row -> stored(row.id(), shortOnly)).toList();
       for (int i = 0; i < rows.size(); i++) {
-        Mention stored = lookups.get(i).join().orElse(null);
+        Mention stored = awaitOrReread(lookups.get(i), rows.get(i).id(), anyLength).orElse(null);
         if (stored != null && stored.isTombstone()) {
           overlap.addErased(rows.get(i));
         } else if (stored != null) {
@@ -148,6 +159,24 @@ final class LoadEndpoint implements AutoCloseable {
       }
     }
     return overlap;
+  }
+
+  private static void requireShort(long answerBytes) {
+    if (answerBytes > MAX_CONCURRENT_ANSWER_BYTES) {
+      throw new LongAnswerException();
+    }
+  }
+
+  private static Optional<Mention> awaitOrReread(
+      CompletableFuture<Optional<Mention>> lookup, String id, SnapshotReader anyLength) {
+    try {
+      return lookup.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof LongAnswerException) {
+        return stored(id, anyLength).join();
+      }
+      throw e;
+    }
   }
 
   /** Gives a tombstone for an erased id. */
