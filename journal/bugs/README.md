@@ -152,6 +152,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [An older merge gave way to a newer one](decisions/older-merge-gives-way.md)
 - [The review queue did not answer the suggestion that it showed](decisions/review-answers-another-question.md)
 - [After a revocation, the absorbed entity's id led to the other person](decisions/unmerged-id-names-a-stranger.md)
+- [A revoked decision still counted toward the limit of its chain](decisions/revoked-decision-still-fills-a-chain.md)
+- [After two overlapping merges were revoked, ids led to other people](decisions/two-revoked-merges-mislead-an-id.md)
+- [After an upgrade, a revocation stopped all epochs](decisions/upgrade-with-a-contradicted-merge-stops-epochs.md)
 
 ## Disks
 
@@ -278,6 +281,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A profile showed one phone number as two](queries/profile-splits-one-phone.md)
 - [Short dates depended on their key](queries/short-dates-depend-on-their-key.md)
 - [A key such as company_name found nobody](queries/stored-key-finds-nobody.md)
+- [Copies that no request was charged for ended the server](queries/uncharged-copies-end-the-server.md)
 
 ## Refits
 
@@ -524,3 +528,4 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Two nodes of three answered no query, and gave a wrong reason](voters/staged-epoch-stops-queries.md)
 - [A voter with unreadable settings forgot its lists of voters](voters/unreadable-settings-forget-the-voters.md)
 - [The leader's death while a voter joins can stop the others](voters/leader-dies-while-a-voter-joins.md)
+- [The status did not name the newcomer that the voters waited for](voters/status-names-the-awaited-newcomer.md)
