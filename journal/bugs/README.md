@@ -155,6 +155,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A revoked decision still counted toward the limit of its chain](decisions/revoked-decision-still-fills-a-chain.md)
 - [After two overlapping merges were revoked, ids led to other people](decisions/two-revoked-merges-mislead-an-id.md)
 - [After an upgrade, a revocation stopped all epochs](decisions/upgrade-with-a-contradicted-merge-stops-epochs.md)
+- [Several nodes together let a chain pass its limit](decisions/chain-outruns-its-limit-at-three-nodes.md)
+- [A rejected split is suggested again](decisions/rejected-split-returns.md)
 
 ## Disks
 
@@ -339,6 +341,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A table that was sent during a restore lost to the backup's older rows](restores/table-sent-during-a-restore-loses.md)
 - [A wait ended with success at a restored service](restores/wait-outlives-a-restore.md)
 - [A restore to a time dropped a tuning](restores/restore-to-a-time-drops-a-tuning.md)
+- [An aborted restore leaves its trail on the disk](restores/aborted-restore-leaves-its-trail.md)
 
 ## Salvage
 
@@ -374,6 +377,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A "same" that a salvage had revoked still held a stranger](salvage/salvage-leaves-a-stranger.md)
 - [The list of losses was incomplete, and did not say so](salvage/salvage-list-omits-entities.md)
 - [A salvage ignored a target that was named again](salvage/salvage-ignores-a-target-named-again.md)
+- [A salvage brings retired ids back](salvage/salvage-revives-a-retired-id.md)
 
 ## Security
 
