@@ -8,6 +8,6 @@
 
 **Fix.** A file that is named as lines is no wrapper. A tab separates only if that alone gives a header. Zeros count as uncomputed only if all results are 0.
 
-The address stays refused, and was taken out of the case: `1,Al,"1 High St` and `Austin,TX,78701"` are also two whole rows with stray quotes, and the message names `--quotes on`.
+The address stays refused: `1,Al,"1 High St` and `Austin,TX,78701"` are also two whole rows with stray quotes, and the message names `--quotes on`.
 
 **Test.** `sound-files-are-newly-refused`.
