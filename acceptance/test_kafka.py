@@ -233,3 +233,34 @@ def test_a_warehouse_follows_a_cluster_that_is_fed_from_s3_and_kafka_while_all_a
         service.run("export", "--epoch", options[1], "--out", "last.parquet")
         assert sorted(warehouse.sql("SELECT id, entity FROM mentions").fetchall()) == assignment
         assert warehouse.sql("FROM mentions EXCEPT FROM 'last.parquet'").fetchall() == []
+
+
+def test_a_topic_that_is_created_again_fails_every_run_until_it_is_accepted(
+    broker: Broker, service: Service, client: Client
+):
+    ingest = ["ingest", broker.create("again"), "--group", "again", "--source", "again", "--wait"]
+    service.run(*ingest)
+    broker.produce("again", [person("unread")])
+    broker.admin.delete_topics(["again"])["again"].result()
+    broker.create("again")
+    broker.produce("again", [person("new")])
+    for _ in range(2):
+        assert "created again" in service.run(*ingest, expect=1).stderr
+
+    service.run(*ingest, "--from-oldest")
+    service.run(*ingest)
+    assert ids_of(client, "again") == ["again:new"]
+
+
+def test_a_conflict_fails_every_wait_until_it_is_corrected(broker: Broker, service: Service, tmp_path: Path):
+    ingest = ["ingest", broker.create("tied"), "--group", "tied", "--source", "tied", "--wait"]
+    ann = {"id": "a", "type": "person", "name": "Ann Quill"}
+    broker.produce("tied", [json.dumps(ann), "bad", json.dumps(ann | {"name": "Anne Quill"})])
+    assert "tied:a" in service.run(*ingest, "--rejects", tmp_path / "bad", expect=1).stderr
+    assert "tied:a" in service.run(*ingest, expect=1).stderr
+    assert broker.committed("tied") == 3
+
+    broker.produce("tied", [json.dumps(ann | {"revision": 1})])
+    service.run(*ingest, "--rejects", tmp_path / "bad")
+    assert len(entries(tmp_path / "bad")) == 1
+    assert service.run(*ingest).stdout.startswith("0 mentions")

@@ -12,6 +12,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -103,6 +104,25 @@ public final class CorefClient {
         confirm(answer, "load").asLong(),
         answer.path("erased").asLong(),
         answer.path("strangers").asLong());
+  }
+
+  /**
+   * Leaves a note for other runs, and returns all of its kind, the last written last.
+   *
+   * @param replaces whether a key that has a value gets this one instead
+   */
+  public Map<String, String> note(String kind, String key, String value, boolean replaces)
+      throws IOException, InterruptedException {
+    return notes(
+        "%s?key=%s&value=%s&replace=%b".formatted(kind, encode(key), encode(value), replaces));
+  }
+
+  /** The same without a new one. It may lag. */
+  public Map<String, String> notes(String kind) throws IOException, InterruptedException {
+    Map<String, String> notes = new LinkedHashMap<>();
+    confirm(post("/v1/notes/" + kind, ""), "notes")
+        .forEachEntry((key, value) -> notes.put(key, value.asText()));
+    return notes;
   }
 
   /** Returns once these lines of NDJSON are acknowledged. */

@@ -140,25 +140,26 @@ public final class IngestCommand implements Callable<Integer> {
         Receipts receipts = await ? new Receipts() : null) {
       ingestClient.sendTablesAs(load);
       ingestClient.keepReceiptsIn(receipts);
-      ingest(client, ingestClient);
-      if (await) {
-        receipts.requireAllResolved(client);
-      }
+      ingest(client, ingestClient, receipts);
+    }
+    if (part != null) {
+      part.requireNoOtherFolder();
     }
     return 0;
   }
 
-  private void ingest(CorefClient client, IngestClient ingestClient)
+  private void ingest(CorefClient client, IngestClient ingestClient, Receipts receipts)
       throws IOException, InterruptedException {
     if (!readsTopic()) {
-      listFiles();
+      listFiles(client);
     }
     PrintWriter out = spec.commandLine().getOut();
-    try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
+    try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr());
+        TopicReader topic = readsTopic() ? openTopic(client, progress) : null) {
       try (RejectsFile opened = openRejects()) {
         rejects = opened;
-        if (readsTopic()) {
-          sendTopic(client, ingestClient, progress);
+        if (topic != null) {
+          sendTopic(topic, client, ingestClient, progress);
         } else {
           sendFiles(client, ingestClient, progress);
         }
@@ -169,6 +170,10 @@ public final class IngestCommand implements Callable<Integer> {
       }
       if (await) {
         awaitSettled(client, ingestClient, progress);
+        receipts.requireAllResolved(client);
+        if (topic != null) {
+          topic.confirm();
+        }
       }
     }
   }
@@ -198,7 +203,7 @@ public final class IngestCommand implements Callable<Integer> {
     return spec.mixins().get(mixin).findOption(name) != null;
   }
 
-  private void listFiles() throws IOException {
+  private void listFiles(CorefClient client) throws IOException, InterruptedException {
     Set<InputFile> all = new LinkedHashSet<>();
     for (String name : names) {
       if (name.startsWith(S3Store.SCHEME)) {
@@ -211,13 +216,14 @@ public final class IngestCommand implements Callable<Integer> {
         all.addAll(LocalFile.list(Path.of(name)));
       }
     }
-    all.stream().filter(file -> part == null || part.takes(file, base)).forEach(files::add);
+    input.requireOwnNumbering(all.size());
+    files.addAll(part == null ? all : part.choose(all, base, client));
     if (files.size() < all.size()) {
       spec.commandLine()
           .getErr()
           .printf("Part %d has %d of the %d files.%n", part.index, files.size(), all.size());
     }
-    input.requireOwnNumbering(all.size());
+
     if (!files.isEmpty()) {
       input.check(files);
     }
@@ -250,19 +256,23 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
-  private void sendTopic(CorefClient client, IngestClient ingestClient, ProgressReporter progress)
+  private TopicReader openTopic(CorefClient client, ProgressReporter progress)
+      throws IOException, InterruptedException {
+    progress.setActivity("connecting to Kafka");
+    return kafka.open(names.get(0), service.retryTimeout(TIMEOUT), await, client);
+  }
+
+  private void sendTopic(
+      TopicReader topic, CorefClient client, IngestClient ingestClient, ProgressReporter progress)
       throws IOException, InterruptedException {
     kafka.untilEnd |= await;
-    progress.setActivity("connecting to Kafka");
-    try (TopicReader topic = kafka.open(names.get(0), service.retryTimeout(TIMEOUT))) {
-      progress.setActivity(() -> progressOf(ingestClient));
-      kafka.send(
-          topic,
-          new MentionLines(input, client, rejects),
-          rejects,
-          ingestClient,
-          lag -> position = ", " + lag + " records behind");
-    }
+    progress.setActivity(() -> progressOf(ingestClient));
+    kafka.send(
+        topic,
+        new MentionLines(input, client, rejects),
+        rejects,
+        ingestClient,
+        lag -> position = ", " + lag + " records behind");
   }
 
   private String progressOf(IngestClient ingestClient) {

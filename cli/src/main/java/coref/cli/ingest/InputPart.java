@@ -1,10 +1,16 @@
 package coref.cli.ingest;
 
 import coref.cli.options.OptionChecks;
+import coref.client.CorefClient;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.store.base.StagedSurvey;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
@@ -27,13 +33,44 @@ final class InputPart {
       description = "How many clients each send a part. Start those of a base together.")
   int count;
 
+  /** Null in a base, and if no folder is divided. */
+  private PartListings listings;
+
   void check() {
     OptionChecks.check("--parts", count, 1, StagedSurvey.MAX_PARTS);
     OptionChecks.check("--part", index, 0, count - 1);
   }
 
+  /**
+   * This client's files. In a base, it also takes the shares of the parts that name other files.
+   */
+  List<InputFile> choose(Collection<InputFile> all, boolean base, CorefClient client)
+      throws IOException, InterruptedException {
+    all.forEach(file -> requireUnambiguous(file, base));
+    Set<Integer> shares = new HashSet<>(Set.of(index));
+    List<InputFile> divided = all.stream().filter(InputFile::inFolder).toList();
+    if (count > 1 && !divided.isEmpty()) {
+      PartListings others = new PartListings(client, this, divided);
+      if (base) {
+        shares.addAll(others.awaitOthers());
+      } else {
+        listings = others;
+      }
+    }
+    return all.stream()
+        .filter(file -> !file.inFolder() || shares.contains(partOf(file.shortName())))
+        .toList();
+  }
+
+  /** Throws if the shares that this client has left to others will evidently not be sent. */
+  void requireNoOtherFolder() throws IOException, InterruptedException {
+    if (listings != null) {
+      listings.requireNoOtherFolder();
+    }
+  }
+
   /** Refuses an input that could be this client's own as well as that of all. */
-  boolean takes(InputFile file, boolean base) {
+  private void requireUnambiguous(InputFile file, boolean base) {
     if (!file.inFolder() && !base) {
       throw new BadInputException(
           file
@@ -43,7 +80,6 @@ final class InputPart {
       throw new BadInputException(
           "With --base and --parts, a local folder could be this client's own or that of all. Name this client's own files, as in FOLDER/*.");
     }
-    return !file.inFolder() || partOf(file.shortName()) == index;
   }
 
   /**

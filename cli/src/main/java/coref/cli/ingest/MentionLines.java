@@ -23,9 +23,17 @@ final class MentionLines {
    * @param rejects null if a bad line is to be refused
    */
   MentionLines(InputOptions input, CorefClient client, Rejects rejects) {
+    this(input, new MentionCheck(client), rejects);
+  }
+
+  private MentionLines(InputOptions input, MentionCheck service, Rejects rejects) {
     this.input = input;
-    this.service = new MentionCheck(client);
+    this.service = service;
     this.rejects = rejects;
+  }
+
+  MentionLines discardingRejects() {
+    return new MentionLines(input, service, Rejects.DISCARDED);
   }
 
   /** Lines that a gateway will take. A filing with a bad mention is left out whole. */

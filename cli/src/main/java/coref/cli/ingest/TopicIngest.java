@@ -1,6 +1,8 @@
 package coref.cli.ingest;
 
+import coref.client.CorefClient;
 import coref.client.IngestClient;
+import coref.dataflow.codec.Hashes;
 import coref.feeds.kafka.TopicReader;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
@@ -49,10 +51,12 @@ final class TopicIngest {
   @Option(
       names = "--from-oldest",
       description =
-          "Starts a new group although Kafka has deleted the topic's first records. For its first run only.")
+          "Starts a group without offsets although Kafka has deleted the topic's first records, or an earlier topic of its name. For one run only.")
   boolean fromOldest;
 
-  TopicReader open(String address, Duration timeout) throws IOException {
+  /** With {@code confirms}, records come again until a run has found them free of conflicts. */
+  TopicReader open(String address, Duration timeout, boolean confirms, CorefClient client)
+      throws IOException, InterruptedException {
     Properties settings = new Properties();
     settings.put("group.id", "coref");
     if (propertiesFile != null) {
@@ -63,7 +67,14 @@ final class TopicIngest {
     if (group != null) {
       settings.put("group.id", group);
     }
-    return TopicReader.open(address, settings, timeout, fromOldest);
+    return TopicReader.open(
+        address,
+        settings,
+        new TopicReader.Options(timeout, fromOldest, confirms),
+        (feed, topicId, replaces) -> {
+          String key = Long.toHexString(Hashes.of(feed));
+          return client.note("topics", key, topicId, replaces).get(key);
+        });
   }
 
   /**
@@ -93,10 +104,13 @@ final class TopicIngest {
   }
 
   private static void readWindow(
-      TopicReader topic, MentionLines mentions, IngestClient.LineConsumer lines)
+      TopicReader topic, MentionLines unread, IngestClient.LineConsumer lines)
       throws IOException, InterruptedException {
+    // The run that committed a bad record has kept it.
+    MentionLines repeated = unread.discardingRejects();
     TopicReader.RecordConsumer records =
-        (partition, offset, value) -> {
+        (partition, offset, value, isRepeat) -> {
+          MentionLines mentions = isRepeat ? repeated : unread;
           if (value == null) {
             mentions.reject(
                 partition,

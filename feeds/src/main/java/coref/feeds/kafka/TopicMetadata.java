@@ -33,6 +33,10 @@ final class TopicMetadata implements AutoCloseable {
         .toString();
   }
 
+  String clusterId() {
+    return await(admin.describeCluster().clusterId());
+  }
+
   /** The true ends. A consumer's are at the oldest open transaction. */
   Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
     var latest = partitions.stream().collect(toMap(it -> it, it -> OffsetSpec.latest()));

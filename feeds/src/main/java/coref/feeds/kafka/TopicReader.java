@@ -1,5 +1,7 @@
 package coref.feeds.kafka;
 
+import static java.util.stream.Collectors.toMap;
+
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,14 +39,38 @@ public final class TopicReader implements AutoCloseable {
   private static final Pattern ADDRESS = Pattern.compile("kafka://([^/@]+)/([\\w.-]+)/?");
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
-  private static final String MARK_PREFIX = "coref topic ";
+
+  /**
+   * @param timeout how long a commit is tried while the brokers do not answer, and an open
+   *     transaction is waited for
+   * @param fromOldest whether a group without offsets may start although records have been deleted
+   * @param confirms whether committed records come again in each run, until one calls {@link
+   *     #confirm}
+   */
+  public record Options(Duration timeout, boolean fromOldest, boolean confirms) {}
+
+  /**
+   * Which topic each feed has read. Kafka cannot keep that, since it deletes the offsets with a
+   * topic.
+   */
+  public interface TopicIds {
+    /**
+     * Returns the id that the feed has afterwards. One that it had stays, unless this replaces it.
+     */
+    String put(String feed, String topicId, boolean replaces)
+        throws IOException, InterruptedException;
+  }
+
+  /** How far this member has come in one of its partitions. */
+  private record Progress(long first, long committedBefore, OffsetAndMetadata next) {}
 
   public interface RecordConsumer {
     /**
      * @param partition as messages name it: kafka://BROKER/TOPIC/NUMBER
      * @param value null for a tombstone
+     * @param isRepeat whether the record was committed before
      */
-    void accept(String partition, long offset, byte[] value)
+    void accept(String partition, long offset, byte[] value, boolean isRepeat)
         throws IOException, InterruptedException;
   }
 
@@ -52,24 +78,25 @@ public final class TopicReader implements AutoCloseable {
   private final Consumer<byte[], byte[]> consumer;
 
   private final TopicMetadata metadata;
-  private final Duration timeout;
-  private final boolean fromOldest;
+  private final Options options;
   private final long opened = System.nanoTime();
 
   /** Where the partitions ended when this began. Those that never had a record are left out. */
   private final Map<TopicPartition, Long> ends = new HashMap<>();
 
-  /** What to commit for this member's partitions. */
-  private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+  private final Map<TopicPartition, Progress> assigned = new HashMap<>();
 
-  /** Goes with each commit, since Kafka keeps a group's offsets by the topic's name alone. */
-  private String topicMark;
+  private String topicId;
 
-  private TopicReader(
-      String address, String topic, Properties settings, Duration timeout, boolean fromOldest) {
+  /** Whether the group's last run has read another topic of this name. */
+  private boolean isRecreated;
+
+  /** Whether unconfirmed records wait, and it is not known yet which are this member's. */
+  private boolean awaitsAssignment;
+
+  private TopicReader(String address, String topic, Properties settings, Options options) {
     this.address = address;
-    this.timeout = timeout;
-    this.fromOldest = fromOldest;
+    this.options = options;
     try {
       consumer =
           new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
@@ -86,18 +113,15 @@ public final class TopicReader implements AutoCloseable {
   /**
    * @param address such as kafka://one:9092,two:9092/filings
    * @param own the user's settings of the client, with the group's id
-   * @param timeout how long a commit is tried while the brokers do not answer, and an open
-   *     transaction is waited for
-   * @param fromOldest whether a group without offsets may start although records have been deleted
    */
-  public static TopicReader open(
-      String address, Properties own, Duration timeout, boolean fromOldest) throws IOException {
+  public static TopicReader open(String address, Properties own, Options options, TopicIds known)
+      throws IOException, InterruptedException {
     Matcher parts = ADDRESS.matcher(address);
     if (!parts.matches()) {
       throw new BadInputException(
           "Name a topic as kafka://HOST:PORT/TOPIC, with commas between several brokers.");
     }
-    Properties settings = defaults(timeout);
+    Properties settings = defaults(options.timeout);
     settings.putAll(own);
     if (!settings.getProperty("group.protocol", "").equalsIgnoreCase("consumer")) {
       // A killed member's partitions wait this long for another. The newer protocol has no such
@@ -109,12 +133,11 @@ public final class TopicReader implements AutoCloseable {
     settings.put("enable.auto.commit", "false");
     settings.put("auto.offset.reset", "none");
     TopicReader reader =
-        new TopicReader(
-            address.substring(0, parts.end(2)), parts.group(2), settings, timeout, fromOldest);
+        new TopicReader(address.substring(0, parts.end(2)), parts.group(2), settings, options);
     try {
-      reader.subscribe(parts.group(2));
+      reader.subscribe(parts.group(2), settings.getProperty("group.id"), known);
       return reader;
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       reader.close();
       throw e;
     }
@@ -133,7 +156,8 @@ public final class TopicReader implements AutoCloseable {
     return settings;
   }
 
-  private void subscribe(String topic) throws IOException {
+  private void subscribe(String topic, String group, TopicIds known)
+      throws IOException, InterruptedException {
     List<TopicPartition> partitions;
     try {
       partitions =
@@ -149,8 +173,22 @@ public final class TopicReader implements AutoCloseable {
     if (partitions.isEmpty()) {
       throw new BadInputException(address + ": no such topic; check its name");
     }
-    topicMark = MARK_PREFIX + metadata.id();
-    startsOfUnread(Set.copyOf(partitions));
+    topicId = metadata.id();
+    // One cluster may get another address, and one address another cluster.
+    List<String> feeds =
+        List.of(metadata.clusterId() + "/" + topic + " " + group, address + " " + group);
+    for (String feed : feeds) {
+      isRecreated |= !known.put(feed, topicId, /* replaces= */ false).equals(topicId);
+    }
+    awaitsAssignment =
+        startsOf(Set.copyOf(partitions)).values().stream()
+            .anyMatch(it -> it.first < it.committedBefore);
+    if (isRecreated) {
+      for (String feed : feeds) {
+        known.put(feed, topicId, /* replaces= */ true);
+      }
+      isRecreated = false;
+    }
     ends.putAll(metadata.ends(Set.copyOf(partitions)));
     ends.values().removeIf(end -> end == 0);
     consumer.subscribe(List.of(topic), new Assignments());
@@ -159,28 +197,33 @@ public final class TopicReader implements AutoCloseable {
   private final class Assignments implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-      startsOfUnread(Set.copyOf(partitions))
+      startsOf(Set.copyOf(partitions))
           .forEach(
               (partition, start) -> {
-                consumer.seek(partition, start);
-                positions.put(partition, new OffsetAndMetadata(start, topicMark));
+                consumer.seek(
+                    partition,
+                    start.first < start.committedBefore
+                        ? new OffsetAndMetadata(start.first)
+                        : start.next);
+                assigned.put(partition, start);
               });
+      awaitsAssignment = false;
     }
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-      partitions.forEach(positions::remove);
+      partitions.forEach(assigned::remove);
     }
   }
 
   /**
-   * Where to begin in the partitions for which the group has no offset.
+   * Where to begin in these partitions.
    *
    * @throws KafkaException if going on in any of the partitions could pass over records
    */
-  private Map<TopicPartition, Long> startsOfUnread(Set<TopicPartition> partitions) {
+  private Map<TopicPartition, Progress> startsOf(Set<TopicPartition> partitions) {
     // All three only grow, so in this order a running member causes no false alarm.
-    Map<TopicPartition, Long> starts = new HashMap<>(consumer.beginningOffsets(partitions));
+    Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(partitions);
     Map<TopicPartition, Long> newEnds = metadata.ends(partitions);
     List<String> gaps = new ArrayList<>();
@@ -192,20 +235,34 @@ public final class TopicReader implements AutoCloseable {
       Collections.sort(gaps);
       throw new KafkaException(lacksRecords(String.join("; ", gaps)));
     }
-    starts.keySet().removeIf(partition -> committed.get(partition) != null);
-    return starts;
+    return partitions.stream()
+        .collect(toMap(it -> it, it -> startOf(starts.get(it), committed.get(it))));
+  }
+
+  private Progress startOf(long oldest, OffsetAndMetadata committed) {
+    OffsetAndMetadata next = committed == null ? new OffsetAndMetadata(oldest) : committed;
+    long first =
+        OffsetMark.of(committed)
+            .filter(mark -> options.confirms)
+            .map(OffsetMark::unconfirmed)
+            .orElse(next.offset());
+    return new Progress(Math.max(oldest, first), next.offset(), next);
   }
 
   private Optional<String> gap(long start, OffsetAndMetadata committed, long end) {
+    if (committed == null && isRecreated && !options.fromOldest) {
+      return Optional.of(
+          "the topic was deleted and created again, so whatever was unread of the old one is gone (to go on, pass --from-oldest once)");
+    }
     if (committed == null) {
-      return start == 0 || fromOldest
+      return start == 0 || options.fromOldest
           ? Optional.empty()
           : Optional.of(
               "the records 0 to %d are deleted, and the group's offset may have expired (if the group is new, pass --from-oldest once)"
                   .formatted(start - 1));
     }
     boolean ofOtherTopic =
-        committed.metadata().startsWith(MARK_PREFIX) && !committed.metadata().equals(topicMark);
+        OffsetMark.of(committed).filter(mark -> !mark.topicId().equals(topicId)).isPresent();
     if (ofOtherTopic || committed.offset() > end) {
       return Optional.of(
           "the offset %d is from before the topic was created again or cut back"
@@ -233,40 +290,69 @@ public final class TopicReader implements AutoCloseable {
     }
     for (TopicPartition partition : polled.partitions()) {
       String name = address + "/" + partition.partition();
+      long committed = assigned.get(partition).committedBefore;
       for (ConsumerRecord<byte[], byte[]> one : polled.records(partition)) {
-        records.accept(name, one.offset(), one.value());
+        records.accept(name, one.offset(), one.value(), one.offset() < committed);
       }
     }
     polled
         .nextOffsets()
         .forEach(
             (partition, next) ->
-                positions.put(
+                assigned.computeIfPresent(
                     partition,
-                    new OffsetAndMetadata(next.offset(), next.leaderEpoch(), topicMark)));
+                    (same, was) ->
+                        next.offset() > was.committedBefore
+                            ? new Progress(was.first, was.committedBefore, next)
+                            : was));
     return !polled.isEmpty();
   }
 
   /** Marks all that was polled as done. Call it only once all of that is durable elsewhere. */
   public void commit() {
-    if (!topicMark.equals(MARK_PREFIX + metadata.id())) {
+    commit(options.confirms);
+  }
+
+  private void commit(boolean isUnconfirmed) {
+    if (!topicId.equals(metadata.id())) {
       throw new KafkaException(
           address
-              + " was deleted and created again. Send what was unread of the old topic from another source, and run this command again for the new one.");
+              + " was deleted and created again. Send what was unread of the old topic from another source, and pass --from-oldest once to read the new one.");
     }
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    assigned.forEach(
+        (partition, progress) -> {
+          OffsetAndMetadata next = progress.next;
+          Long unconfirmed =
+              isUnconfirmed && progress.first < next.offset() ? progress.first : null;
+          offsets.put(
+              partition,
+              new OffsetAndMetadata(
+                  next.offset(), next.leaderEpoch(), new OffsetMark(topicId, unconfirmed).text()));
+        });
     try {
-      consumer.commitSync(Map.copyOf(positions));
+      consumer.commitSync(offsets);
     } catch (CommitFailedException | RebalanceInProgressException reassigned) {
       // The next commit covers the partitions that stay. The others' new owners read them again.
     }
   }
 
+  /** Marks all that was polled as needing no further reading. */
+  public void confirm() {
+    commit(/* isUnconfirmed= */ false);
+  }
+
   /** Whether the group has committed all that the topic held when this reader was opened. */
   public boolean isGroupAtEnd() {
+    if (awaitsAssignment
+        || assigned.entrySet().stream()
+            .anyMatch(it -> consumer.position(it.getKey()) < it.getValue().committedBefore)) {
+      return false;
+    }
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(ends.keySet());
     Set<TopicPartition> behind = new HashSet<>(ends.keySet());
     behind.removeIf(it -> committed.get(it) != null && committed.get(it).offset() >= ends.get(it));
-    if (!behind.isEmpty() && System.nanoTime() - opened > timeout.toNanos()) {
+    if (!behind.isEmpty() && System.nanoTime() - opened > options.timeout.toNanos()) {
       Map<TopicPartition, Long> readable = consumer.endOffsets(behind);
       if (behind.stream()
           .allMatch(

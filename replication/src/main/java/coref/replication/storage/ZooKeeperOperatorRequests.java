@@ -13,6 +13,7 @@ import org.apache.zookeeper.data.Stat;
 record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest)
     implements OperatorRequests {
   private static final String BACKUPS = "/coref/backups";
+  private static final String NOTES_PREFIX = "/coref/notes-on-";
   private static final int MAX_TUNING_TRIES = 20;
 
   @Override
@@ -36,6 +37,16 @@ record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest
   @Override
   public boolean replaceBackups(byte[] expected, byte[] next) throws IOException {
     return znodes.replaceDurably(BACKUPS, expected, next);
+  }
+
+  @Override
+  public byte[] notes(String kind) throws IOException {
+    return znodes.read(NOTES_PREFIX + kind).orElse(new byte[0]);
+  }
+
+  @Override
+  public boolean replaceNotes(String kind, byte[] expected, byte[] next) throws IOException {
+    return znodes.replaceDurably(NOTES_PREFIX + kind, expected, next);
   }
 
   @Override

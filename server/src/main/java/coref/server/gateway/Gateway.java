@@ -161,6 +161,7 @@ public final class Gateway implements AutoCloseable {
             Route.delete("/v1/decisions/{id}", DECIDE, decisions::revoke),
             Route.get("/v1/barrier", ANY, ingest::barrier),
             Route.post("/v1/receipts", INGEST, ingest::checkReceipts),
+            Route.post("/v1/notes/{kind}", INGEST, ingest::keepNote),
             Route.get("/v1/backlog", ANY, ingest::backlog),
             Route.get("/v1/snapshots/{epoch}", ANY, snapshots::describe),
             Route.get(

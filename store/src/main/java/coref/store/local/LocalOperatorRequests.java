@@ -82,6 +82,21 @@ final class LocalOperatorRequests implements OperatorRequests {
   }
 
   @Override
+  public synchronized byte[] notes(String kind) throws IOException {
+    return MirroredFile.read(notesFile(kind)).orElse("").getBytes(UTF_8);
+  }
+
+  @Override
+  public synchronized boolean replaceNotes(String kind, byte[] expected, byte[] next)
+      throws IOException {
+    if (!Arrays.equals(expected, notes(kind))) {
+      return false;
+    }
+    MirroredFile.write(notesFile(kind), new String(next, UTF_8));
+    return true;
+  }
+
+  @Override
   public synchronized void requestRefit() throws IOException {
     long requests = Math.max(refitRequests, latest.get().refitRequests()) + 1;
     MirroredFile.writeCounter(refitFile(), requests);
@@ -123,6 +138,10 @@ final class LocalOperatorRequests implements OperatorRequests {
 
   private Path backupsFile() {
     return folder.resolve("backups");
+  }
+
+  private Path notesFile(String kind) {
+    return folder.resolve("notes-on-" + kind);
   }
 
   private Path refitFile() {

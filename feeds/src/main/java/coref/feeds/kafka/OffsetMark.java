@@ -1,0 +1,33 @@
+package coref.feeds.kafka;
+
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/**
+ * What goes with each committed offset.
+ *
+ * @param topicId since Kafka keeps a group's offsets by the topic's name alone
+ * @param unconfirmed the first record that is stored, but may have lost a conflict. Null if nobody
+ *     has asked, or there is none
+ */
+record OffsetMark(String topicId, Long unconfirmed) {
+  private static final Pattern TEXT =
+      Pattern.compile("coref topic (\\S+)(?: unconfirmed (\\d{1,18}))?");
+
+  /** Empty if there is no offset, or if another program has set it. */
+  static Optional<OffsetMark> of(OffsetAndMetadata committed) {
+    return Optional.ofNullable(committed)
+        .map(offset -> TEXT.matcher(offset.metadata()))
+        .filter(Matcher::matches)
+        .map(
+            text ->
+                new OffsetMark(
+                    text.group(1), text.group(2) == null ? null : Long.valueOf(text.group(2))));
+  }
+
+  String text() {
+    return "coref topic " + topicId + (unconfirmed == null ? "" : " unconfirmed " + unconfirmed);
+  }
+}
