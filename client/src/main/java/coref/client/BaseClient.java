@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
 import java.util.stream.IntStream;
@@ -192,18 +194,20 @@ public final class BaseClient implements Closeable {
     Thread.sleep(MIN_POLL_MILLIS + 1000L * parts / POLLS_PER_SECOND);
   }
 
-  /** Rows that replace those of earlier loads go in requests of their own. */
   private void sendInOrder(
       LineSorter.Cursor lines, DoublePredicate allowed, IngestClient.BatchConsumer batches)
       throws IOException, InterruptedException {
-    Request plain = new Request(files, false, batches);
-    Request replacing = new Request(files, true, batches);
+    Map<LineKind, Request> requests = new EnumMap<>(LineKind.class);
     while (lines.hasNext() && allowed.test(shareTaken(lines))) {
       Line line = lines.next();
-      (format.isReplacing(files.get(line.file())) ? replacing : plain).add(line);
+      requests
+          .computeIfAbsent(
+              format.kindOf(files.get(line.file())), kind -> new Request(files, kind, batches))
+          .add(line);
     }
-    plain.flush();
-    replacing.flush();
+    for (Request request : requests.values()) {
+      request.flush();
+    }
   }
 
   @Override
@@ -239,14 +243,14 @@ public final class BaseClient implements Closeable {
   /** The request that is being filled. */
   private final class Request {
     private final List<InputFile> files;
-    private final boolean replacing;
+    private final LineKind kind;
     private final IngestClient.BatchConsumer batches;
     private final List<Line> lines = new ArrayList<>();
     private int bytes;
 
-    Request(List<InputFile> files, boolean replacing, IngestClient.BatchConsumer batches) {
+    Request(List<InputFile> files, LineKind kind, IngestClient.BatchConsumer batches) {
       this.files = files;
-      this.replacing = replacing;
+      this.kind = kind;
       this.batches = batches;
     }
 
@@ -262,7 +266,7 @@ public final class BaseClient implements Closeable {
     void flush() throws IOException, InterruptedException {
       if (!lines.isEmpty()) {
         lines.sort(Comparator.comparingLong(Line::nameKey));
-        IngestBatch batch = new IngestBatch(replacing);
+        IngestBatch batch = new IngestBatch(kind);
         lines.forEach(line -> batch.add(files.get(line.file()), line.number(), line.bytes()));
         batches.accept(batch);
         lines.clear();

@@ -18,16 +18,15 @@ final class IngestBatch {
   private final List<Object> files = new ArrayList<>();
   private final List<byte[]> lines = new ArrayList<>();
   private final List<Long> numbers = new ArrayList<>();
-  private final boolean replacing;
+  private final LineKind kind;
   private int bytes;
 
-  IngestBatch(boolean replacing) {
-    this.replacing = replacing;
+  IngestBatch(LineKind kind) {
+    this.kind = kind;
   }
 
-  /** Whether its lines replace the rows of earlier loads. */
-  boolean isReplacing() {
-    return replacing;
+  LineKind kind() {
+    return kind;
   }
 
   /** The file, or the stream, is what messages name. */

@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.zip.ZipException;
 
 /** Sends files of mentions, and can then wait until a settled snapshot holds them. */
@@ -33,12 +33,9 @@ public final class IngestClient {
 
     void read(InputFile file, LineConsumer lines) throws IOException, InterruptedException;
 
-    /**
-     * Whether the file is a table without revisions, whose rows replace those of earlier loads. It
-     * is asked only once the file has given a line, since a pipe can be opened just once.
-     */
-    default boolean isReplacing(InputFile file) {
-      return false;
+    /** It is asked only once the file has given a line, since a pipe can be opened just once. */
+    default LineKind kindOf(InputFile file) {
+      return LineKind.MENTIONS;
     }
   }
 
@@ -92,7 +89,7 @@ public final class IngestClient {
     this.parallel = parallel;
   }
 
-  /** Names the load of the tables without revisions. Call it before any is sent. */
+  /** Names the load of the tables. Call it before any is sent. */
   public void sendTablesAs(TableLoad tables) {
     load = tables;
   }
@@ -129,7 +126,7 @@ public final class IngestClient {
 
   /** Returns once all of these lines are acknowledged. Messages call them by the name. */
   public void send(String name, LineSource lines) throws IOException, InterruptedException {
-    send(batchesOf(name, lines, () -> false, requestBytes));
+    send(batchesOf(name, lines, () -> LineKind.MENTIONS, requestBytes));
   }
 
   void send(BatchSource batches) throws IOException, InterruptedException {
@@ -181,20 +178,20 @@ public final class IngestClient {
   private static BatchSource batchesOf(List<InputFile> files, LineFormat format, int bytes) {
     return batches -> {
       for (InputFile file : files) {
-        batchesOf(file, lines -> format.read(file, lines), () -> format.isReplacing(file), bytes)
+        batchesOf(file, lines -> format.read(file, lines), () -> format.kindOf(file), bytes)
             .forEach(batches);
       }
     };
   }
 
   private static BatchSource batchesOf(
-      Object origin, LineSource lines, BooleanSupplier replacing, int bytes) {
+      Object origin, LineSource lines, Supplier<LineKind> kind, int bytes) {
     return batches -> {
       IngestBatch[] filling = {null};
       lines.read(
           (line, number) -> {
             if (filling[0] == null) {
-              filling[0] = new IngestBatch(replacing.getAsBoolean());
+              filling[0] = new IngestBatch(kind.get());
             }
             filling[0].add(origin, number, line);
             if (filling[0].holds(bytes)) {
@@ -210,8 +207,14 @@ public final class IngestClient {
 
   private void sendBatch(IngestBatch batch) throws IOException, InterruptedException {
     List<String> parameters = new ArrayList<>();
-    if (batch.isReplacing()) {
+    if (batch.kind() != LineKind.MENTIONS) {
       parameters.add(load.parameters());
+    }
+    if (batch.kind() == LineKind.ROWS_WITH_REVISIONS) {
+      parameters.add("has_revisions=true");
+    }
+    if (receipts != null) {
+      receipts.begin(client);
     }
     if (receipts != null || firstReceipt.get() == null) {
       parameters.add("receipt=true");

@@ -15,6 +15,19 @@ public final class Receipts implements Closeable {
 
   private final FileBackedOutputStream lines = new FileBackedOutputStream(8 << 20);
 
+  /** That of no mention, from before the first try of any request. */
+  private String start;
+
+  /**
+   * Call it before each request. The receipt of a retry may be from after the first try's
+   * conflicts.
+   */
+  synchronized void begin(CorefClient client) throws IOException, InterruptedException {
+    if (start == null) {
+      start = client.get("/v1/barrier", "receipt").path("receipt").asText();
+    }
+  }
+
   synchronized void add(String receipt) throws IOException {
     lines.write((receipt + "\n").getBytes(US_ASCII));
   }
@@ -26,7 +39,8 @@ public final class Receipts implements Closeable {
     String example = null;
     try (BufferedReader in = lines.asByteSource().asCharSource(US_ASCII).openBufferedStream()) {
       for (String body; !(body = nextRequest(in)).isEmpty(); ) {
-        JsonNode answer = unlessLost(client.post("/v1/receipts?conflicts=true", body));
+        JsonNode answer =
+            unlessLost(client.post("/v1/receipts?conflicts=true", start + "\n" + body));
         conflicts += CorefClient.confirm(answer, "conflicts").asLong();
         example = example == null ? answer.path("example").textValue() : example;
       }

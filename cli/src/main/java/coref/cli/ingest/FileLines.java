@@ -6,12 +6,13 @@ import coref.batch.profile.InputProfile;
 import coref.batch.tables.TableMentionReader;
 import coref.client.CorefClient;
 import coref.client.IngestClient;
+import coref.client.LineKind;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.io.IOException;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -24,7 +25,7 @@ final class FileLines implements IngestClient.LineFormat {
   private final Rejects rejects;
   private final Consumer<String> notes;
   private final TableIdCheck ids;
-  private final Set<InputFile> replacing = new HashSet<>();
+  private final Map<InputFile, LineKind> kinds = new HashMap<>();
   private IntConsumer progress = number -> {};
   private int begun;
 
@@ -52,8 +53,8 @@ final class FileLines implements IngestClient.LineFormat {
   }
 
   @Override
-  public boolean isReplacing(InputFile file) {
-    return replacing.contains(file);
+  public LineKind kindOf(InputFile file) {
+    return kinds.get(file);
   }
 
   @Override
@@ -61,6 +62,12 @@ final class FileLines implements IngestClient.LineFormat {
       throws IOException, InterruptedException {
     progress.accept(++begun);
     if (input.formatOf(file).isEmpty()) {
+      // Only a load with shared ids gives stored filings the name of their source.
+      kinds.put(
+          file,
+          input.namesSource() && input.sharesIds()
+              ? LineKind.ROWS_WITH_REVISIONS
+              : LineKind.MENTIONS);
       readNdjson(file, lines);
       return;
     }
@@ -72,9 +79,7 @@ final class FileLines implements IngestClient.LineFormat {
                 rejects.add(
                     file.toString(), table.number(), reason, JSON.writeValueAsBytes(cells)));
       }
-      if (!table.hasRevisions()) {
-        replacing.add(file);
-      }
+      kinds.put(file, table.hasRevisions() ? LineKind.ROWS_WITH_REVISIONS : LineKind.ROWS);
       while (table.next()) {
         rows.accept(table.mention());
         lines.accept(table.line(), table.number());

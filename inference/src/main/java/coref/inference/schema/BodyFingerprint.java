@@ -16,11 +16,21 @@ public final class BodyFingerprint {
 
   public static long of(Mention mention) {
     ByteWriter body = new ByteWriter();
-    // A repeat may have its source's name in front of its filing.
-    String doc =
-        mention.doc() == null ? null : mention.doc().substring(mention.doc().lastIndexOf(':') + 1);
+
+    String doc = mention.doc() == null ? null : withoutSource(mention.doc(), mention.id());
     MentionJson.withoutLayout(mention.withIds(mention.id(), doc)).writeTo(body);
     return idPart(ShardLookup.keyOf(mention.id())) | (Hashes.of(body.toBytes()) & BODY_BITS);
+  }
+
+  /** A repeat may have its source's name, with which the id begins, in front of its filing. */
+  private static String withoutSource(String doc, String id) {
+    int start = 0;
+    for (int end;
+        (end = doc.indexOf(':', start)) >= 0
+            && (":" + id).contains(":" + doc.substring(start, end + 1)); ) {
+      start = end + 1;
+    }
+    return doc.substring(start);
   }
 
   /** What a fingerprint has in common with its id's key. */

@@ -19,6 +19,7 @@ import java.util.Map;
  *     of one revision within one service, and is in no JSON
  * @param guarded whether that load may not replace a body that names another party. In no JSON
  *     either
+ * @param revisioned whether that load's table has revisions, so that its number orders nothing
  */
 public record Mention(
     String id,
@@ -30,7 +31,8 @@ public record Mention(
     long revision,
     Map<String, String> extra,
     long load,
-    boolean guarded) {
+    boolean guarded,
+    boolean revisioned) {
 
   /** The field of {@link #extra} that holds the date of the filing. It is no evidence. */
   public static final String DATE = "date";
@@ -64,7 +66,7 @@ public record Mention(
       String context,
       long revision,
       Map<String, String> extra) {
-    this(id, doc, type, name, attrs, context, revision, extra, 0, false);
+    this(id, doc, type, name, attrs, context, revision, extra, 0, false, false);
   }
 
   /** A first revision with no unknown fields. */
@@ -95,14 +97,19 @@ public record Mention(
   }
 
   public Mention inLoad(long number, boolean isGuarded) {
-    return number == load && isGuarded == guarded
+    return inLoad(number, isGuarded, /* isRevisioned= */ false);
+  }
+
+  public Mention inLoad(long number, boolean isGuarded, boolean isRevisioned) {
+    return number == load && isGuarded == guarded && isRevisioned == revisioned
         ? this
-        : new Mention(id, doc, type, name, attrs, context, revision, extra, number, isGuarded);
+        : new Mention(
+            id, doc, type, name, attrs, context, revision, extra, number, isGuarded, isRevisioned);
   }
 
   public Mention withIds(String otherId, String otherDoc) {
     return new Mention(
-        otherId, otherDoc, type, name, attrs, context, revision, extra, load, guarded);
+        otherId, otherDoc, type, name, attrs, context, revision, extra, load, guarded, revisioned);
   }
 
   /** What its id has before a colon, as a {@link Source} puts it there. Or else "". */
@@ -129,7 +136,7 @@ public record Mention(
   /** Writes the binary form, which is the same for equal mentions. The id comes first. */
   public void writeTo(ByteWriter out) {
     int optional = (doc == null ? 0 : 2) | (context == null ? 0 : 4) | (load == 0 ? 0 : 8);
-    out.string(id).varint(type.ordinal() | optional | (guarded ? 16 : 0));
+    out.string(id).varint(type.ordinal() | optional | (guarded ? 16 : 0) | (revisioned ? 32 : 0));
     out.signed(revision).string(name);
     if (doc != null) {
       out.string(doc);
@@ -156,7 +163,17 @@ public record Mention(
     Map<String, String> extra = Attributes.readFrom(in);
     long load = (flags & 8) == 0 ? 0 : in.varint();
     return new Mention(
-        id, doc, type, name, attrs, context, revision, extra, load, (flags & 16) != 0);
+        id,
+        doc,
+        type,
+        name,
+        attrs,
+        context,
+        revision,
+        extra,
+        load,
+        (flags & 16) != 0,
+        (flags & 32) != 0);
   }
 
   /** The type in the binary form, without decoding the rest. */

@@ -1,5 +1,6 @@
 package coref.inference.stages.admission;
 
+import coref.model.corrections.EarlierReading;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
 final class RankedBody {
   /** Ascending by revision, and within a revision by load. Bodies that tie are a conflict. */
   static final Comparator<RankedBody> BY_VERSION =
-      Comparator.comparingLong(RankedBody::revision).thenComparingLong(RankedBody::load);
+      Comparator.comparingLong(RankedBody::revision).thenComparingLong(RankedBody::rank);
 
   private static final Comparator<RankedBody> WINNER_FIRST =
       Comparator.comparing(RankedBody::id)
@@ -24,12 +25,12 @@ final class RankedBody {
 
   /**
    * The order in which one pass takes the bodies of an id. Loads go as they began, so that each is
-   * compared with the row that it would replace, and then come the bodies of no load.
+   * compared with the row that it would replace, and then come the bodies that no load ranks.
    */
   static final Comparator<RankedBody> ADMISSION_ORDER =
       Comparator.comparing(RankedBody::id)
           .thenComparing(Comparator.comparingLong(RankedBody::revision).reversed())
-          .thenComparing(body -> body.load() == 0)
+          .thenComparing(body -> body.rank() == 0)
           .thenComparingLong(RankedBody::load)
           .thenComparing(WINNER_FIRST);
 
@@ -65,6 +66,27 @@ final class RankedBody {
 
   long load() {
     return mention.load();
+  }
+
+  /** Its place within its revision. */
+  long rank() {
+    return mention.revisioned() ? 0 : load();
+  }
+
+  boolean isOfLaterLoadThan(RankedBody other) {
+    return rank() == other.rank() ? load() > other.load() : rank() > other.rank();
+  }
+
+  /** Whether its sender vouches that its id means the stored mention. */
+  boolean sharesIds() {
+    return load() > 0 && !mention.guarded();
+  }
+
+  /** Whether the other, of the same revision, is this row as an earlier release has read it. */
+  boolean rereads(RankedBody other) {
+    return mention.revisioned()
+        && other.load() == 0
+        && EarlierReading.explains(other.canonical, inFilingOf(other).canonical);
   }
 
   /** The binary form, as it was sent. */

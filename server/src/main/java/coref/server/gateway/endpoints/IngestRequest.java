@@ -23,6 +23,7 @@ final class IngestRequest {
   private final RequestSource source;
   private final long load;
   private final boolean sharedIds;
+  private final boolean hasRevisions;
   private final boolean wantsReceipt;
   private volatile String receipt;
 
@@ -30,9 +31,11 @@ final class IngestRequest {
     source = RequestSource.of(request);
     load = LoadEndpoint.numberIn(request);
     sharedIds = request.flag("shared_ids");
+    hasRevisions = request.flag("has_revisions");
     wantsReceipt = request.flag("receipt");
-    if (sharedIds && load == 0) {
-      throw new BadInputException("\"shared_ids\" needs a \"load\". Nothing was stored.");
+    if ((sharedIds || hasRevisions) && load == 0) {
+      throw new BadInputException(
+          "\"shared_ids\" and \"has_revisions\" need a \"load\". Nothing was stored.");
     }
   }
 
@@ -65,7 +68,7 @@ final class IngestRequest {
     if (wantsReceipt) {
       fingerprints.add(BodyFingerprint.of(mention));
     }
-    return mention.inLoad(load, load > 0 && !sharedIds);
+    return mention.inLoad(load, load > 0 && !sharedIds, hasRevisions);
   }
 
   /** That of the parsed body, or null if none was asked for. */

@@ -9,6 +9,7 @@ import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.store.snapshot.Manifest;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.LongBuffer;
 import java.util.concurrent.CompletableFuture;
 
@@ -83,6 +84,7 @@ public final class BarrierEndpoint implements AutoCloseable {
             json -> {
               json.writeStringField(
                   "barrier", new Lineage.Token(barrier.lineage, certain).encode());
+              json.writeStringField("receipt", ReceiptEndpoint.issue(snapshot, LongList.of()));
               json.writeStringField("state", label(barrier, snapshot));
               json.writeObjectFieldStart("snapshot");
               ApiJson.writeFigures(snapshot, json);

@@ -63,15 +63,20 @@ public final class ReceiptEndpoint implements AutoCloseable {
   }
 
   private ApiResponse check(byte[] body, Manifest snapshot, boolean withConflicts) {
-    List<Lineage.Token> receipts =
+    List<Lineage.Token> given =
         new String(body, US_ASCII)
             .lines()
             .filter(line -> !line.isBlank())
             .map(line -> Lineage.Token.decode(line.strip(), "receipt"))
             .toList();
-    if (receipts.isEmpty()) {
+    if (given.isEmpty()) {
       throw new BadInputException("The body is empty; send one receipt on each line.");
     }
+    // A receipt of no mention cannot have lost any.
+    List<Lineage.Token> receipts =
+        given.stream()
+            .filter(it -> it.values().limit() > 1 || it.lineage().leadsTo(snapshot))
+            .toList();
     boolean lost = !receipts.stream().allMatch(receipt -> receipt.lineage().leadsTo(snapshot));
     Found found = withConflicts && !lost ? conflicts(receipts, snapshot) : null;
     return ApiResponse.object(
