@@ -4,6 +4,7 @@ import base64
 import gzip
 import json
 import urllib.request
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -106,3 +107,30 @@ def test_a_filing_gives_the_same_mentions_by_request_ingest_and_resolve(
     assert answer(service, "/v1/mentions/filed-own")["mention"] == shared | own | {
         "attrs": {"postcode": "90210", "phone": "1; 2"}
     }
+
+
+def test_a_fetched_flat_mention_can_be_sent_again_or_corrected(client: Client):
+    flat = ANN | {"id": "flat-again", "city": "Leeds", "shares": 12, "phone": ["0113 496 0001", "0113 496 0002"]}
+    client.ingest([flat], wait=True)
+    fetched = client.mention("flat-again").mention
+    client.ingest([fetched], wait=True)
+
+    fetched.attrs["city"] = "York"
+    client.ingest([replace(fetched, revision=1)], wait=True)
+    assert client.mention("flat-again").mention.attrs == fetched.attrs
+
+
+def test_python_screens_each_mention_of_a_filing(client: Client):
+    screened = client.match([{"doc": f"f{n}", "mentions": [ANN, FIRM] * 3} for n in range(200)], limit=1)
+    assert [row.id for row in screened] == [f"f{n}#{place}" for n in range(200) for place in range(1, 7)]
+
+
+def test_each_part_reads_its_files_as_one_client_of_the_folder_would(service: Service, client: Client, tmp_path: Path):
+    (tmp_path / "_batch=7").mkdir()
+    (tmp_path / "_batch=7/table.csv").write_text("id,name\nalike-0,Ann Quill\n")
+    for n in 1, 2, 3:
+        (tmp_path / f"{n}.ndjson").write_text(json.dumps(FIRM | {"id": f"alike-{n}"}))
+    for part in range(3):
+        service.run("ingest", tmp_path, "--type", "person", "--part", part, "--parts", 3, "--wait")
+
+    assert [client.mention(f"alike-{n}").mention.type for n in range(4)] == ["person", *["company"] * 3]

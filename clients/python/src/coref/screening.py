@@ -35,11 +35,16 @@ class Screened:
 
 class Screening(Reader):
     def match(self, rows: Input, *, limit: int = 5) -> list[Screened]:
-        """The entities that each row may be about. It takes what `ingest` takes, and stores nothing."""
+        """The entities that each row may be about. It takes what `ingest` takes, and stores nothing.
+
+        Each mention of a filing is a row.
+        """
         screened: list[Screened] = []
+        sent = 0
         with lines_of(rows, None) as lines:
             for batch in _batches(lines):
-                screened += self._screen(batch, limit, len(screened))
+                screened += self._screen(batch, limit, sent)
+                sent += len(batch)
         return screened
 
     def _screen(self, batch: list[bytes], limit: int, before: int) -> list[Screened]:
@@ -51,7 +56,7 @@ class Screening(Reader):
             detail = f"The row at index {before + errors[0]['line'] - 1}: {errors[0]['detail']}."
             raise BadInput(detail, refusal.status, refusal.problem) from None
         lines = answer.body.splitlines()
-        if "Coref-Epoch" not in answer.headers or len(lines) != len(batch):
+        if "Coref-Epoch" not in answer.headers or len(lines) != sum(map(_rows_in, batch)):
             raise Refused(f"{answer.url} did not answer as coref does; check the URL.", answer.status, {})
         return [_screened(json.loads(line), int(answer.headers["Coref-Epoch"])) for line in lines]
 
@@ -61,14 +66,21 @@ def _screened(line: Json, epoch: int) -> Screened:
     return Screened(line["id"], [parse(Match, match) for match in matches])
 
 
+def _rows_in(line: bytes) -> int:
+    fields = json.loads(line)
+    has_name = any(key.strip().lower() == "name" and value is not None for key, value in fields.items())
+    return len(fields["mentions"]) if isinstance(fields.get("mentions"), list) and not has_name else 1
+
+
 def _batches(lines: Iterable[bytes]) -> Iterator[list[bytes]]:
     batch: list[bytes] = []
-    size = 0
+    size = rows = 0
     for line in lines:
-        batch.append(line)
-        size += len(line)
-        if len(batch) == _REQUEST_ROWS or size >= _REQUEST_BYTES:
+        more = _rows_in(line)
+        if batch and (rows + more > _REQUEST_ROWS or size >= _REQUEST_BYTES):
             yield batch
-            batch, size = [], 0
+            batch, size, rows = [], 0, 0
+        batch.append(line)
+        size, rows = size + len(line), rows + more
     if batch:
         yield batch

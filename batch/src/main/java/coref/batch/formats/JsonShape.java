@@ -9,18 +9,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Tells whether a file's first JSON object is one row, or a whole table in another layout. */
 final class JsonShape {
   /** A list or an object. The columns of one table are equal in this. */
   private record Container(long size, long hashOfKeys) {}
 
+  /** It has keys only if it is an object. */
+  private record Value(Container container, List<String> keys) {
+    boolean isList() {
+      return container.size > 1 && keys.isEmpty();
+    }
+  }
+
   private final JsonParser json;
   private final Predicate<List<String>> isHeader;
   private final List<String> fields = new ArrayList<>();
   private final Map<Container, List<String>> alike = new HashMap<>();
 
-  /** The name of a list within the object whose items could be rows. */
+  /** What holds possible rows within the object, for the user. */
   private String rows;
 
   private JsonShape(JsonParser json, Predicate<List<String>> isHeader) {
@@ -42,7 +50,7 @@ final class JsonShape {
         fileName.matches("(?is).*\\.(ndjson|jsonl)(\\.gz)?") && isHeader.test(shape.fields);
     if (shape.rows != null && alone && !isLine) {
       throw new BadInputException(
-          "the rows are wrapped in the list \"%s\"; save that list alone. If the outer object is the one row, put it in [ ]"
+          "the rows are wrapped in %s; save them alone, as a list of objects. If the outer object is the one row, put it in [ ]"
               .formatted(shape.rows));
     }
     if (shape.alike.values().stream().anyMatch(columns -> shape.areColumns(columns, alone))) {
@@ -63,7 +71,7 @@ final class JsonShape {
   private void readFields() throws IOException {
     for (String field; (field = json.nextFieldName()) != null; ) {
       json.nextToken();
-      Container value = read(field, false);
+      Container value = read(field).container;
       if (fields.size() <= JsonTable.MAX_COLUMNS) {
         fields.add(field);
         if (value.size > 1) {
@@ -73,32 +81,59 @@ final class JsonShape {
     }
   }
 
-  /** Reads the value at which the parser stands. Of a list, only the first item is looked into. */
-  private Container read(String name, boolean isItem) throws IOException {
+  /** Reads the value at which the parser stands. */
+  private Value read(String name) throws IOException {
+    return switch (json.currentToken()) {
+      case START_ARRAY -> readList(name);
+      case START_OBJECT -> readObject(name);
+      default -> new Value(new Container(0, 0), List.of());
+    };
+  }
+
+  /** Only the first item is looked into. */
+  private Value readList(String name) throws IOException {
+    Value first = null;
     long size = 0;
-    long hash = 0;
-    if (json.currentToken() == JsonToken.START_ARRAY) {
-      for (; json.nextToken() != JsonToken.END_ARRAY; size++) {
-        if (size == 0) {
-          read(name, true);
-        } else {
-          json.skipChildren();
-        }
-      }
-    } else if (json.currentToken() == JsonToken.START_OBJECT) {
-      List<String> keys = new ArrayList<>();
-      for (String key; (key = json.nextFieldName()) != null; size++) {
-        hash = 31 * hash + key.hashCode();
-        if (isItem && size <= JsonTable.MAX_COLUMNS) {
-          keys.add(key);
-        }
-        json.nextToken();
-        read(key, false);
-      }
-      if (isItem && isHeader.test(keys)) {
-        rows = name;
+    for (; json.nextToken() != JsonToken.END_ARRAY; size++) {
+      if (size == 0) {
+        first = read(name);
+      } else {
+        json.skipChildren();
       }
     }
-    return new Container(size, hash);
+    if (size > 1
+        ? first.isList() || isRowButForItsId(first)
+        : size == 1 && isHeader.test(first.keys)) {
+      rows = "the list \"" + name + '"';
+    }
+    return new Value(new Container(size, 0), List.of());
+  }
+
+  private Value readObject(String name) throws IOException {
+    List<String> keys = new ArrayList<>();
+    Value first = null;
+    long size = 0;
+    long hash = 0;
+    boolean hasOnlyColumns = true;
+    for (String key; (key = json.nextFieldName()) != null; size++) {
+      hash = 31 * hash + key.hashCode();
+      if (size <= JsonTable.MAX_COLUMNS) {
+        keys.add(key);
+      }
+      json.nextToken();
+      Value entry = read(key);
+      first = first == null ? entry : first;
+      hasOnlyColumns &= entry.container.size > 1 && entry.container.equals(first.container);
+    }
+    Value object = new Value(new Container(size, hash), keys);
+    if (size > 1 && (isRowButForItsId(first) || (hasOnlyColumns && isRowButForItsId(object)))) {
+      rows = "the object \"" + name + '"';
+    }
+    return object;
+  }
+
+  private boolean isRowButForItsId(Value value) {
+    return isHeader.test(value.keys)
+        || isHeader.test(Stream.concat(Stream.of("id"), value.keys.stream()).toList());
   }
 }

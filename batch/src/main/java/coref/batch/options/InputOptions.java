@@ -145,11 +145,19 @@ public final class InputOptions implements Serializable {
    * option that would change nothing is a mistake.
    */
   public void check(List<InputFile> files) throws IOException {
+    check(files, files);
+  }
+
+  /**
+   * The same for a client that reads only its own of the files, and has to read them as one client
+   * of all would.
+   */
+  public void check(List<InputFile> files, List<InputFile> own) throws IOException {
     mapping = new MappingOptions(columns, types, ignored, files);
     encodingOf = new FileScopes("--encoding", encodings, files);
     sheetOf = new FileScopes("--sheet", sheets, files);
-    InputProfile.choose(files).forEach(file -> profiled.add(file.toString()));
-    findFormats(files);
+    InputProfile.choose(own).forEach(file -> profiled.add(file.toString()));
+    findFormats(files, own);
     if (quotes != CsvQuotes.AUTO && !hasAny(TableFormat.CSV, TableFormat.ZIP)) {
       throw new BadInputException(
           "--quotes is for CSV, and %s is not read as that.".formatted(files.get(0)));
@@ -175,17 +183,12 @@ public final class InputOptions implements Serializable {
     if (sharedDocs && source == null && !prefixed) {
       throw new BadInputException("--shared-docs needs --source or --id-prefix; leave it out.");
     }
-    requireOwnNumbering(files.size());
-  }
-
-  /** Refuses to give the same ids to the rows of so many files, which clients may divide. */
-  public void requireOwnNumbering(int files) {
-    if (source != null && numbered && files > 1) {
+    if (source != null && numbered && files.size() > 1) {
       throw new BadInputException("With --number-rows, --source names one table.");
     }
   }
 
-  private void findFormats(List<InputFile> files) throws IOException {
+  private void findFormats(List<InputFile> files, List<InputFile> own) throws IOException {
     for (InputFile file : files) {
       try {
         (format == null ? TableFormat.of(file) : Optional.of(format))
@@ -200,7 +203,7 @@ public final class InputOptions implements Serializable {
             || prefixed
             || lenient;
     boolean hasTables = !tableFormats.isEmpty();
-    for (InputFile file : files) {
+    for (InputFile file : own) {
       if (formatOf(file).isEmpty() && NdjsonAsTable.applies(file, mapping, hasOptions, hasTables)) {
         tableFormats.put(file.toString(), TableFormat.JSON);
       }

@@ -1,5 +1,6 @@
 package coref.batch.options;
 
+import coref.batch.output.AssignmentFormat;
 import coref.dataflow.Sharding;
 import coref.inference.batch.InputFile;
 import coref.inference.context.InferenceSettings;
@@ -36,7 +37,7 @@ public final class ResolveOptions {
       required = true,
       paramLabel = "OUT.tsv",
       description = {
-        "The assignment: TSV, unless the name ends in .csv, .ndjson or .parquet.",
+        "The assignment: TSV, unless the name ends in .csv, .ndjson, .jsonl or .parquet.",
         "On Spark, a slash after the name asks for a folder with one file for each shard."
       })
   public String out;
@@ -103,6 +104,7 @@ public final class ResolveOptions {
 
   /** Refuses numbers that are out of range. */
   public void check() {
+    var unused = AssignmentFormat.of(out);
     if (threads < 1 || shards < 1 || shards > Sharding.BUCKETS) {
       throw new BadInputException(
           "--threads must be 1 or more, and --shards from 1 to " + Sharding.BUCKETS);

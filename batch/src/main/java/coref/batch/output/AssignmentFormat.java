@@ -3,6 +3,7 @@ package coref.batch.output;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import coref.batch.tables.ParquetOutput;
 import coref.inference.batch.BatchJob.RowConsumer;
+import coref.model.mentions.BadInputException;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,9 +31,18 @@ public enum AssignmentFormat {
     void forEach(RowConsumer consumer) throws IOException;
   }
 
-  /** What the name ends in, and otherwise TSV. */
+  /**
+   * What the name ends in, and otherwise TSV. It refuses the name of a format that it cannot write.
+   */
   public static AssignmentFormat of(String fileName) {
-    String name = fileName.toLowerCase(Locale.ROOT);
+    String name = fileName.toLowerCase(Locale.ROOT).replaceFirst("/+$", "");
+    if (name.matches("(?s).*\\.(json|xls[xmb]?|ods|arrow|feather|avro|orc|gz|bz2|xz|zst|zip)")) {
+      throw new BadInputException(
+          "--out cannot be written in that format; end its name in .tsv, .csv, .ndjson or .parquet.");
+    }
+    if (name.endsWith(".jsonl")) {
+      return NDJSON;
+    }
     return Stream.of(values()).filter(f -> name.endsWith(f.extension())).findAny().orElse(TSV);
   }
 

@@ -154,7 +154,7 @@ public final class SparkResolve implements Callable<Integer> {
       StagedOutput out)
       throws IOException {
     spark.setJobDescription("Write the assignment");
-    AssignmentFormat format = AssignmentFormat.of(options.out.replaceFirst("/+$", ""));
+    AssignmentFormat format = AssignmentFormat.of(options.out);
     if (StagedOutput.isFolder(options.out)) {
       out.commitAsFolder(
           SparkOutputs.writeParts(workers.shards(), resolution, format, options.confidence, out),

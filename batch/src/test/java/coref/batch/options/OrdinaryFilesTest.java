@@ -50,6 +50,10 @@ final class OrdinaryFilesTest {
         "{'a':{'name':'Al','city':'Ely'},'b':{'name':'Bo','city':'Ely'}} | by keys",
         "{'id':1,'name':'List','items':[{'id':2,'name':'Al'}]} | wrapped in the list \"items\"",
         "{'result':{'rows':[{'id':2,'name':'Al'}]}} | wrapped in the list \"rows\"",
+        "{'id':1,'name':'List','data':[[2,'Al'],[3,'Bo']]} | wrapped in the list \"data\"",
+        "{'id':1,'name':'List','all':[{'name':'Al'},{'name':'Bo'}]} | wrapped in the list",
+        "{'id':1,'name':'List','by':{'a':{'name':'Al'},'b':{'name':'Bo'}}} | the object \"by\"",
+        "{'id':1,'name':'List','data':{'id':[2,3],'name':['Al','Bo']}} | the object \"data\"",
         "[{'id':['a','b'],'name':'Al'}] | an id cannot be a list"
       })
   void aTableInOneObjectIsNoMention(String json, String cause) {
@@ -70,6 +74,7 @@ final class OrdinaryFilesTest {
   @ValueSource(
       strings = {
         "\uFEFF\"id\",\"name\"\na,Al\n\uFEFF\"id\",\"name\"\nb,Bo\n",
+        "id,name\na,Al\u00a0\nb,\u202fBo\n",
         "id,name\na,Al\nID,Name\nb,Bo\n",
         "id,name\na,Al\n\uFEFFb,Bo\n",
         "id,name\n--,----\na,Al\nb,Bo\n",
@@ -89,6 +94,10 @@ final class OrdinaryFilesTest {
       value = {
         "id,name,city/a,Al,Ely/id,city,name/b,Ely,Bo | second header",
         "id,name,city/a,Al,Ely/id,name,phone/b,Bo,123 | second header",
+        "id,name/NULL,Al | stands for none",
+        "id,name/\\N,Al | stands for none",
+        "id,name/a\u00a0,Al | no-break space",
+        "id,name,city/a,\u00a0,Ely | is missing",
         "id,name,note/a,Al,\"left/b,Bo,11\" | swallow"
       })
   void rowsThatWouldBeMisreadAreRefused(String lines, String cause) {

@@ -2,9 +2,11 @@ package coref.batch.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class AssignmentFormatTest {
@@ -21,6 +23,14 @@ final class AssignmentFormatTest {
     assertThat(withConfidence("out.csv")).isEqualTo("id,entity,confidence\na,e1,0.57\nb,e2,\n");
     assertThat(withConfidence("out.ndjson"))
         .contains("\"confidence\":0.57}", "\"confidence\":null}");
+  }
+
+  @Test
+  void noFileGetsOtherContentThanItsNameSays() throws IOException {
+    assertThat(written("out.jsonl")).isEqualTo(written("out.ndjson"));
+    for (String name : List.of("out.xlsx", "out.csv.gz", "out.JSON", "out.tsv.gz/")) {
+      assertThatThrownBy(() -> written(name)).hasMessageContaining("cannot be written");
+    }
   }
 
   private static String withConfidence(String name) throws IOException {

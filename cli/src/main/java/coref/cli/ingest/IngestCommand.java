@@ -216,7 +216,7 @@ public final class IngestCommand implements Callable<Integer> {
         all.addAll(LocalFile.list(Path.of(name)));
       }
     }
-    input.requireOwnNumbering(all.size());
+
     files.addAll(part == null ? all : part.choose(all, base, client));
     if (files.size() < all.size()) {
       spec.commandLine()
@@ -225,7 +225,7 @@ public final class IngestCommand implements Callable<Integer> {
     }
 
     if (!files.isEmpty()) {
-      input.check(files);
+      input.check(List.copyOf(all), files);
     }
   }
 

@@ -44,10 +44,34 @@ public final class MissingValues {
   private static final Set<String> SPELLINGS =
       Set.of("\\N", "NaT", "#REF!", "#VALUE!", "#NAME?", "#NUM!", "#DIV/0!");
 
+  /** Those of the words that programs write, in their own spelling. */
+  private static final Set<String> MARKERS =
+      Set.of(
+          "NULL",
+          "Null",
+          "null",
+          "(null)",
+          "None",
+          "NaN",
+          "nan",
+          "NA",
+          "<NA>",
+          "N/A",
+          "n/a",
+          "#N/A",
+          "undefined");
+
   private static final int MAX_LETTERS =
       WORDS.stream().mapToInt(String::length).max().orElseThrow();
 
   private MissingValues() {}
+
+  /**
+   * Whether a program has written this for no value. It is for ids, which may be any other word.
+   */
+  public static boolean isNullMarker(String text) {
+    return MARKERS.contains(text) || SPELLINGS.contains(text);
+  }
 
   /** Whether the whole text stands for no value, whatever its case and punctuation. */
   public static boolean isMissing(String text) {

@@ -1,8 +1,8 @@
 package coref.inference.stages.admission;
 
-import coref.model.corrections.EarlierReading;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
+import coref.model.corrections.EarlierReading;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.model.mentions.Source;

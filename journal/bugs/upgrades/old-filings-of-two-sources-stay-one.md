@@ -1,0 +1,12 @@
+# Filings of two sources that 0.2.0 stored under one id stay one
+
+- **Showed:** `old-filings-of-two-sources-stay-one`, found while the filings of new loads were being kept apart.
+- **Cause:** 0.2.0 put the source in front of `id` only, and stored nothing else about it.
+- **Fix:** none without the sender. These three uses of 0.2.0 store the same bodies, with the ids `a:1` and `b:1` and the `doc` 7:
+  1. two registers that both number their filings from 1, with `--source a` and `--source b`;
+  2. the officers and the companies of one register, with the same two options;
+  3. one file without a source, whose own ids have a colon.
+
+  The first needs two filings, and the others one. A migration sees only what is stored, so it would get one of them wrong, and would cut true links. Sending the files again with `--source` and `--shared-ids` parts the filings, and `coref ingest` now does that for NDJSON too.
+- **Test:** that case, which is expected to fail. Its control sends the files again.
+- **Cost:** none.

@@ -1,0 +1,30 @@
+# What one run of `ingest` tells another
+
+## The problem
+
+Two commands exited with 0 though records were missing, and neither could have known by itself.
+A Kafka feed could not see that its topic had been created again, since Kafka deletes a group's offsets with the topic. A client with `--part` could not see that the others had named other folders.
+
+## Where it is kept
+
+The options were weighed on paper. Only the last was built.
+
+| option | why not |
+| --- | --- |
+| a file beside the client | feeds run in containers, and parts on different machines |
+| another topic in Kafka | a reader may not create one |
+| the ingest log and the snapshot | a new table of the record, and an epoch before it can be read |
+| **a small document beside the epoch pointer** (`POST /v1/notes/KIND`) | chosen. No backup has it, and it keeps the last 4,096 notes of a kind |
+
+Keys are hashes, so the notes name no topic and no file.
+
+## Parts
+
+Each part notes a sample of its listing: the five files with the lowest hashes of their names, each hashed with its size and its start. Two listings are of one folder if most of the smaller sample is in the other.
+A path would not do: one folder has several mount points, and one path is another folder on each machine. A hash of the whole listing would not do either, since files arrive between listings.
+
+| if another part has not listed these files | |
+| --- | --- |
+| send its share too | chosen for a base, whose clients start together and may name their own files. Sending twice only costs time |
+| the same without `--base` | those parts may run one after the other, and the first would send everything |
+| exit 1 if its latest listing is one that this part never had | chosen without `--base`. Two different folders that are loaded at once, with the same number of parts, can cause a false alarm, and so can an abandoned load. Running the command again, once all parts have begun, clears it |
