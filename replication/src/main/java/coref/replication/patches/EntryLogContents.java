@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import org.apache.bookkeeper.bookie.Bookie.NoEntryException;
 import org.apache.bookkeeper.bookie.EntryLocation;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
@@ -115,8 +116,19 @@ final class EntryLogContents {
     ledgersIn(logOf(location)).merge(ledger, (long) Integer.BYTES + length, Long::sum);
   }
 
-  void removed(long log) {
-    bytes.remove(log);
+  /** Deletes the log by this call, unless that returns false. */
+  synchronized boolean remove(long log, LongPredicate deletion) {
+    boolean deleted = deletion.test(log);
+    if (deleted) {
+      bytes.remove(log);
+    }
+    return deleted;
+  }
+
+  /** Whether a log with entries has been deleted by another program. */
+  synchronized boolean hasLostALog() {
+    return bytes.entrySet().stream()
+        .anyMatch(log -> !log.getValue().isEmpty() && Files.notExists(fileOf(log.getKey())));
   }
 
   /** How many bytes of the log each ledger has. */

@@ -111,6 +111,11 @@ abstract class FailStopStorage extends DbLedgerStorage {
     compactThrough = log;
   }
 
+  /** Whether an entry log that is in use has been deleted by another program. */
+  public boolean hasLostAnEntryLog() {
+    return contents.hasLostALog();
+  }
+
   /** Makes durable whatever else the entries need, before their journal may be deleted. */
   abstract void beforeFlush() throws IOException;
 
@@ -266,11 +271,7 @@ abstract class FailStopStorage extends DbLedgerStorage {
     @Override
     public boolean removeEntryLog(long log) {
       try {
-        if (!contents.liveEntriesIn(log).isEmpty() || !logs.removeEntryLog(log)) {
-          return false;
-        }
-        contents.removed(log);
-        return true;
+        return contents.liveEntriesIn(log).isEmpty() && contents.remove(log, logs::removeEntryLog);
       } catch (IOException e) {
         halt(e);
         return false;

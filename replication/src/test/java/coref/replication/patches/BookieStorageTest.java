@@ -94,6 +94,14 @@ class BookieStorageTest {
   }
 
   @Test
+  void anEntryLogThatAnotherProgramDeletesIsMissed() throws Exception {
+    storage.flush();
+    assertThat(storage.hasLostAnEntryLog()).isFalse();
+    Files.delete(dir.resolve("current/0.log"));
+    assertThat(storage.hasLostAnEntryLog()).isTrue();
+  }
+
+  @Test
   void aFullCacheSyncsBlobsBeforeItReleasesTheJournal() throws Exception {
     for (int entry = 0; entry < 8; entry++) {
       add(STREAM, entry, 200_000);

@@ -1,52 +1,62 @@
 package coref.replication.bookkeeper.bookie;
 
+import coref.replication.patches.LogBookie;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import org.apache.bookkeeper.bookie.LogMark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices that a running bookie's folders have vanished. Writes to an open file succeed after it
- * has been deleted, so a bookie that went on would acknowledge entries that no disk has. A new
- * start makes the folders again, and refills them.
+ * Notices that a running bookie's folders, its journal or an entry log have vanished. Writes to an
+ * open file succeed after it has been deleted, so a bookie that went on would acknowledge entries
+ * that no disk has. A new start makes the files again, and refills them.
  */
 final class BookieFolders {
   private static final Logger LOG = LoggerFactory.getLogger(BookieFolders.class);
-
-  private static final List<String> OF_FILES = List.of("blobs", "incoming");
-
-  /** Each gets its first file soon after a start, and is never empty again. */
-  private static final List<String> OF_THE_LOG = List.of("journal/current", "ledgers/current");
+  private static final String JOURNALS = "journal/current";
+  private static final String ENTRY_LOGS = "ledgers/current";
+  private static final List<String> FOLDERS = List.of("blobs", "incoming", JOURNALS, ENTRY_LOGS);
 
   private final Path root;
-  private final Set<String> hadFiles = new HashSet<>();
 
   BookieFolders(Path root) {
     this.root = root;
   }
 
-  boolean areStillThere() {
-    boolean there =
-        OF_FILES.stream().noneMatch(this::isGone)
-            && OF_THE_LOG.stream().noneMatch(name -> isGone(name) || wasEmptied(name));
-    if (!there) {
-      LOG.error("Files have vanished from {}. Restarting, to refill it", root);
+  /** If not, it saves the entries that may now be in memory only, and the process has to end. */
+  boolean areStillThere(LocalBookie bookie) throws IOException {
+    boolean lostJournal = hasLostItsJournal(bookie);
+    if (FOLDERS.stream().map(root::resolve).noneMatch(Files::notExists)
+        && !lostJournal
+        && !bookie.storage().hasLostAnEntryLog()) {
+      return true;
     }
-    return there;
+    LOG.error("Files have vanished from {}. Restarting, to refill it", root);
+    bookie.server().suspendProcessing();
+    bookie.storage().flush();
+    if (lostJournal) {
+      // BookKeeper would refuse to start without the journal that this names.
+      Files.deleteIfExists(root.resolve(ENTRY_LOGS).resolve("lastMark"));
+    }
+    return false;
   }
 
-  private boolean isGone(String name) {
-    return Files.notExists(root.resolve(name));
+  private boolean hasLostItsJournal(LocalBookie bookie) {
+    LogMark written =
+        ((LogBookie) bookie.server().getBookie())
+            .getJournals()
+            .get(0)
+            .getLastLogMark()
+            .getCurMark();
+    long journal = written.getLogFileId();
+    // The bookie itself deletes a journal once it has gone on to the next.
+    return isJournalMissing(journal) && written.getLogFileId() == journal;
   }
 
-  private boolean wasEmptied(String name) {
-    String[] files = root.resolve(name).toFile().list();
-    if (files != null && files.length > 0) {
-      hadFiles.add(name);
-    }
-    return files != null && files.length == 0 && hadFiles.contains(name);
+  private boolean isJournalMissing(long id) {
+    return id > 0 && Files.notExists(root.resolve(JOURNALS).resolve(Long.toHexString(id) + ".txn"));
   }
 }

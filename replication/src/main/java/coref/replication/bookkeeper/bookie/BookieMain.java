@@ -78,7 +78,7 @@ public final class BookieMain {
     BookieFolders folders = new BookieFolders(Bookies.folder(node));
     while (bookie.server().isRunning()
         && threads.stream().allMatch(Thread::isAlive)
-        && folders.areStillThere()) {
+        && folders.areStillThere(bookie)) {
       Thread.sleep(CHECK_INTERVAL_MILLIS);
     }
     Runtime.getRuntime().halt(1);
