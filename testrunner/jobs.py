@@ -10,7 +10,13 @@ ROOT = Path(__file__).resolve().parent.parent
 CLUSTER_CORES = 3
 
 # Each method of these classes starts a cluster of its own, so they are divided into this many jobs.
-DIVIDED = {"StorageFaultsTest": 4, "VoterFaultsTest": 4, "VoterChangeFaultsTest": 5, "IdentityTest": 2}
+DIVIDED = {
+    "StorageFaultsTest": 4,
+    "VoterFaultsTest": 4,
+    "VoterChangeFaultsTest": 5,
+    "TornVoterChangeTest": 5,
+    "IdentityTest": 2,
+}
 
 # The modules whose tests connect as nodes do.
 WITH_TLS = {"rpc", "coordination", "replication", "workers", "node"}

@@ -11,8 +11,9 @@ import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.StateSummary;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
 
-/** ZooKeeper's leader, with two changes to how it gathers its followers. */
+/** ZooKeeper's leader, with changes to how it gathers its followers. */
 final class PromiseCheckingLeader extends Leader {
+  private static final StateSummary NO_HISTORY = new StateSummary(0, 0);
   private static final int LOGIN_MILLIS = 1_000;
   private static final long ASK_AGAIN_MILLIS = 100;
 
@@ -28,11 +29,14 @@ final class PromiseCheckingLeader extends Leader {
   /**
    * The leader's own thread and each follower's wait here for a quorum's promises, before anybody's
    * history is changed. They now also wait until {@link RecoveryQuorum#hasPromiseQuorum} holds.
+   *
+   * <p>A newcomer may be ahead of the leader, and is needed all the same. What only it has was
+   * never committed, since it would have heard of its own promotion first.
    */
   @Override
   public void waitForEpochAck(long id, StateSummary history)
       throws IOException, InterruptedException {
-    super.waitForEpochAck(id, history);
+    super.waitForEpochAck(id, peer.hasVote(id) ? history : NO_HISTORY);
     long deadline =
         System.nanoTime() + MILLISECONDS.toNanos((long) peer.getInitLimit() * peer.getTickTime());
     while (!promisesConfirmed) {

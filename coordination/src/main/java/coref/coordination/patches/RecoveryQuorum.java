@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.zookeeper.server.util.ZxidUtils;
 
 /**
  * The other voters' answers to one round of questions, and the rule by which a voter that has just
@@ -165,6 +166,19 @@ public record RecoveryQuorum(
         .filter(it -> isServedByQuorum(it.id()))
         .map(it -> it.history().term())
         .max(Comparator.naturalOrder());
+  }
+
+  /**
+   * Whether the list of voters that was proposed with this version will never be committed. The
+   * leader of a later term commits such a list before it serves, if it has it.
+   */
+  boolean hasAbandoned(long version) {
+    return others.stream()
+        .anyMatch(
+            it ->
+                isServedByQuorum(it.id())
+                    && it.history().term() > ZxidUtils.getEpochFromZxid(version)
+                    && it.ensemble().version() < version);
   }
 
   /**

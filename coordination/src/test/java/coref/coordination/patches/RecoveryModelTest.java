@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
  */
 @Tag("slow")
 class RecoveryModelTest {
-  /** The shipped code, called as {@link RecoveringQuorumPeer} calls it. */
+  /** The shipped code, called as {@link VoterRecovery} calls it. */
   private static class ShippedRule implements RecoveryModel.JoinRule {
     @Override
     public Optional<LogPosition> rollCall(

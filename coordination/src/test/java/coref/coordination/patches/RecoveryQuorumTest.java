@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.junit.jupiter.api.Test;
 
 /** As heard by voter 1 of five. {@link RecoveryModelTest} checks that the rule is safe. */
@@ -63,6 +64,15 @@ class RecoveryQuorumTest {
         .isTrue();
     assertThat(heard(running(1), running(4), running(5)).allowsJoining(running(5), NO_ROLL_CALL))
         .isFalse();
+  }
+
+  @Test
+  void aProposedListIsAbandonedOnlyOnceAQuorumServesALaterTermWithoutIt() {
+    RecoveryQuorum served = heard(running(3), running(4), running(5));
+    assertThat(served.hasAbandoned(ZxidUtils.makeZxid(2, 9))).isTrue();
+    assertThat(served.hasAbandoned(ZxidUtils.makeZxid(3, 9))).as("of that term").isFalse();
+    assertThat(served.hasAbandoned(FIVE.version())).as("committed").isFalse();
+    assertThat(heard(running(4), running(5)).hasAbandoned(ZxidUtils.makeZxid(2, 9))).isFalse();
   }
 
   @Test

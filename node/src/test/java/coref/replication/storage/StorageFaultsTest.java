@@ -852,7 +852,7 @@ class StorageFaultsTest {
 
   private static String lastLogLine(NodeConfig node) throws IOException {
     return Files.readAllLines(node.path("logs/voter.log")).stream()
-        .filter(line -> line.contains("RecoveringQuorumPeer"))
+        .filter(line -> line.contains("RecoveringQuorumPeer") || line.contains("VoterRecovery"))
         .reduce("", (earlier, later) -> later);
   }
 }

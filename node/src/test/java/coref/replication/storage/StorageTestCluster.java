@@ -41,6 +41,9 @@ public final class StorageTestCluster implements AutoCloseable {
   /** Set by {@link #leadingReplicas}. */
   ReplicaLeader replicaLeader;
 
+  /** Those of all nodes. Set them before {@link #up}. */
+  Map<String, String> settings = Map.of();
+
   private final List<String> main;
   private final int lostAfterSeconds;
   private final List<AutoCloseable> opened = new ArrayList<>();
@@ -92,7 +95,7 @@ public final class StorageTestCluster implements AutoCloseable {
 
   void plan(int nodes, String... zones) throws IOException {
     cluster.plan(
-        new LocalCluster.Settings(nodes, Optional.empty(), 2, 1, 1024, lostAfterSeconds, Map.of()),
+        new LocalCluster.Settings(nodes, Optional.empty(), 2, 1, 1024, lostAfterSeconds, settings),
         List.of(zones));
   }
 

@@ -1,31 +1,21 @@
 package coref.replication.storage;
 
 import static coref.replication.storage.StorageTestCluster.await;
-import static coref.replication.storage.StorageTestCluster.retry;
+import static coref.replication.storage.VoterChanges.NEVER_LOST_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
-import coref.config.NodeAddress;
 import coref.config.NodeConfig;
-import coref.config.NodePort;
-import coref.coordination.register.RpcRegisters;
-import coref.coordination.zookeeper.MembershipCache;
 import coref.coordination.zookeeper.VoterEnsemble;
-import coref.coordination.zookeeper.VoterStatus;
-import coref.coordination.zookeeper.ZooKeeperClients;
-import coref.rpc.StatusClient;
+import coref.replication.storage.VoterChanges.Role;
 import java.io.BufferedReader;
-import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -42,7 +32,6 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 @Tag("slow")
 class VoterChangeFaultsTest {
-  private static final int NEVER_LOST_SECONDS = 3_600;
 
   /** By what the leader logs. */
   private enum Step {
@@ -57,18 +46,11 @@ class VoterChangeFaultsTest {
     }
   }
 
-  private enum Role {
-    LEADER,
-    FOLLOWER,
-    LEAVING,
-    NEWCOMER
-  }
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
 
   private StorageTestCluster fixture;
-  private int deaths;
+  private VoterChanges changes;
 
   @AfterEach
   void stop() throws Exception {
@@ -111,9 +93,9 @@ class VoterChangeFaultsTest {
     up(6, 15);
     for (Step step : List.of(Step.VOTE, Step.JOIN)) {
       for (Role victim : List.of(Role.FOLLOWER, Role.LEADER, Role.NEWCOMER)) {
-        Map<Role, Integer> roles = awaitVoters(5);
+        Map<Role, Integer> roles = changes.awaitVoters(5);
         killAt(step, roles, victim, () -> fixture.kill(roles.get(Role.LEAVING)));
-        awaitVoters(5);
+        changes.awaitVoters(5);
         fixture.start(roles.get(Role.LEAVING));
       }
     }
@@ -121,6 +103,7 @@ class VoterChangeFaultsTest {
 
   private void up(int nodes, int lostAfterSeconds) throws Exception {
     fixture = new StorageTestCluster(dir, lostAfterSeconds);
+    changes = new VoterChanges(fixture);
     fixture.up(nodes);
   }
 
@@ -128,21 +111,25 @@ class VoterChangeFaultsTest {
     up(voters, NEVER_LOST_SECONDS);
     for (Step step : List.of(Step.VOTE, Step.JOIN)) {
       for (Role victim : List.of(Role.FOLLOWER, Role.LEADER, Role.NEWCOMER)) {
-        int newcomer = awaitVoters(voters).get(Role.LEAVING);
-        setDraining(newcomer, true);
-        killAt(step, awaitVoters(voters - 1), victim, () -> setDraining(newcomer, false));
+        int newcomer = changes.awaitVoters(voters).get(Role.LEAVING);
+        changes.setDraining(newcomer, true);
+        killAt(
+            step,
+            changes.awaitVoters(voters - 1),
+            victim,
+            () -> changes.setDraining(newcomer, false));
       }
     }
-    awaitVoters(voters);
+    changes.awaitVoters(voters);
   }
 
   private void drain(int voters, Role drained, Step step, Role victim) throws Throwable {
-    Map<Role, Integer> roles = awaitVoters(voters);
+    Map<Role, Integer> roles = changes.awaitVoters(voters);
     int leaving = roles.get(drained);
-    killAt(step, roles, victim, () -> setDraining(leaving, true));
+    killAt(step, roles, victim, () -> changes.setDraining(leaving, true));
     NodeConfig node = fixture.node(leaving);
     await("the drain", () -> VoterEnsemble.known(node).idOf(node.address()).isEmpty());
-    setDraining(leaving, false);
+    changes.setDraining(leaving, false);
   }
 
   /** Starts the victim again once the others have gone on without it. */
@@ -156,17 +143,7 @@ class VoterChangeFaultsTest {
 
     NodeConfig survivor =
         fixture.node(roles.get(victim == Role.FOLLOWER ? Role.LEADER : Role.FOLLOWER));
-    retry(() -> RpcRegisters.reader(survivor).announce().get());
-    String znode = "/deaths/" + deaths++;
-    try (CuratorFramework curator = ZooKeeperClients.connect(survivor)) {
-      List<String> written =
-          retry(
-              () -> {
-                ZooKeeperClients.ensure(curator, znode);
-                return ZooKeeperClients.call(() -> curator.getChildren().forPath("/deaths"));
-              });
-      assertThat(written).hasSize(deaths);
-    }
+    changes.requireProgress(survivor);
     fixture.start(roles.get(victim));
   }
 
@@ -188,46 +165,5 @@ class VoterChangeFaultsTest {
         Thread.sleep(1);
       }
     }
-  }
-
-  private void setDraining(int index, boolean draining) throws Exception {
-    NodeConfig node = fixture.node(index);
-    try (CuratorFramework curator = ZooKeeperClients.connect(node);
-        MembershipCache members = new MembershipCache(curator)) {
-      retry(
-          () -> {
-            members.setDraining(node.id(), draining);
-            return null;
-          });
-    }
-  }
-
-  /** Waits until there are so many and all serve. Returns the index of a node for each role. */
-  private Map<Role, Integer> awaitVoters(int count) throws Exception {
-    List<NodeAddress> nodes = fixture.cluster.nodes().stream().map(NodeConfig::address).toList();
-    StatusClient statuses = StatusClient.of(fixture.node(0));
-    return retry(
-        () -> {
-          Map<NodeAddress, VoterStatus> heard =
-              statuses.askAll(nodes, NodePort.VOTER_STATUS, VoterStatus.class);
-          heard.values().removeIf(it -> !it.serving());
-          VoterStatus leader =
-              heard.values().stream()
-                  .filter(it -> it.leads() && it.ensemble().joining().isEmpty())
-                  .filter(it -> it.ensemble().size() == count)
-                  .filter(it -> heard.keySet().equals(Set.copyOf(it.ensemble().voters())))
-                  .findAny()
-                  .orElseThrow(() -> new IOException("Gave up waiting for " + count + " voters"));
-          NodeAddress leading = leader.ensemble().byId().get(leader.id());
-          List<NodeAddress> followers = leader.ensemble().without(leading).voters();
-          Map<Role, Integer> roles = new EnumMap<>(Role.class);
-          roles.put(Role.LEADER, nodes.indexOf(leading));
-          roles.put(Role.FOLLOWER, nodes.indexOf(followers.get(0)));
-          roles.put(Role.LEAVING, nodes.indexOf(followers.get(1)));
-          nodes.stream()
-              .filter(it -> !heard.containsKey(it))
-              .forEach(spare -> roles.put(Role.NEWCOMER, nodes.indexOf(spare)));
-          return roles;
-        });
   }
 }

@@ -1,0 +1,115 @@
+package coref.coordination.patches;
+
+import static com.google.common.base.Preconditions.checkState;
+import static coref.coordination.zookeeper.VoterStatus.DigestAgreement.SAME;
+
+import coref.config.ClusterSecret;
+import coref.config.NodeConfig;
+import coref.coordination.zookeeper.ZooKeeperClients;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import javax.security.sasl.SaslException;
+import org.apache.jute.InputArchive;
+import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+
+/** A ZooKeeper server with guards on its ports, its log and its tree. */
+public abstract class GuardedQuorumPeer extends QuorumPeer {
+  private final NodeConfig node;
+  private final ClusterSecret secret;
+
+  GuardedQuorumPeer(NodeConfig node) throws IOException {
+    this.node = node;
+    this.secret = node.secret();
+  }
+
+  /** Runs ZooKeeper's server with this peer in place of its own, until it ends. */
+  public void serve(QuorumPeerConfig config) throws IOException, AdminServerException {
+    new QuorumPeerMain() {
+      @Override
+      protected QuorumPeer getQuorumPeer() {
+        return GuardedQuorumPeer.this;
+      }
+    }.runFromConfig(config);
+  }
+
+  /** It takes the plain one's place, which a change of voters expects to be filled. */
+  @Override
+  public void setSecureCnxnFactory(ServerCnxnFactory secure) {
+    if (secure != null) {
+      setCnxnFactory(secure);
+    }
+  }
+
+  /** ZooKeeper calls this once all is set up, and before any port is open. */
+  @Override
+  public void initialize() throws SaslException {
+    super.initialize();
+    ShortLoginServer.install(this);
+  }
+
+  @Override
+  public void setCnxnFactory(ServerCnxnFactory factory) {
+    if (factory != null) {
+      new ClientPortGuard(secret, ZooKeeperClients.sessionMillis(node)).install(factory);
+    }
+    super.setCnxnFactory(factory);
+  }
+
+  @Override
+  public void setTxnFactory(FileTxnSnapLog usual) {
+    try {
+      super.setTxnFactory(new FailStopTxnLog(usual.getSnapDir().getParentFile()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void setZKDatabase(ZKDatabase usual) {
+    super.setZKDatabase(
+        new ZKDatabase(getTxnFactory()) {
+          @Override
+          public DataTree createDataTree() {
+            return new DigestTrackingDataTree();
+          }
+
+          @Override
+          public void deserializeSnapshot(InputArchive sent) throws IOException {
+            ((FailStopTxnLog) getTxnFactory()).forgetLogged();
+            super.deserializeSnapshot(sent);
+          }
+
+          /** Each read begins with this. */
+          @Override
+          public DataNode getNode(String path) {
+            requireSoundTree();
+            return super.getNode(path);
+          }
+        });
+  }
+
+  /** Fails a client's read, in the seconds before a follower with a wrong tree is ended. */
+  private void requireSoundTree() {
+    checkState(
+        getPeerState() == ServerState.LEADING || tree().agreement() == SAME,
+        "This voter's tree differs from the leader's");
+  }
+
+  final DigestTrackingDataTree tree() {
+    return (DigestTrackingDataTree) getZkDb().getDataTree();
+  }
+
+  /** The last transaction that changed the znode in this voter's own tree, or 0. */
+  public long lastChangeOf(String znode) {
+    DataNode found = tree().getNode(znode);
+    return found == null ? 0 : found.stat.getMzxid();
+  }
+}
