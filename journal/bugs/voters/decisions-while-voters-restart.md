@@ -2,10 +2,12 @@
 
 **Found by** the fault checks of 0.2.0: ten of 52,928 requests, during `cluster restart`.
 
-**Cause,** by reading. Each takes several calls to ZooKeeper, and none was repeated when its session lost its voter.
+**How it showed.** After a first fix, one erasure of 250 requests still got a 503 at the moment of the leader's death.
 
-**Fix.** The calls that may take effect twice are repeated for up to 4 s: drawing a ticket, counting a request, and confirming an audit entry.
+**Cause.** Each takes several calls to ZooKeeper, and none was repeated when its session lost its voter. The first fix left out the transaction that stores the audit entry, which must not take effect twice.
 
-**Still open.** The transaction that stores the audit entry is not repeated, since that could record one request twice. It would need an id for each entry.
+**Fix.** All of the calls are repeated for up to 4 s. That transaction also creates an ephemeral znode with a random name. A repeat fails on it, and then finds its records by the number of the transaction that made it.
 
-**Test.** The case `decisions-while-voters-restart`. **Cost.** During an outage such a request gets its 503 some seconds later.
+**Test.** The case `decisions-while-voters-restart`; `aRecordIsStoredOnceThoughItsConnectionBreaks`.
+
+**Cost.** One more transaction for each group of audit entries, which nobody waits for. During an outage such a request gets its 503 some seconds later.

@@ -185,17 +185,22 @@ public final class MembershipCache implements AutoCloseable {
     }
   }
 
-  private synchronized void refresh() {
+  private void refresh() {
     scheduled.set(false);
     try {
-      ClusterMembers now = read();
-      if (!now.equals(members)) {
-        members = now;
-        listeners.forEach(listener -> listener.accept(now));
-      }
+      refreshNow();
     } catch (IOException e) {
       LOG.debug("Could not read the members", e);
       refreshSoon();
+    }
+  }
+
+  /** For a caller without listeners, which must not take a failed read for an empty cluster. */
+  public synchronized void refreshNow() throws IOException {
+    ClusterMembers now = read();
+    if (!now.equals(members)) {
+      members = now;
+      listeners.forEach(listener -> listener.accept(now));
     }
   }
 

@@ -128,15 +128,20 @@ public final class ZooKeeperClients {
     return callRepeatable(RECONNECT_TIMEOUT, call);
   }
 
-  static <T> T callRepeatable(Duration timeout, Callable<T> call) throws IOException {
+  /** The same, for so long. */
+  public static <T> T callRepeatable(Duration timeout, Callable<T> call) throws IOException {
     long deadline = System.nanoTime() + timeout.toNanos();
     while (true) {
       try {
         return call(call);
       } catch (IOException e) {
-        if (!(e.getCause() instanceof KeeperException.ConnectionLossException)
-            || System.nanoTime() - deadline > 0) {
+        if (!(e.getCause() instanceof KeeperException.ConnectionLossException)) {
           throw e;
+        }
+        if (System.nanoTime() - deadline > 0) {
+          throw new IOException(
+              "ZooKeeper's voters have not answered for %d s".formatted(timeout.toSeconds()),
+              e.getCause());
         }
         LockSupport.parkNanos(RETRY_AFTER.toNanos());
       }

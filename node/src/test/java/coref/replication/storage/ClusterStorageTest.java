@@ -13,6 +13,7 @@ import com.google.common.primitives.Bytes;
 import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
 import coref.config.NodePort;
+import coref.coordination.zookeeper.ThreeDisks;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.dataflow.Sharding;
 import coref.model.mentions.Mention;
@@ -66,6 +67,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -588,6 +590,40 @@ class ClusterStorageTest extends StorageContract {
   private static AuditRecordFolders auditFolders() {
     return new AuditRecordFolders(
         curator, RecentAuditRecords.RECORDS, AuditRecordFolders.RECORDS_PER_FOLDER);
+  }
+
+  @Test
+  void aRecordIsStoredOnceThoughItsConnectionBreaks() throws Exception {
+    CuratorFramework curator = fixture.curator(0);
+    StorageTestCluster.retry(
+        () -> {
+          ZooKeeperClients.ensure(curator, ThreeDisks.BARRIER);
+          ZooKeeperClients.ensure(curator, "/once-test");
+          return null;
+        });
+    AuditRecordFolders folders =
+        new AuditRecordFolders(curator, "/once-test", AuditRecordFolders.RECORDS_PER_FOLDER);
+    List<Long> appended = new CopyOnWriteArrayList<>();
+    AtomicBoolean over = new AtomicBoolean();
+    FutureTask<Void> writer =
+        new FutureTask<>(
+            () -> {
+              while (!over.get()) {
+                long first = folders.append(List.of(new byte[1], new byte[1]), List.of()).number();
+                appended.addAll(List.of(first, first + 1));
+              }
+              return null;
+            });
+    new Thread(writer).start();
+    for (int breaks = 0; breaks < 12; breaks++) {
+      int before = appended.size();
+      StorageTestCluster.await("appends", () -> writer.isDone() || appended.size() > before + 4);
+      curator.getZookeeperClient().getZooKeeper().getTestable().closeSocket();
+    }
+    over.set(true);
+    writer.get();
+
+    assertThat(folders.numbers(0)).isEqualTo(appended);
   }
 
   private static List<byte[]> auditTrail(AccessStore store) throws IOException {

@@ -1,8 +1,10 @@
 package coref.replication.audit;
 
+import static org.apache.zookeeper.CreateMode.EPHEMERAL;
 import static org.apache.zookeeper.CreateMode.PERSISTENT_SEQUENTIAL;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
+import com.google.common.collect.Lists;
 import coref.coordination.zookeeper.ThreeDisks;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import java.io.IOException;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.UUID;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -36,19 +39,48 @@ public record AuditRecordFolders(CuratorFramework curator, String first, long re
   /** The number of the first of some consecutive records, and the transaction that stored them. */
   public record Appended(long number, OptionalLong barrier) {}
 
-  /** Stores the records in one transaction with the other changes and a barrier. */
+  /**
+   * Stores the records in one transaction with the other changes and a barrier. That is repeated if
+   * the session loses its voter. It also creates a <em>witness</em>, a znode with a random name, so
+   * that it can take effect only once.
+   */
   public Appended append(List<byte[]> auditRecords, List<Op> together) throws IOException {
+    ZooKeeper session = ZooKeeperClients.callRepeatable(curator.getZookeeperClient()::getZooKeeper);
+    String witness = first + "-witness-" + UUID.randomUUID();
+    try {
+      return ZooKeeperClients.callRepeatable(
+          () -> appendOnce(session, witness, auditRecords, together));
+    } finally {
+      session.delete(witness, -1, (code, path, context) -> {}, null);
+    }
+  }
+
+  private Appended appendOnce(
+      ZooKeeper session, String witness, List<byte[]> auditRecords, List<Op> together)
+      throws IOException {
     while (true) {
-      int folder = folderWithRoom();
+      int folder = folderWithRoom(session);
       List<Op> ops = new ArrayList<>();
       ops.add(Op.check(first, folder));
       for (byte[] auditRecord : auditRecords) {
         ops.add(Op.create(path(folder) + "/", auditRecord, OPEN_ACL_UNSAFE, PERSISTENT_SEQUENTIAL));
       }
+      ops.add(Op.create(witness, new byte[0], OPEN_ACL_UNSAFE, EPHEMERAL));
       ops.addAll(together);
       ops.add(ThreeDisks.barrier());
-
-      List<OpResult> results = commitUnlessSuperseded(ops);
+      List<OpResult> results;
+      try {
+        results = commitUnlessSuperseded(session, ops);
+      } catch (IOException e) {
+        Stat earlier =
+            ZooKeeperClients.isRefusal(e)
+                ? ZooKeeperClients.call(() -> session.exists(witness, false))
+                : null;
+        if (earlier == null) {
+          throw e;
+        }
+        return appendedBy(earlier.getCzxid(), auditRecords.size());
+      }
       if (!results.isEmpty()) {
         String znode = ((OpResult.CreateResult) results.get(1)).getPath();
         long number = number(folder, znode.substring(znode.lastIndexOf('/') + 1));
@@ -57,7 +89,17 @@ public record AuditRecordFolders(CuratorFramework curator, String first, long re
     }
   }
 
-  private int folderWithRoom() throws IOException {
+  private Appended appendedBy(long zxid, int count) throws IOException {
+    for (long number : Lists.reverse(numbers(0))) {
+      Stat stat = ZooKeeperClients.call(() -> curator.checkExists().forPath(znode(number)));
+      if (stat != null && stat.getCzxid() == zxid) {
+        return new Appended(number - count + 1, OptionalLong.of(zxid));
+      }
+    }
+    throw new IOException("the audit trail's entry was archived before it could be confirmed");
+  }
+
+  private int folderWithRoom(ZooKeeper session) throws IOException {
     int folder = stat(0).getVersion();
     Stat stat = stat(folder);
     // ZooKeeper reports creations plus deletions, in an int that overflows.
@@ -67,6 +109,7 @@ public record AuditRecordFolders(CuratorFramework curator, String first, long re
     }
     var unused =
         commitUnlessSuperseded(
+            session,
             List.of(
                 Op.setData(first, new byte[0], folder),
                 ZooKeeperClients.create(path(folder + 1), new byte[0])));
@@ -74,8 +117,8 @@ public record AuditRecordFolders(CuratorFramework curator, String first, long re
   }
 
   /** Gives no results if the first operation finds that another folder has become current. */
-  private List<OpResult> commitUnlessSuperseded(List<Op> ops) throws IOException {
-    ZooKeeper session = ZooKeeperClients.call(curator.getZookeeperClient()::getZooKeeper);
+  private static List<OpResult> commitUnlessSuperseded(ZooKeeper session, List<Op> ops)
+      throws IOException {
     try {
       return ZooKeeperClients.call(() -> session.multi(ops));
     } catch (IOException e) {

@@ -48,7 +48,11 @@ public final class RecentAuditRecords {
   /** Stores the records in one transaction with the other changes. They are not yet durable. */
   public AuditRecordFolders.Appended append(List<byte[]> auditRecords, List<Op> together)
       throws IOException {
-    createParents();
+    ZooKeeperClients.callRepeatable(
+        () -> {
+          createParents();
+          return null;
+        });
     return folders.append(auditRecords, together);
   }
 

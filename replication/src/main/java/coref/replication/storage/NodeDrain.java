@@ -13,6 +13,7 @@ import coref.model.mentions.BadInputException;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.LedgerInventory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,9 @@ import org.apache.curator.framework.CuratorFramework;
 
 /** Takes a node out of service while every copy stays in place. The cluster does the moving. */
 public final class NodeDrain implements AutoCloseable {
+  /** Another drain may be taking a voter away, which drops connections. */
+  private static final Duration RECONNECT_TIMEOUT = Duration.ofMinutes(1);
+
   private final NodeConfig via;
   private final String id;
   private final LedgerClient ledgers;
@@ -37,7 +41,8 @@ public final class NodeDrain implements AutoCloseable {
   public NodeDrain(NodeConfig via, String id) throws IOException {
     this.via = via;
     this.id = id;
-    this.ledgers = LedgerClient.connect(via);
+    this.ledgers =
+        ZooKeeperClients.callRepeatable(RECONNECT_TIMEOUT, () -> LedgerClient.connect(via));
     this.curator = ZooKeeperClients.connect(via);
     ZooKeeperClients.call(() -> curator.blockUntilConnected(1, MINUTES));
     this.membership = new MembershipCache(curator);
@@ -46,6 +51,16 @@ public final class NodeDrain implements AutoCloseable {
   }
 
   public void begin() throws IOException {
+    ZooKeeperClients.callRepeatable(
+        RECONNECT_TIMEOUT,
+        () -> {
+          tryToBegin();
+          return null;
+        });
+  }
+
+  private void tryToBegin() throws IOException {
+    membership.refreshNow();
     Optional<ClusterMember> lost = lost();
     address = (lost.isPresent() ? lost.get() : member()).address();
     if (id.equals(via.id()) && !address.equals(via.address())) {
@@ -94,7 +109,13 @@ public final class NodeDrain implements AutoCloseable {
   }
 
   public void undo() throws IOException {
-    membership.setDraining(id.equals(via.id()) ? id : member().id(), false);
+    ZooKeeperClients.callRepeatable(
+        RECONNECT_TIMEOUT,
+        () -> {
+          membership.refreshNow();
+          membership.setDraining(id.equals(via.id()) ? id : member().id(), false);
+          return null;
+        });
   }
 
   /** Whether the drain was undone, or the node has been lost and has joined again as a new one. */
