@@ -4,13 +4,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 
-/** Asks now and then whether epochs are failing, for a client that waits for one. */
+/** Asks now and then whether epochs are failing or stalled, for a client that waits for one. */
 public final class EpochFailureMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** A single stage of a large epoch can report a stall for minutes. */
+  private static final Duration STALL_TIMEOUT = Duration.ofHours(1);
 
   private final CorefClient client;
   private final Duration timeout;
   private long askedAt = System.nanoTime();
+  private long movedAt = System.nanoTime();
+  private long stalledEpoch = -1;
   private long failingSince;
   private long failingEpoch = -1;
   private volatile String failure;
@@ -45,7 +50,15 @@ public final class EpochFailureMonitor {
       return;
     }
     askedAt = now;
-    JsonNode epochs = client.get("/v1/status/epochs", "epochs").path("epochs");
+    check(client.get("/v1/status/epochs", "epochs").path("epochs"), now);
+  }
+
+  void check(JsonNode epochs, long now) throws IOException {
+    checkFailing(epochs, now);
+    checkStalled(epochs, now);
+  }
+
+  private void checkFailing(JsonNode epochs, long now) throws IOException {
     failure = describe(epochs);
     long epoch = failure == null ? -1 : epochs.path("next").asLong();
     failingSince = epoch == failingEpoch ? failingSince : now;
@@ -53,6 +66,18 @@ public final class EpochFailureMonitor {
     if (failure != null && now - failingSince >= timeout.toNanos()) {
       throw new IOException(
           failure + ". The mentions are stored, and will be resolved once epochs succeed.");
+    }
+  }
+
+  private void checkStalled(JsonNode epochs, long now) throws IOException {
+    long epoch = epochs.path("stalled").asBoolean() ? epochs.path("next").asLong() : -1;
+    movedAt = epoch >= 0 && epoch == stalledEpoch ? movedAt : now;
+    stalledEpoch = epoch;
+    Duration limit = timeout.compareTo(STALL_TIMEOUT) > 0 ? timeout : STALL_TIMEOUT;
+    if (now - movedAt >= limit.toNanos()) {
+      throw new IOException(
+          "Epoch %d has made no progress for %d minutes; see `coref status`. What was acknowledged is stored, and will be resolved once epochs go on."
+              .formatted(epoch, limit.toMinutes()));
     }
   }
 }
