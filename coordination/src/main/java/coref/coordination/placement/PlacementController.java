@@ -1,8 +1,10 @@
 package coref.coordination.placement;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Sets;
+import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.coordination.placement.ShardPlacement.Replicas;
 import coref.coordination.zookeeper.ClusterMember;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -59,6 +62,7 @@ public final class PlacementController {
   private final FormerLayout<String> formerLayout = new FormerLayout<>();
   private final Map<String, ShardMove> moves = new HashMap<>();
   private Map<String, String> plannedFor = Map.of();
+  private Map<String, Set<Integer>> plannedFull = Map.of();
   private List<ClusterMember> awaited = List.of();
   private Duration grace;
   private ShardPlacement stored;
@@ -149,17 +153,24 @@ public final class PlacementController {
     PrePublishLoader.await(servers, current.forShards(builtShards), next, LOAD_TIMEOUT);
   }
 
-  /** Takes the next steps, without waiting for any node. Call it every second or so. */
-  public synchronized void advance() throws IOException {
+  /**
+   * Takes the next steps, without waiting for any node. Call it every second or so.
+   *
+   * @param fullNodes those that are full, each with the shards whose files it owns, of so many
+   *     shards
+   */
+  public synchronized void advance(IntFunction<Map<NodeAddress, Set<Integer>>> fullNodes)
+      throws IOException {
     ClusterMembers now = DownServers.asHolders(members.get(), DownServers.read(curator));
     Predicate<String> live = node -> now.get(node).filter(ClusterMember::live).isPresent();
-    replan(now);
+    replan(now, fullNodes);
     finishMoves(live);
     store();
     beginMoves(live);
   }
 
-  private void replan(ClusterMembers now) throws IOException {
+  private void replan(ClusterMembers now, IntFunction<Map<NodeAddress, Set<Integer>>> fullNodes)
+      throws IOException {
     Set<String> withShards = current.byNode(Replicas::planned).keySet();
     grace =
         absences.grace(builtBytes * NodeConfig.REPLICATION_FACTOR / Math.max(1, withShards.size()));
@@ -170,8 +181,16 @@ public final class PlacementController {
     now.available().forEach(member -> nodes.put(member.id(), member.zone()));
     Set<String> present = new TreeSet<>(nodes.keySet());
     awaited.forEach(member -> nodes.put(member.id(), member.zone()));
+    Map<NodeAddress, Set<Integer>> owned = fullNodes.apply(current.shards());
+    Map<String, Set<Integer>> full =
+        now.available().stream()
+            .filter(member -> owned.containsKey(member.address()))
+            .collect(toMap(ClusterMember::id, member -> owned.get(member.address())));
     if (!present.isEmpty()
-        && (split || !nodes.equals(plannedFor) || !awaited.equals(awaitedBefore))) {
+        && (split
+            || !full.equals(plannedFull)
+            || !nodes.equals(plannedFor)
+            || !awaited.equals(awaitedBefore))) {
       Set<String> away = Sets.difference(nodes.keySet(), present);
       LOG.info(
           "Placing {} shards on {}, and waiting up to {} s for {}",
@@ -181,8 +200,9 @@ public final class PlacementController {
           away);
       current =
           PlacementPlanner.plan(
-              current, formerLayout.preferred(planned.byShard(), present), nodes, away);
+              current, formerLayout.preferred(planned.byShard(), present), nodes, away, full);
       plannedFor = nodes;
+      plannedFull = full;
       notePlanned();
     } else if (!grace.equals(planned.grace())) {
       notePlanned();

@@ -3,6 +3,7 @@ package coref.coordination.placement;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 
+import com.google.common.collect.Sets;
 import coref.coordination.placement.ShardPlacement.Replicas;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,11 +25,15 @@ import java.util.stream.Stream;
  * <p>It starts from the last plan, and moves only the copies of nodes that are gone and those that
  * evenness demands. A node shares its shards with as many different partners as it can, so that its
  * load spreads when it fails.
+ *
+ * <p>A full node serves only shards whose files it owns, since it could not fetch others. That
+ * counts for more than zones.
  */
 final class PlacementPlanner {
   private final ShardPlacement old;
   private final Map<String, String> zoneByNode;
   private final Set<String> away;
+  private final Map<String, Set<Integer>> ownedByFull;
   private final boolean severalZones;
   private final List<List<String>> planned = new ArrayList<>();
   private final Map<String, Set<Integer>> shardsOf = new LinkedHashMap<>();
@@ -40,8 +45,10 @@ final class PlacementPlanner {
       ShardPlacement old,
       List<List<String>> preferred,
       Map<String, String> zoneByNode,
-      Set<String> away) {
+      Set<String> away,
+      Map<String, Set<Integer>> ownedByFull) {
     this.away = away;
+    this.ownedByFull = ownedByFull;
     this.old = old;
     this.zoneByNode = zoneByNode;
     this.severalZones = Set.copyOf(zoneByNode.values()).size() > 1;
@@ -66,6 +73,7 @@ final class PlacementPlanner {
     for (String node : nodes) {
       if (planned.get(shard).size() < ShardPlacement.SERVING_REPLICAS
           && shardsOf.containsKey(node)
+          && hasRoom(node, shard)
           && fitsBeside(node, planned.get(shard).stream())) {
         add(shard, node);
       }
@@ -74,20 +82,23 @@ final class PlacementPlanner {
 
   /** The placement with a plan for these nodes. Nobody stops holding a shard yet. */
   static ShardPlacement plan(ShardPlacement old, Map<String, String> zoneByNode) {
-    return plan(old, old.copies().stream().map(Replicas::planned).toList(), zoneByNode, Set.of());
+    return plan(
+        old, old.copies().stream().map(Replicas::planned).toList(), zoneByNode, Set.of(), Map.of());
   }
 
   /**
    * @param preferred the nodes that each shard keeps if it can, the most wanted first
    * @param away those of the nodes that are down. Nothing is moved for evenness until they return
    *     or are given up
+   * @param ownedByFull the nodes that are full, each with the shards whose files it owns
    */
   static ShardPlacement plan(
       ShardPlacement old,
       List<List<String>> preferred,
       Map<String, String> zoneByNode,
-      Set<String> away) {
-    PlacementPlanner planner = new PlacementPlanner(old, preferred, zoneByNode, away);
+      Set<String> away,
+      Map<String, Set<Integer>> ownedByFull) {
+    PlacementPlanner planner = new PlacementPlanner(old, preferred, zoneByNode, away, ownedByFull);
     planner.fillMissingReplicas();
     if (away.isEmpty()) {
       planner.rebalance();
@@ -115,13 +126,19 @@ final class PlacementPlanner {
 
   private String bestNodeFor(int shard) {
     return shardsOf.keySet().stream()
-        .filter(node -> fitsBeside(node, planned.get(shard).stream()))
+        .filter(node -> !planned.get(shard).contains(node))
         .min(
-            comparing((String node) -> away.contains(node))
+            comparing((String node) -> !hasRoom(node, shard))
+                .thenComparing(node -> !fitsBeside(node, planned.get(shard).stream()))
+                .thenComparing(node -> away.contains(node))
                 .thenComparing(node -> !holds(node, shard))
                 .thenComparingInt(this::load)
                 .thenComparingInt(node -> shared(node, planned.get(shard))))
         .orElseThrow();
+  }
+
+  private boolean hasRoom(String node, int shard) {
+    return !ownedByFull.containsKey(node) || ownedByFull.get(node).contains(shard);
   }
 
   private boolean fitsBeside(String node, Stream<String> partners) {
@@ -140,8 +157,9 @@ final class PlacementPlanner {
   /** From the fullest node of some zone to the emptiest of some zone, the widest gap first. */
   private boolean moveOneCopy() {
     Comparator<String> byLoad = comparingInt(this::load);
-    for (String from : firstOfEachZone(byLoad.reversed())) {
-      for (String to : firstOfEachZone(byLoad)) {
+    for (String from : firstOfEachZone(shardsOf.keySet(), byLoad.reversed())) {
+      for (String to :
+          firstOfEachZone(Sets.difference(shardsOf.keySet(), ownedByFull.keySet()), byLoad)) {
         if (load(from) - load(to) < 2) {
           break;
         }
@@ -156,11 +174,9 @@ final class PlacementPlanner {
     return false;
   }
 
-  private List<String> firstOfEachZone(Comparator<String> order) {
+  private List<String> firstOfEachZone(Set<String> nodes, Comparator<String> order) {
     Map<String, String> byZone = new TreeMap<>();
-    shardsOf
-        .keySet()
-        .forEach(node -> byZone.merge(zoneByNode.get(node), node, BinaryOperator.minBy(order)));
+    nodes.forEach(node -> byZone.merge(zoneByNode.get(node), node, BinaryOperator.minBy(order)));
     return byZone.values().stream().sorted(order).toList();
   }
 

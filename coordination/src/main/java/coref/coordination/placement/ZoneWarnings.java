@@ -21,7 +21,7 @@ public final class ZoneWarnings {
 
   /** None for a cluster in which no node names a zone. */
   public static List<String> of(
-      ClusterMembers members, ShardPlacement placement, long poorlySpreadLedgers) {
+      ClusterMembers members, ShardPlacement placement, long poorlySpread) {
     List<String> unnamed =
         members.all().stream().filter(it -> it.zone().isEmpty()).map(ClusterMember::id).toList();
     List<String> warnings = new ArrayList<>();
@@ -46,10 +46,10 @@ public final class ZoneWarnings {
           "%d shards are served from one zone only. They move once another is up."
               .formatted(shards));
     }
-    if (poorlySpreadLedgers > 0) {
+    if (poorlySpread > 0) {
       warnings.add(
-          "%d ledgers have several copies in one zone, and none in another. They move once that one's bookies take writes and have room."
-              .formatted(poorlySpreadLedgers));
+          "%d ledgers or shards have several copies in one zone, and none in another. They move once that one's bookies take writes and have room."
+              .formatted(poorlySpread));
     }
     return warnings;
   }

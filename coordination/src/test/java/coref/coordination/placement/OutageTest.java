@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -82,7 +83,8 @@ class OutageTest {
             placement,
             former.preferred(current, Sets.difference(nodes, away)),
             Maps.toMap(nodes, node -> ""),
-            away);
+            away,
+            Map.of());
   }
 
   private List<Set<String>> layout() {

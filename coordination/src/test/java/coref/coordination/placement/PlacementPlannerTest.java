@@ -21,6 +21,28 @@ class PlacementPlannerTest {
   private static final int SHARDS = 32;
 
   @Test
+  void fullNodesServeOnlyWhatTheyOwnEvenIfThatLeavesOneZone() {
+    Map<String, String> zones = Map.of("a1", "a", "a2", "a", "a3", "a", "b", "b", "c", "c");
+    ShardPlacement before = loaded(PlacementPlanner.plan(ShardPlacement.unplaced(30), zones));
+    int owned = before.shardsStoredOn("b").iterator().next();
+    List<List<String>> preferred =
+        before.copies().stream().map(ShardPlacement.Replicas::planned).toList();
+
+    ShardPlacement after =
+        loaded(
+            PlacementPlanner.plan(
+                before, preferred, zones, Set.of(), Map.of("b", Set.of(owned), "c", Set.of())));
+
+    assertThat(after.shardsStoredOn("b")).containsExactly(owned);
+    assertThat(after.shardsStoredOn("c")).isEmpty();
+    assertThat(List.of("a1", "a2", "a3"))
+        .allSatisfy(node -> assertThat(after.shardsStoredOn(node)).hasSizeBetween(19, 20));
+    assertThat(loaded(PlacementPlanner.plan(after, zones)).shardsStoredOn("c"))
+        .as("with room again")
+        .isNotEmpty();
+  }
+
+  @Test
   void copiesAndTasksStayEvenWhileNodesComeAndGo() {
     long seed = new Random().nextLong();
     System.out.println("seed " + seed);

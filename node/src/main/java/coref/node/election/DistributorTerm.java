@@ -29,6 +29,7 @@ import coref.workers.executor.WorkerMain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -129,7 +130,7 @@ final class DistributorTerm {
   private ResignationPolicy takeOver() throws IOException {
     EpochAttempts inherited = pointer.progress().attempts();
     int failures = inherited.areFailingAfter(pointer.latest()) ? inherited.failures() : 0;
-    placementController.advance();
+    placementController.advance(shards -> Map.of());
     return new ResignationPolicy(retention(node), failures, System::nanoTime);
   }
 
@@ -150,7 +151,7 @@ final class DistributorTerm {
     loop.start();
     while (loop.isAlive() && replicas.isAlive() && !engine.isStopped() && !shouldResign()) {
       try {
-        placementController.advance();
+        placementController.advance(replicas::ownedByFullNodes);
         leaderZnodes.publish(DistributorStatus.PATH, status().toBytes());
       } catch (IOException e) {
         LOG.warn("Will try again: {}", e.getMessage());

@@ -56,6 +56,18 @@ public record ReplicaPlan(
     return nodes.stream().map(PlannedNode::address).toList();
   }
 
+  /** How many shards have two owners in one zone, and none in another that is up. */
+  public long poorlySpreadShards() {
+    Map<NodeAddress, String> zones = new HashMap<>();
+    nodes.forEach(node -> zones.put(node.address, node.zone));
+    long up =
+        nodes.stream().filter(PlannedNode::takesFiles).map(PlannedNode::zone).distinct().count();
+    return owners.stream()
+        .filter(
+            three -> three.stream().map(zones::get).distinct().count() < Math.min(up, three.size()))
+        .count();
+  }
+
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(version);
     Map<NodeAddress, Integer> places = new HashMap<>();

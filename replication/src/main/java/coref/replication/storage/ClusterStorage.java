@@ -44,6 +44,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 
@@ -192,7 +193,8 @@ public final class ClusterStorage implements Storage {
         .values()
         .removeIf(voter -> leader.isEmpty() || !voter.follows(leader.get().getValue().id()));
     leader.ifPresent(it -> voters.keySet().retainAll(it.getValue().ensemble().voters()));
-    Optional<ReplicaCensus> files = replicas.census(it -> up.contains(Bookies.id(it)));
+    Predicate<NodeAddress> bookieAnswers = it -> up.contains(Bookies.id(it));
+    Optional<ReplicaCensus> files = replicas.census(bookieAnswers);
     return new StorageHealth(
         leader.map(it -> it.getKey().toString()).orElse(null),
         voters.keySet().stream().map(NodeAddress::toString).sorted().toList(),
@@ -206,9 +208,9 @@ public final class ClusterStorage implements Storage {
         counts.underReplicated()
             + lostOnRunningNodes()
             + files.map(ReplicaCensus::shortOfCopies).orElse(1L),
-        counts.poorlySpread(),
+        counts.poorlySpread() + files.map(it -> it.plan().poorlySpreadShards()).orElse(0L),
         census.repairingNodes(up).stream().map(NodeAddress::toString).sorted().toList(),
-        files.map(ReplicaCensus::warnings).orElse(List.of()));
+        files.map(it -> it.warnings(bookieAnswers)).orElse(List.of()));
   }
 
   private long lostOnRunningNodes() throws IOException {

@@ -14,7 +14,8 @@ import java.util.TreeMap;
  * @param trees what the voters hold, or null before their first few transactions
  * @param bookies those whose bookies answer and take new entries
  * @param shortOfCopies how many ledgers have a copy on a bookie that is down, or are lost
- * @param poorlySpread how many ledgers have two copies in one zone, and none in another that is up
+ * @param poorlySpread how many ledgers and shards have two copies in one zone, and none in another
+ *     that is up
  * @param refilling those whose bookies have started, and may still lack entries
  * @param warnings about the nodes' disks. The status lists them with its other warnings
  */

@@ -171,6 +171,51 @@ final class ReplicaScenariosTest {
   }
 
   @Test
+  void nothingIsListedAsLostWhileARunningNodeCannotBeAsked() throws IOException {
+    owners.forEach(node -> node.reachable = false);
+    cluster.passes(cluster.leader, 3);
+
+    Set<NodeAddress> disks = Set.copyOf(addresses(cluster.nodes));
+    Set<NodeAddress> running = Set.of(owners.get(1).address);
+    assertThatThrownBy(() -> finder.find(Set.of(file.id()), cluster.tree.plan, disks, running))
+        .hasMessage("The node host1:1 does not answer");
+  }
+
+  @Test
+  void aNodeWarnsForAsLongAsItCountsAsFull() throws IOException {
+    SimulatedNode crowded = owners.get(0);
+    crowded.maxFiles = 1;
+    cluster.publish(
+        cluster.leader, List.of(segment, cluster.writeSegment(cluster.leader, 2, 0, 1)));
+    cluster.passes(cluster.leader, 3);
+
+    crowded.maxFiles = 2;
+    cluster.planFor(cluster.nodes.subList(1, 4));
+    cluster.round(cluster.leader);
+    assertThat(cluster.leader.coordinator.fullNodes()).containsOnlyKeys(crowded.address);
+    assertThat(crowded.replica.summary().problems()).singleElement().asString().contains("an hour");
+
+    cluster.passes(cluster.leader, 2);
+    assertThat(cluster.leader.coordinator.fullNodes()).isEmpty();
+    assertThat(crowded.replica.summary().problems()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatIsGivenRoomForAllItsShardsIsNoLongerFull() throws IOException {
+    SimulatedNode crowded = owners.get(0);
+    crowded.maxFiles = 1;
+    cluster.publish(
+        cluster.leader, List.of(segment, cluster.writeSegment(cluster.leader, 2, 0, 1)));
+    cluster.passes(cluster.leader, 3);
+
+    crowded.maxFiles = 100;
+    cluster.passes(cluster.leader, 1);
+    crowded.replica.reconcile();
+    cluster.round(cluster.leader);
+    assertThat(cluster.leader.coordinator.fullNodes()).isEmpty();
+  }
+
+  @Test
   void theFirstListHasEveryLostFileThoughOnlyOneWasReported() throws IOException {
     Segment unreported = cluster.writeSegment(cluster.leader, 2, 0, 9);
     Segment surviving = cluster.writeSegment(cluster.leader, 2, 0, 9);
@@ -190,7 +235,8 @@ final class ReplicaScenariosTest {
     owners.get(2).restart();
 
     Set<Long> needed = Set.of(file.id(), unreported.blob(), surviving.blob());
-    assertThat(finder.find(needed, cluster.tree.plan, Set.copyOf(addresses(cluster.nodes))))
+    assertThat(
+            finder.find(needed, cluster.tree.plan, Set.copyOf(addresses(cluster.nodes)), Set.of()))
         .extracting(Storage.UnreadableData::id)
         .containsExactlyInAnyOrder(file.id(), unreported.blob());
   }
@@ -440,7 +486,8 @@ final class ReplicaScenariosTest {
   }
 
   private List<Storage.UnreadableData> lost() throws IOException {
-    return finder.find(Set.of(file.id()), cluster.tree.plan, Set.copyOf(addresses(cluster.nodes)));
+    return finder.find(
+        Set.of(file.id()), cluster.tree.plan, Set.copyOf(addresses(cluster.nodes)), Set.of());
   }
 
   private List<SimulatedNode> intactCopies() throws IOException {

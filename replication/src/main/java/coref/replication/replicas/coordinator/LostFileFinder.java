@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
  * Finds the files of which no copy can be read. It asks every node about each suspect, since a
  * substitute or a former owner may have it. For the same reason every node that cannot be asked is
  * named as one that may have it.
+ *
+ * <p>A node whose bookie is registered is not down, however long it is silent: the fault may lie in
+ * the distributor's link to it. No loss is listed until it answers or stops.
  *
  * <p>A file stays listed until some node has it intact, or it is no longer needed. The reports say
  * nothing of that: they are empty after every takeover, restart and move.
@@ -60,12 +64,18 @@ public final class LostFileFinder {
    * Those of the needed blobs that no node has intact. It fails while it is too early to tell.
    *
    * @param disks every node that may have a disk, member or not
+   * @param running those whose bookies are registered
    */
   public List<Storage.UnreadableData> find(
-      Set<Long> needed, ReplicaPlan plan, Set<NodeAddress> disks) throws IOException {
-    List<Storage.UnreadableData> lost = check(listed, needed, plan, disks);
+      Set<Long> needed, ReplicaPlan plan, Set<NodeAddress> disks, Set<NodeAddress> running)
+      throws IOException {
+    Set<NodeAddress> awaited = new HashSet<>(Sets.intersection(running, disks));
+    plan.nodes().stream()
+        .filter(it -> it.live() && !coordinator.isSilent(it.address(), RESTART))
+        .forEach(it -> awaited.add(it.address()));
+    List<Storage.UnreadableData> lost = check(listed, needed, awaited, disks);
     if (!listed.containsAll(idsOf(lost))) {
-      lost = check(Sets.union(idsOf(lost), unverified(needed)), needed, plan, disks);
+      lost = check(Sets.union(idsOf(lost), unverified(needed)), needed, awaited, disks);
     }
     listed = idsOf(lost);
     return lost;
@@ -87,7 +97,7 @@ public final class LostFileFinder {
 
   /** Asks every node about these files, and about those that the owners have reported. */
   private List<Storage.UnreadableData> check(
-      Set<Long> doubtful, Set<Long> needed, ReplicaPlan plan, Set<NodeAddress> disks)
+      Set<Long> doubtful, Set<Long> needed, Set<NodeAddress> awaited, Set<NodeAddress> disks)
       throws IOException {
     Map<Long, BlobFile> suspects = new TreeMap<>();
     coordinator.suspects(Sets.intersection(doubtful, needed)).stream()
@@ -112,11 +122,9 @@ public final class LostFileFinder {
                 id, false, down.map(NodeAddress::toString).sorted().toList()));
       }
     }
-    for (ReplicaPlan.PlannedNode node : plan.nodes()) {
-      boolean awaited = node.live() && !answers.containsKey(node.address());
-      if (!lost.isEmpty() && awaited && !coordinator.isSilent(node.address(), RESTART)) {
-        throw new IOException("The node %s does not answer".formatted(node.address()));
-      }
+    Set<NodeAddress> silent = Sets.difference(awaited, answers.keySet());
+    if (!lost.isEmpty() && !silent.isEmpty()) {
+      throw new IOException("The node %s does not answer".formatted(silent.iterator().next()));
     }
     return lost;
   }

@@ -2,6 +2,7 @@ package coref.replication.replicas.coordinator;
 
 import static coref.config.NodeConfig.REPLICATION_FACTOR;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import coref.config.NodeAddress;
 import coref.dataflow.codec.Hashes;
@@ -115,6 +116,15 @@ public final class OwnerPlanner {
   public static List<NodeAddress> formerOwners(
       List<List<NodeAddress>> before, int shard, int shards) {
     return before.isEmpty() ? List.of() : before.get((int) ((long) shard * before.size() / shards));
+  }
+
+  /** Those of so many shards that a node owns in a plan, which may precede a split. */
+  public static Set<Integer> shardsOf(
+      NodeAddress node, List<List<NodeAddress>> owners, int shards) {
+    return IntStream.range(0, shards)
+        .filter(shard -> formerOwners(owners, shard, shards).contains(node))
+        .boxed()
+        .collect(toSet());
   }
 
   /** Where too few nodes have room, full ones are named, and after them former owners. */

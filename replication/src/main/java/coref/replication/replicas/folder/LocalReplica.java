@@ -242,7 +242,7 @@ public final class LocalReplica implements ReplicaPeer {
         Longs.asList(strays.limit(MAX_REPORTED).toArray()),
         Longs.asList(unobtainable.limit(MAX_REPORTED).toArray()),
         drainWaits || purge.awaitsFileAfter(next.published()),
-        capacity.isFull(withoutRoom.length > 0),
+        capacity.isFull(withoutRoom.length > 0, wanted),
         Longs.asList(withoutRoom));
   }
 

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /** The files that a node should hold, by id. Immutable. */
 final class WantedFiles {
@@ -39,5 +40,12 @@ final class WantedFiles {
 
   Collection<WantedFile> all() {
     return byId.values();
+  }
+
+  long bytes(LongPredicate counted) {
+    return all().stream()
+        .filter(it -> counted.test(it.id()))
+        .mapToLong(it -> it.file().bytes())
+        .sum();
   }
 }

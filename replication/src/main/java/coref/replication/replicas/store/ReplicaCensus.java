@@ -4,6 +4,7 @@ import static coref.config.NodeConfig.REPLICATION_FACTOR;
 
 import com.google.common.collect.Iterables;
 import coref.config.NodeAddress;
+import coref.config.NodePort;
 import coref.replication.replicas.FolderSummary;
 import coref.replication.replicas.ReplicaNetwork;
 import coref.replication.replicas.ReplicaPlan;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What each node says that it lacks, added up. Nothing here grows with the number of files. */
 public record ReplicaCensus(ReplicaPlan plan, Map<NodeAddress, FolderSummary> answers) {
@@ -45,6 +47,18 @@ public record ReplicaCensus(ReplicaPlan plan, Map<NodeAddress, FolderSummary> an
         .flatMap(
             it -> it.getValue().problems().stream().map(problem -> it.getKey() + ": " + problem))
         .toList();
+  }
+
+  /** The same, and the nodes that did not answer although their bookies do. */
+  public List<String> warnings(Predicate<NodeAddress> bookieAnswers) {
+    Stream<String> silent =
+        plan.addresses().stream()
+            .filter(it -> bookieAnswers.test(it) && !answers.containsKey(it))
+            .map(
+                it ->
+                    "%s: Its files cannot be reached from this node, on port %d, and do not count as copies. Check the network, and its disk."
+                        .formatted(it, it.port(NodePort.REPLICAS)));
+    return Stream.concat(warnings().stream(), silent).toList();
   }
 
   /** Adds the {@link #warnings} to a duty, since they may say why it does not end. */

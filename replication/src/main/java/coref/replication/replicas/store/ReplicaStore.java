@@ -6,6 +6,7 @@ import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.replication.bookkeeper.LedgerClient;
+import coref.replication.bookkeeper.LedgerInventory;
 import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
 import coref.replication.replicas.RemoteReplica;
 import coref.replication.replicas.ReplicaPlan;
@@ -96,7 +97,13 @@ public final class ReplicaStore implements AutoCloseable {
 
   /** As {@link Storage#findUnreadable}. */
   public List<Storage.UnreadableData> findUnreadable(Set<Long> blobs) throws IOException {
-    return suspectsDamage() ? lostFiles.orElseThrow().find(blobs, plan(), disks()) : List.of();
+    if (!suspectsDamage()) {
+      return List.of();
+    }
+    Set<NodeAddress> running =
+        new LedgerInventory(ledgers())
+            .bookiesUp().stream().map(LedgerInventory::nodeOf).collect(toSet());
+    return lostFiles.orElseThrow().find(blobs, plan(), disks(), running);
   }
 
   /** Those of the blobs that can be read only from their ledgers so far. */

@@ -16,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** What the owners are planned from. */
 public record ServingPlan(ClusterMembers members, PlacementController.PlannedServers planned) {
@@ -63,14 +62,8 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
         (node, lacking) ->
             heldByFull.put(
                 node,
-                IntStream.range(0, servers.size())
-                    .filter(
-                        shard ->
-                            !lacking.contains(shard)
-                                && OwnerPlanner.formerOwners(before.owners(), shard, servers.size())
-                                    .contains(node))
-                    .boxed()
-                    .collect(toSet())));
+                Sets.difference(
+                    OwnerPlanner.shardsOf(node, before.owners(), servers.size()), lacking)));
     List<List<NodeAddress>> owners = OwnerPlanner.plan(preferred, servers, zones, away, heldByFull);
     owners.stream()
         .flatMap(List::stream)

@@ -87,6 +87,23 @@ final class ServingPlanTest {
     assertThat(shardsOf(full, planFor(3, before, Map.of(full, Set.of(0))))).hasSize(20);
   }
 
+  @Test
+  void aShardIsPoorlySpreadWhileItsOwnersLeaveOutAZoneThatIsUp() {
+    List<NodeAddress> at = MEMBERS.stream().map(ClusterMember::address).toList();
+    List<List<NodeAddress>> owners = List.of(at.subList(0, 3), at.subList(1, 4));
+    for (boolean up : List.of(true, false)) {
+      List<ReplicaPlan.PlannedNode> nodes =
+          IntStream.range(0, 4)
+              .mapToObj(
+                  i ->
+                      new ReplicaPlan.PlannedNode(
+                          at.get(i), "aabc".substring(i, i + 1), up || i < 3, false))
+              .toList();
+      assertThat(new ReplicaPlan(1, nodes, owners, false).poorlySpreadShards())
+          .isEqualTo(up ? 1 : 0);
+    }
+  }
+
   private static ReplicaPlan planFor(
       int nodes, ReplicaPlan before, Map<NodeAddress, Set<Integer>> full) {
     List<ClusterMember> members = MEMBERS.subList(0, nodes);
