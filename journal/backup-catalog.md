@@ -20,7 +20,7 @@ The service now remembers how far each of its last 256 writers came. That recogn
 **A target that has vanished is refused until it is forgotten.** Nothing tells a deleted folder from a disk that is not mounted.
 
 **A copy of the service is known by its inodes and the machine's id.** The id of the catalog does not help while the copy is fresh. Java 17 gives no birth time on Linux, the change time moves with each `chown`, and device numbers and host names change at a restart.
-A cluster remembers the folders of its voters and its distributor, and is the same while one of them is. A clone of whole disks with the same machine id cannot be told apart.
+A cluster remembers the folders of its voters and its distributor, and is the same while one of them is. A clone of whole disks with the same machine id is told apart [only by the catalogs that it has missed](bugs/backups/disk-clone-takes-over-the-backup.md).
 
 **Only `--check` gives up a damaged earlier backup.** Doing so unasked would delete its other files while the missing one may yet be put back.
 

@@ -5,4 +5,4 @@
 - **Cause:** The service took one folder for two targets. By the code, two backups at once could also have deleted each other's new segments as leftovers.
 - **Fix:** Each target's device and inode are recorded by compare-and-set before a catalog is accepted, and a second target is refused while the first still has the same. Real paths, which were tried first, miss a bind mount. Comparing catalogs would refuse a copy of a target too, and looking at all other targets would hang with their disks.
 - **Test:** `second-name-stops-a-schedule`, and `BackupWriterTest`.
-- **Cost:** None. Two mounts of one share that have different device numbers are not recognized.
+- **Cost:** None. It missed two mounts of one share, and [was replaced](second-mount-stops-a-schedule.md).

@@ -5,4 +5,4 @@
 - **Cause:** A snapshot named only the gap of its last restore.
 - **Fix:** It names all gaps. A backup hands them on in its manifest, and an export in `snapshot.json`. One wider gap would also refuse the exports that a planned move has left behind.
 - **Test:** `second-restore-replaces-a-later-export`, and `BackupReplayTest`.
-- **Cost:** Two numbers in the manifest for each restore. `--renumber` drops the earlier gaps, and an older version's export has none.
+- **Cost:** Two numbers in the manifest for each restore. An older version's export has none.

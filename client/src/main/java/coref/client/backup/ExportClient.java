@@ -15,6 +15,7 @@ import coref.store.export.ExportFolder;
 import coref.store.export.ExportReplacement;
 import coref.store.export.InvalidExportException;
 import coref.store.export.SnapshotClaim;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,8 +54,7 @@ public final class ExportClient {
       JsonNode snapshot = held.figures();
       Optional<ExportFolder.Header> earlier = earlier();
       if (earlier.isPresent()) {
-        requireNoStepBack(
-            earlier.get().claim(), epoch.equals("latest") ? snapshot : client.latest());
+        requireNoStepBack(earlier.get(), epoch.equals("latest") ? snapshot : client.latest());
         requireNoOtherSlice(earlier.get(), snapshot.path("epoch").asLong(), part, parts);
       }
       download(held, part, parts, replacement.staging());
@@ -79,7 +79,8 @@ public final class ExportClient {
   }
 
   /** A timer may run this while a new service waits to be restored from that very folder. */
-  private void requireNoStepBack(SnapshotClaim earlier, JsonNode snapshot) {
+  private void requireNoStepBack(ExportFolder.Header header, JsonNode snapshot) {
+    SnapshotClaim earlier = header.claim();
     long epoch = snapshot.path("epoch").asLong();
     long mentions = snapshot.path("mentions").asLong();
     if (epoch < earlier.epoch() && mentions < earlier.mentions()) {
@@ -87,8 +88,10 @@ public final class ExportClient {
           "epoch %d with %d mentions, and this service is only at epoch %d with %d"
               .formatted(earlier.epoch(), earlier.mentions(), epoch, mentions));
     }
+    boolean isOwn = header.history().equals(snapshot.path("history").asText());
     for (JsonNode gap : snapshot.path("gaps")) {
       if (earlier.mentions() > 0
+          && !(isOwn && gap.path("before").asLong() == Provenance.Gap.ENDLESS)
           && gap.path("after").asLong() < earlier.epoch()
           && earlier.epoch() < gap.path("before").asLong()) {
         throw refusal(

@@ -39,6 +39,11 @@ public record NodeFolders(NodeConfig node, CuratorFramework curator, MembershipC
     return identities;
   }
 
+  @Override
+  public boolean existedAt(long time) throws IOException {
+    return FolderIdentity.hasFileUnchangedSince(Path.of(node.dir()), time);
+  }
+
   private Optional<Long> publishedBy(ClusterMember member) throws Exception {
     try {
       byte[] data = curator.getData().forPath(MembershipCache.LIVE + "/" + member.znode());

@@ -17,6 +17,7 @@ import coref.rpc.RpcMethod;
 import coref.rpc.StatusClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -104,10 +105,17 @@ public final class ThreeDisks {
    * @param witnessPrefix the witness's path, but for a random end
    */
   public OpResult commit(ZooKeeper session, Op write, String witnessPrefix) throws IOException {
+    return commit(session, List.of(write), witnessPrefix);
+  }
+
+  /** Returns the result of the first. */
+  private OpResult commit(ZooKeeper session, List<Op> ops, String witnessPrefix)
+      throws IOException {
     String witness = witnessPrefix + UUID.randomUUID();
-    List<Op> both = List.of(write, Op.create(witness, EMPTY, OPEN_ACL_UNSAFE, EPHEMERAL));
+    List<Op> all = new ArrayList<>(ops);
+    all.add(Op.create(witness, EMPTY, OPEN_ACL_UNSAFE, EPHEMERAL));
     try {
-      OpResult result = ZooKeeperClients.call(() -> session.multi(both)).get(0);
+      OpResult result = ZooKeeperClients.call(() -> session.multi(all)).get(0);
       await(session);
       if (ZooKeeperClients.call(() -> session.exists(witness, false)) == null) {
         throw lost();
@@ -118,8 +126,8 @@ public final class ThreeDisks {
     }
   }
 
-  public void commit(ZooKeeper session, Op write) throws IOException {
-    var unused = commit(session, write, "/coref/witness-");
+  public void commit(ZooKeeper session, Op... transaction) throws IOException {
+    var unused = commit(session, List.of(transaction), "/coref/witness-");
   }
 
   public static IOException lost() {

@@ -150,7 +150,7 @@ final class Restorer {
         restored,
         new Provenance(FormatVersions.CURRENT, restore)
             .with(erasures)
-            .withEarlierGaps(slices.get(0).gaps())
+            .withEarlierGaps(slices.get(0).inheritedGaps())
             .wanting(tuning));
   }
 

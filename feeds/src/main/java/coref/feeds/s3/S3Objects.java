@@ -1,5 +1,6 @@
 package coref.feeds.s3;
 
+import java.util.Arrays;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.ObjectStore;
 import java.io.IOException;
@@ -63,10 +64,30 @@ public final class S3Objects implements ObjectStore {
         uploadInParts(file, bucket, key, unless);
       }
     } catch (SdkException e) {
-      if (e instanceof S3Exception refused && refused.statusCode() == 412) {
+      int status = e instanceof S3Exception refused ? refused.statusCode() : 0;
+      // If an answer is lost, the SDK's retry finds the name taken, or the upload ended.
+      if ((status == 412 || status == 404) && holds(bucket, key, file)) {
+        return;
+      }
+      if (status == 412) {
         throw new FileAlreadyExistsException(address);
       }
       throw new IOException(address + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** False also if the credentials may only write. */
+  private static boolean holds(String bucket, String key, Path file) throws IOException {
+    try (InputStream stored = S3Store.client().getObject(get -> get.bucket(bucket).key(key));
+        InputStream sent = Files.newInputStream(file)) {
+      for (byte[] some; (some = sent.readNBytes(1 << 20)).length > 0; ) {
+        if (!Arrays.equals(some, stored.readNBytes(some.length))) {
+          return false;
+        }
+      }
+      return stored.read() < 0;
+    } catch (SdkException e) {
+      return false;
     }
   }
 

@@ -652,6 +652,21 @@ class ClusterStorageTest extends StorageContract {
   }
 
   @Test
+  void aDeposedLeaderCannotChangeTheStateOfTheBackups() throws Exception {
+    ZooKeeperClients.ensure(curator, "/former");
+    var requests = fixture.storage(1).fencedBy("/former").pointer().requests();
+    byte[] state = "{}".getBytes(UTF_8);
+    assertThat(StorageTestCluster.retry(() -> requests.replaceBackups(requests.backups(), state)))
+        .isTrue();
+
+    curator.delete().forPath("/former");
+
+    assertThatThrownBy(() -> requests.replaceBackups(state, new byte[0]))
+        .isInstanceOf(IOException.class);
+    assertThat(requests.backups()).isEqualTo(state);
+  }
+
+  @Test
   void noLeaseOutlivesThePublishingOfTheNextEpoch() throws Exception {
     EpochPointer publisher = fixture.leading(fixture.storage(0)).pointer();
     EpochPointer reader = fixture.storage(2).pointer();

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -48,20 +49,22 @@ record PointerZnodes(
     }
   }
 
-  /** The same, unless the znode has other bytes than expected. One that does not exist has none. */
+  /**
+   * The same, unless the znode has other bytes than expected. One that does not exist has none. In
+   * a distributor it fails once that is deposed.
+   */
   boolean replaceDurably(String znode, byte[] expected, byte[] bytes) throws IOException {
     Stat seen = ZooKeeperClients.call(() -> curator.checkExists().forPath(znode));
     if (!Arrays.equals(expected, read(znode).orElse(new byte[0]))) {
       return false;
     }
+    Op write =
+        seen == null
+            ? ZooKeeperClients.create(znode, bytes)
+            : Op.setData(znode, bytes, seen.getVersion());
+    Stream<Op> fence = leaderZnode.stream().map(leader -> Op.check(leader, -1));
     try {
-      latest
-          .disks()
-          .commit(
-              session(),
-              seen == null
-                  ? ZooKeeperClients.create(znode, bytes)
-                  : Op.setData(znode, bytes, seen.getVersion()));
+      latest.disks().commit(session(), Stream.concat(fence, Stream.of(write)).toArray(Op[]::new));
       return true;
     } catch (IOException e) {
       if (e.getCause() instanceof KeeperException.NodeExistsException

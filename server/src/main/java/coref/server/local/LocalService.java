@@ -26,7 +26,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
@@ -100,11 +99,10 @@ public final class LocalService implements AutoCloseable {
 
     BackupUploader uploader = new BackupUploader(segments, storage.log());
     parts.register(uploader::close);
-    Set<Long> identity = Set.of(FolderIdentity.of(folder, folder.resolve("epochs")));
     BackupSource backups =
         new BackupSource(
             folder.toRealPath().toString(),
-            () -> identity,
+            new FolderIdentity.LocalFolder(folder),
             tokens.fingerprint(),
             uploader,
             Duration.ZERO);

@@ -28,7 +28,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -119,7 +118,7 @@ final class BackupFixture implements AutoCloseable {
                 storage,
                 new BackupSource(
                     folder.toRealPath().toString(),
-                    () -> Set.of(FolderIdentity.of(folder, folder.resolve("epochs"))),
+                    new FolderIdentity.LocalFolder(folder),
                     "",
                     uploader,
                     Duration.ZERO))) {

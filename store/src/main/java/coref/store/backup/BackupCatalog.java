@@ -94,6 +94,10 @@ public record BackupCatalog(
     return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, ranges, keepSeconds);
   }
 
+  public BackupCatalog withOwner(String other) {
+    return new BackupCatalog(other, id, parent, points, snapshots, withoutLog, access, keepSeconds);
+  }
+
   public BackupCatalog withKeepSeconds(long seconds) {
     return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, access, seconds);
   }

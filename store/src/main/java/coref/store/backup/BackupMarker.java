@@ -10,7 +10,7 @@ import java.util.UUID;
  * The file that makes a target a backup. It is written first.
  *
  * @param owner names the service and its history. Since format 2 a random part follows, which tells
- *     apart two disks that one service has claimed under the same path
+ *     apart the targets of one service, whatever their paths are
  */
 public record BackupMarker(int format, String owner) {
   /** Backups of this format have no catalog. */

@@ -3,11 +3,9 @@ package coref.store.backup;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.Optional;
 import java.util.ServiceLoader;
 
 /** Where a backup's files lie: a folder, or a prefix in S3. Names use slashes. Thread-safe. */
@@ -74,15 +72,6 @@ public interface BackupTarget {
               + " and no @, ? or #: each node takes its credentials from its own environment.");
     }
     return S3 + address.substring(S3.length()).replaceAll("/+", "/").replaceFirst("/$", "");
-  }
-
-  /** The device and inode, which all names of a folder share. Empty for S3, or if it is gone. */
-  static Optional<String> folderKey(String address) throws IOException {
-    if (address.startsWith(S3) || !Files.exists(Path.of(address))) {
-      return Optional.empty();
-    }
-    return Optional.ofNullable(Files.getAttribute(Path.of(address), "fileKey"))
-        .map(Object::toString);
   }
 
   /** The address is {@linkplain #normalize normalized}. Nothing is read or written yet. */

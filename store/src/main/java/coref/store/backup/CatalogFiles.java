@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 
 /**
  * Stores a {@link BackupCatalog} twice. Creating {@code catalogs/SEQUENCE} is the commit, which
@@ -88,6 +89,11 @@ public record CatalogFiles(Backup backup) {
                     BackupFiles.ownName(name).filter(it -> sequenceOf(it) < sequence).isPresent())
             .toList();
     target.delete(replaced);
+  }
+
+  /** A name that no file has had. The next commit deletes such a file. */
+  public static String newTemporaryName() {
+    return String.format(Locale.ROOT, "%s.%012d.%s.tmp", FOLDER, 0, UUID.randomUUID());
   }
 
   private static long sequenceOf(String file) {

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * @param accessError why the users and the audit trail could not be brought up to date, or null
  * @param heldLog the service has all of its log since this epoch. Null if it holds none back
  * @param lastCommit null until the service has accepted a catalog there
- * @param folderKey its {@link BackupTarget#folderKey} when it was last opened, or null
+ * @param owner that of its {@link BackupMarker} when it was last opened, or null
  */
 public record TargetState(
     String address,
@@ -24,7 +24,7 @@ public record TargetState(
     String accessError,
     BackupPoint.PublishedCut heldLog,
     LastCommit lastCommit,
-    String folderKey) {
+    String owner) {
 
   /**
    * The catalog that the target is known to have had last.
@@ -151,7 +151,7 @@ public record TargetState(
 
   public TargetState with(BackupRequest other) {
     return new TargetState(
-        address, other, outcome, contents, progress, accessError, heldLog, lastCommit, folderKey);
+        address, other, outcome, contents, progress, accessError, heldLog, lastCommit, owner);
   }
 
   /** The attempt under way has ended. */
@@ -165,17 +165,17 @@ public record TargetState(
         accessError,
         hasBackup() ? heldLog : null,
         lastCommit,
-        folderKey);
+        owner);
   }
 
   public TargetState with(BackupContents other) {
     return new TargetState(
-        address, request, outcome, other, progress, accessError, heldLog, lastCommit, folderKey);
+        address, request, outcome, other, progress, accessError, heldLog, lastCommit, owner);
   }
 
   public TargetState with(BackupProgress other) {
     return new TargetState(
-        address, request, outcome, contents, other, accessError, heldLog, lastCommit, folderKey);
+        address, request, outcome, contents, other, accessError, heldLog, lastCommit, owner);
   }
 
   /** The target has this catalog, and the service runs on these folders. */
@@ -189,21 +189,21 @@ public record TargetState(
                 .limit(LastCommit.MAX_FOLDERS)
                 .toList());
     return new TargetState(
-        address, request, outcome, contents, progress, accessError, heldLog, other, folderKey);
+        address, request, outcome, contents, progress, accessError, heldLog, other, owner);
   }
 
-  public TargetState withFolderKey(String key) {
+  public TargetState withOwner(String other) {
     return new TargetState(
-        address, request, outcome, contents, progress, accessError, heldLog, lastCommit, key);
+        address, request, outcome, contents, progress, accessError, heldLog, lastCommit, other);
   }
 
   public TargetState withAccessError(String error) {
     return new TargetState(
-        address, request, outcome, contents, progress, error, heldLog, lastCommit, folderKey);
+        address, request, outcome, contents, progress, error, heldLog, lastCommit, owner);
   }
 
   public TargetState holdingLog(BackupPoint.PublishedCut since) {
     return new TargetState(
-        address, request, outcome, contents, progress, accessError, since, lastCommit, folderKey);
+        address, request, outcome, contents, progress, accessError, since, lastCommit, owner);
   }
 }

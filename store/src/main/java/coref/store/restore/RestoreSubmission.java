@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * @param unsettled whether the exported snapshot had work left
  * @param fit null if the export does not say
  * @param published when the exported snapshot was, in ISO 8601, or null
- * @param gaps as the exported snapshot names them. They mean nothing once epochs are renumbered
+ * @param gaps as the exported snapshot names them
  */
 public record RestoreSubmission(
     SnapshotClaim snapshot,
@@ -42,7 +42,7 @@ public record RestoreSubmission(
       throw new BadInputException("\"snapshot\" and \"chunks\" are required");
     }
     chunks = new PackedChunks(chunks);
-    gaps = gaps == null || renumber ? List.of() : gaps;
+    gaps = gaps == null ? List.of() : gaps;
     if (gaps.stream().anyMatch(gap -> gap == null)) {
       throw new BadInputException(
           "\"gaps\" has a null; expected those of the export's snapshot.json");
@@ -142,6 +142,12 @@ public record RestoreSubmission(
   /** The restored epoch is higher than this. */
   public long floor() {
     return renumber ? above : Math.max(above, snapshot.epoch());
+  }
+
+  /** The gaps that the restored snapshot takes over. */
+  public List<Provenance.Gap> inheritedGaps() {
+    long first = gaps.stream().mapToLong(Provenance.Gap::after).reduce(snapshot.epoch(), Math::min);
+    return renumber ? List.of(new Provenance.Gap(first, Provenance.Gap.ENDLESS)) : gaps;
   }
 
   /** Names the export, by its epoch first. All of its slices have the same name. */

@@ -315,12 +315,18 @@ public record Provenance(
   }
 
   /** The epochs between two, without those. */
-  public record Gap(long after, long before) {}
+  public record Gap(long after, long before) {
+    /**
+     * Ends the gap of a restore that renumbered the epochs. It has only those of other histories.
+     */
+    public static final long ENDLESS = Integer.MAX_VALUE;
+  }
 
   /** The epochs that may have held what any restore or salvage has since left out. */
   public List<Gap> gaps() {
     if (salvage != null) {
-      return List.of(new Gap(0, salvage.epoch));
+      Stream<Gap> later = earlierGaps.stream().filter(it -> it.before > salvage.epoch);
+      return Stream.concat(Stream.of(new Gap(0, salvage.epoch)), later).toList();
     }
     if (restore == null) {
       return List.of();

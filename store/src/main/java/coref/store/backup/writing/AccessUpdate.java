@@ -59,7 +59,9 @@ final class AccessUpdate {
       throw otherTrail();
     }
     List<AuditRecord> ofLast = readOrRepair(last);
-    requireContinued(ofLast);
+    if (!isContinuedBy(access, ofLast)) {
+      throw otherTrail();
+    }
     for (RecordRange range : ranges.stream().filter(isDoubtful).toList()) {
       var unused = readOrRepair(range);
     }
@@ -134,16 +136,15 @@ final class AccessUpdate {
     return some.isEmpty() ? end : from;
   }
 
-  /** Fails unless the service has the last of these records too, or knows that it has lost it. */
-  private void requireContinued(List<AuditRecord> records) throws IOException {
-    if (!records.isEmpty()) {
-      AuditRecord last = records.get(records.size() - 1);
-      if (access.readAudit(last.number()).stream()
-          .limit(1)
-          .noneMatch(own -> Orders.isGap(own) || Arrays.equals(own.bytes(), last.bytes()))) {
-        throw otherTrail();
-      }
+  /** Whether the service has the last of these records too, or knows that it has lost it. */
+  static boolean isContinuedBy(AccessStore access, List<AuditRecord> records) throws IOException {
+    if (records.isEmpty()) {
+      return true;
     }
+    AuditRecord last = records.get(records.size() - 1);
+    return access.readAudit(last.number()).stream()
+        .limit(1)
+        .anyMatch(own -> Orders.isGap(own) || Arrays.equals(own.bytes(), last.bytes()));
   }
 
   private static BackupRefusedException otherTrail() {

@@ -74,7 +74,8 @@ public final class BackupWriter {
         BackupState.read(storage.pointer().requests())
             .target(address)
             .orElseThrow(() -> new BackupRefusedException("The target was forgotten meanwhile."));
-    return new TargetClaim(state, service, isRequested, BackupTarget.at(address), catalogs).open();
+    return new TargetClaim(state, service, isRequested, BackupTarget.at(address), catalogs, storage)
+        .open();
   }
 
   /** Reads the catalog, and fails unless it is the one that the service last wrote there. */
@@ -105,7 +106,10 @@ public final class BackupWriter {
     return new IOException("Another distributor has written to " + address);
   }
 
-  /** Adds the records of the audit trail that have come since the last call, with the users. */
+  /**
+   * Adds the records of the audit trail that have come since the last call, with the users. If
+   * there are none, it {@linkplain CatalogWriter#isRenewalDue renews} the catalog now and then.
+   */
   public synchronized void followAccess() throws IOException {
     long copied = copiedEnd;
     boolean hasNews = storage.access().auditEnd() > copied;
@@ -117,6 +121,9 @@ public final class BackupWriter {
         AccessUpdate update = new AccessUpdate(backup, storage, issuer, /* acceptsLoss= */ false);
         apply(backup, update, range -> false, Set.of());
       } else {
+        if (catalogs.isRenewalDue()) {
+          catalogs.commit(backup, currentCatalog(backup));
+        }
         copiedEnd = copied;
       }
     }
@@ -144,7 +151,7 @@ public final class BackupWriter {
     if (!stored.access().equals(before)) {
       throw overtaken();
     }
-    if (!after.equals(before)) {
+    if (!after.equals(before) || catalogs.isRenewalDue()) {
       catalogs.commit(backup, stored.withAccess(after));
     }
     long end = after.get(after.size() - 1).end();

@@ -5,7 +5,6 @@ import coref.store.backup.Backup;
 import coref.store.backup.BackupCatalog;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.BackupState;
-import coref.store.backup.BackupTarget;
 import coref.store.backup.CatalogFiles;
 import coref.store.backup.PointName;
 import coref.store.backup.TargetState;
@@ -14,9 +13,8 @@ import coref.store.backup.TargetState.LastCommit;
 import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -25,10 +23,13 @@ import java.util.function.Predicate;
  * recorded before it is written, so the service recognizes one whose outcome it has not learned.
  */
 final class CatalogWriter {
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(25);
+
   private final String address;
   private final OperatorRequests requests;
   private final FolderIdentity.Source folders;
   private long writer = new SecureRandom().nextLong();
+  private long committedAt = System.nanoTime() - RENEWAL_INTERVAL.toNanos();
 
   CatalogWriter(String address, OperatorRequests requests, FolderIdentity.Source folders) {
     this.address = address;
@@ -64,42 +65,6 @@ final class CatalogWriter {
         || condition.test(BackupState.update(requests, state -> state));
   }
 
-  /** Under two names, each backup would take the other's new files for leftovers. */
-  void requireOnlyName(TargetState target) throws IOException {
-    Optional<String> key = BackupTarget.folderKey(address);
-    if (key.isEmpty() || key.get().equals(target.folderKey())) {
-      return;
-    }
-    List<String> others = othersWith(key.get(), BackupState.update(requests, state -> state));
-    for (String other : others) {
-      // The folder may have been renamed since, or another disk may have had these numbers.
-      if (BackupTarget.folderKey(other).equals(key)) {
-        throw new BackupRefusedException(
-            "%s is the same folder as the target %s. Use that name, or `--forget` it first. Nothing was changed."
-                .formatted(address, other));
-      }
-    }
-    Predicate<BackupState> isFirst = state -> others.containsAll(othersWith(key.get(), state));
-    BackupState result =
-        BackupState.update(
-            requests,
-            state ->
-                isFirst.test(state)
-                    ? state.changing(address, it -> it.withFolderKey(key.get()))
-                    : state);
-    if (!isFirst.test(result)) {
-      requireOnlyName(target);
-    }
-  }
-
-  private List<String> othersWith(String folderKey, BackupState state) {
-    return state.targets().stream()
-        .filter(it -> it.isInUse() && folderKey.equals(it.folderKey()))
-        .map(TargetState::address)
-        .filter(it -> !it.equals(address))
-        .toList();
-  }
-
   /** The highest number that a point of this service can have there, if no catalog tells. */
   long lastPoint(TargetState target) throws IOException {
     return target.contents() == null
@@ -113,6 +78,20 @@ final class CatalogWriter {
         && Collections.disjoint(target.lastCommit().folders(), folders.read())) {
       throw new BackupRefusedException(
           "The service's folders were copied or moved since it last wrote to %s, so another service may still use that target. Name a new one. If the original is gone for good, run `coref backup --to %s --forget`, and back up again. Nothing was changed."
+              .formatted(address, address));
+    }
+  }
+
+  /**
+   * Format 1 recorded no folders. But a copy that knows the newest backup was made after it. A
+   * change of the files' owner looks the same, so an administrator's request overrules this.
+   */
+  void requireFoldersOlderThanBackup(TargetState target) throws IOException {
+    if (target.lastCommit() == null
+        && target.hasBackup()
+        && !folders.existedAt(target.contents().takenAt())) {
+      throw new BackupRefusedException(
+          "The service's folders seem to have been copied or moved since its last backup to %s, so another service may still use that target. If none does, run `coref backup --to %s` once. Nothing was changed."
               .formatted(address, address));
     }
   }
@@ -157,6 +136,15 @@ final class CatalogWriter {
     advance(changed, next);
     new CatalogFiles(backup).write(next);
     advance(next, next);
+    committedAt = System.nanoTime();
+  }
+
+  /**
+   * Whether to commit even an unchanged catalog. A clone of whole disks differs from the running
+   * service only in that it does not know the catalogs that were written since.
+   */
+  boolean isRenewalDue() {
+    return System.nanoTime() - committedAt >= RENEWAL_INTERVAL.toNanos();
   }
 
   private void advance(BackupCatalog stored, BackupCatalog next) throws IOException {

@@ -1,5 +1,7 @@
 package coref.store.backup.writing;
 
+import coref.store.Storage;
+import coref.store.backup.AccessArchive;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupCatalog;
 import coref.store.backup.BackupMarker;
@@ -35,7 +37,8 @@ record TargetClaim(
     String service,
     boolean isRequested,
     BackupTarget target,
-    CatalogWriter writer) {
+    CatalogWriter writer,
+    Storage storage) {
 
   /** Leaves the target with an intact marker, and both copies of a current catalog. */
   Backup open() throws IOException {
@@ -43,17 +46,25 @@ record TargetClaim(
     if (!BackupMarker.isClaimOf(service, backup.owner())) {
       throw backup.ofAnotherService();
     }
-    writer.requireOnlyName(state);
+    TargetNames names = new TargetNames(storage.pointer().requests());
+    boolean sharesOwner = !backup.owner().equals(state.owner()) && !names.register(backup);
     BackupCatalog catalog = backup.isListedFormat() ? acceptListed(backup) : acceptStored(backup);
+    if (sharesOwner) {
+      catalog = catalog.withOwner(BackupMarker.newClaimOf(service).owner());
+    }
     if (!new CatalogFiles(backup).hasBothCopiesOf(catalog)) {
       writer.commit(backup, catalog);
     }
     // This comes last, so a backup of format 1 stays one until its catalog is whole.
-    BackupMarker marker = new BackupMarker(BackupMarker.FORMAT, backup.owner());
+    BackupMarker marker = new BackupMarker(BackupMarker.FORMAT, catalog.owner());
     if (!marker.isIn(target)) {
       target.put(Backup.MARKER, marker.toBytes());
     }
-    return backup;
+    Backup claimed = new Backup(state.address(), catalog.owner(), target);
+    if (!claimed.equals(backup) && !names.register(claimed)) {
+      throw swapped(state.address());
+    }
+    return claimed;
   }
 
   private Backup find() throws IOException {
@@ -115,14 +126,20 @@ record TargetClaim(
     return catalog;
   }
 
-  /** Without a catalog, only the numbers of the points tell whether the service has made them. */
+  /**
+   * Without a catalog, only the points' numbers and the trail tell whether the service wrote them.
+   */
   private BackupCatalog acceptListed(Backup backup) throws IOException {
     BackupCatalog catalog = ListedCatalog.of(backup);
     long lastPoint = writer.lastPoint(state);
-    if (catalog.newest().filter(it -> it.number() > lastPoint).isPresent()) {
+    if (catalog.newest().filter(it -> it.number() > lastPoint).isPresent()
+        || !hasTrailOf(backup, catalog)) {
       throw unknown();
     }
     writer.requireSameFolders(state);
+    if (!isRequested) {
+      writer.requireFoldersOlderThanBackup(state);
+    }
     if (state.hasBackup()
         && catalog.wholePoints().stream()
             .anyMatch(it -> it.takenAt() == state.contents().takenAt())) {
@@ -135,6 +152,19 @@ record TargetClaim(
               .formatted(Instant.ofEpochMilli(state.contents().takenAt()), state.address()));
     }
     return catalog;
+  }
+
+  private boolean hasTrailOf(Backup backup, BackupCatalog catalog) throws IOException {
+    if (catalog.access().isEmpty()) {
+      return true;
+    }
+    try {
+      AccessArchive.AccessFile last =
+          new AccessArchive(backup).read(catalog.access().get(catalog.access().size() - 1));
+      return AccessUpdate.isContinuedBy(storage.access(), last.records());
+    } catch (DamagedFileException e) {
+      return true; // The next update of the trail repairs the file, or is refused.
+    }
   }
 
   private BackupRefusedException unknown() {

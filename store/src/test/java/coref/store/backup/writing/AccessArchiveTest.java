@@ -1,9 +1,11 @@
 package coref.store.backup.writing;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.store.FolderIdentity;
 import coref.store.backup.AccessArchive;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupRefusedException;
@@ -14,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,11 +23,17 @@ class AccessArchiveTest {
   @TempDir Path folder;
 
   private BackupWriter writerOf(LocalStorage storage) throws IOException {
+    Files.createDirectories(folder.resolve("data/epochs"));
     String address = folder.resolve("backup").toString();
     var unused =
         BackupState.update(
             storage.pointer().requests(), it -> it.with(TargetState.unused(address)));
-    return new BackupWriter(address, storage, "owner", () -> Set.of(1L), "issuer");
+    return new BackupWriter(
+        address,
+        storage,
+        "owner",
+        new FolderIdentity.LocalFolder(folder.resolve("data")),
+        "issuer");
   }
 
   private static List<String> recordsIn(Backup backup) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.store.DurableFiles;
+import coref.store.FolderIdentity;
 import coref.store.backup.AccessArchive;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupCatalog;
@@ -32,6 +33,18 @@ class BackupWriterTest {
   private LocalStorage storage;
   private BackupWriter writer;
   private Set<Long> folders = Set.of(1L, 2L, 3L);
+  private final FolderIdentity.Source identities =
+      new FolderIdentity.Source() {
+        @Override
+        public Set<Long> read() {
+          return folders;
+        }
+
+        @Override
+        public boolean existedAt(long time) {
+          return true;
+        }
+      };
 
   @BeforeEach
   void claim() throws IOException {
@@ -48,7 +61,7 @@ class BackupWriterTest {
   }
 
   private BackupWriter newWriter() {
-    return new BackupWriter(target.toString(), storage, "service", () -> folders, "issuer");
+    return new BackupWriter(target.toString(), storage, "service", identities, "issuer");
   }
 
   private BackupState update(UnaryOperator<BackupState> change) throws IOException {
@@ -127,13 +140,52 @@ class BackupWriterTest {
 
   @Test
   void aSecondNameOfTheFolderIsRefusedAndTheFirstGoesOn() throws IOException {
-    String link = Files.createSymbolicLink(folder.resolve("link"), folder) + "/backup";
-    update(state -> state.with(TargetState.unused(link)));
-    BackupWriter second = new BackupWriter(link, storage, "service", () -> folders, "issuer");
+    Path link = Files.createSymbolicLink(folder.resolve("link"), target);
+    List<String> before = fileVersions();
 
-    assertRefused(() -> second.open(true), "same folder as the target " + target);
+    assertThatThrownBy(() -> name(link).open(true))
+        .hasMessageContaining("same folder as the target " + target);
+
+    assertThat(fileVersions()).isEqualTo(before);
+    copyAnEntry();
+  }
+
+  private List<String> fileVersions() throws IOException {
+    return tree().stream().filter(Files::isRegularFile).map(DurableFiles::versionOf).toList();
+  }
+
+  private BackupWriter name(Path other) throws IOException {
+    update(state -> state.with(TargetState.unused(other.toString())));
+    return new BackupWriter(other.toString(), storage, "service", identities, "issuer");
+  }
+
+  @Test
+  void aNameThatWasUnmountedWhileASecondTookOverIsRefusedWhenItReturns() throws IOException {
+    Path second = Files.move(target, folder.resolve("second"));
+    var unused = name(second).open(true);
+    Files.createSymbolicLink(target, second);
+
+    assertThatThrownBy(() -> writer.open(true))
+        .hasMessageContaining("same folder as the target " + second);
+  }
+
+  @Test
+  void aCopyOfATargetGoesOnBesideItUnderAnOwnerOfItsOwn() throws IOException {
+    BackupWriter second = name(copyOfTarget());
+
+    assertThat(second.open(true).owner()).isNotEqualTo(writer.open(false).owner());
 
     copyAnEntry();
+    second.followAccess();
+  }
+
+  @Test
+  void aCloneOfTheDiskIsRefusedOnceTheOriginalHasStartedAgain() throws IOException {
+    BackupState cloned = update(state -> state);
+    newWriter().followAccess();
+    update(state -> cloned);
+
+    assertRefused(() -> newWriter().open(true), "old copy");
   }
 
   @Test
@@ -183,7 +235,7 @@ class BackupWriterTest {
     Files.delete(obstacle);
     Files.createDirectory(obstacle);
     CatalogWriter failing =
-        new CatalogWriter(target.toString(), storage.pointer().requests(), () -> folders);
+        new CatalogWriter(target.toString(), storage.pointer().requests(), identities);
     assertThatThrownBy(() -> failing.commit(backup, before)).isInstanceOf(IOException.class);
     Files.delete(obstacle);
     assertThat(backup.catalog().parent()).isEqualTo(before.id());
