@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.distributor.backup.ReplayedMentions;
 import coref.dataflow.KeyRange;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
@@ -16,6 +17,8 @@ import java.util.Optional;
 
 /** The mentions of a {@link BuildAttempt}, and what each of its passes is asked to do with them. */
 final class AttemptInput {
+  private static final int MAX_SHARES_BY_ID = 256;
+
   private final TaskEnvironment environment;
   private final Manifest base;
   private final Cut cut;
@@ -107,8 +110,15 @@ final class AttemptInput {
     if (scope.kind() == PassScope.Kind.RETRIED || scope.kind() == PassScope.Kind.CONFIRMED) {
       return MentionInput.NOTHING;
     }
-    MentionInput byPlace = plan().mentionsOf(scope);
+    MentionInput byPlace = replaying ? replayedIn(scope) : ownPlan.mentionsOf(scope);
     return scope.keys().equals(KeyRange.ALL) ? byPlace : byPlace.within(scope.keys());
+  }
+
+  /** Only a share that was halved again and again has the bodies of one id divided. */
+  private MentionInput replayedIn(PassScope scope) {
+    long shares = Math.min(scope.every(), (long) replayPlan.passes() * MAX_SHARES_BY_ID);
+    MentionInput ids = new ReplayedMentions(base.provenance().replay().mentions()).shareOfIds(scope.index() % shares, shares);
+    return shares == scope.every() ? ids : ids.split(scope.index() / shares, scope.every() / shares);
   }
 
   /** Null for an ordinary pass. */

@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import coref.store.backup.BackupPoint;
 import static java.util.stream.Collectors.toSet;
 
 import coref.store.Orders;
@@ -34,7 +35,7 @@ public final class OwnBackups {
   private static final Logger LOG = LoggerFactory.getLogger(OwnBackups.class);
 
   /** A piece of the log, and the backup that lists it. */
-  record SavedPiece(Backup backup, LogPiece piece) {}
+  record SavedPiece(Backup backup, BackupPoint point, LogPiece piece) {}
 
   /** Reads files of one target. */
   interface Read<T> {
@@ -133,12 +134,11 @@ public final class OwnBackups {
       points(backup, BackupCatalog::points).stream()
           .filter(name -> name.epoch() + 2 > epoch)
           .flatMap(name -> read(backup, () -> backup.point(name)).stream())
-          .flatMap(
-              point ->
-                  point.logSincePrevious() == null || point.name().epoch() <= epoch
-                      ? point.waiting().stream()
-                      : Stream.concat(point.logSincePrevious().stream(), point.waiting().stream()))
-          .forEach(piece -> pieces.add(new SavedPiece(backup, piece)));
+          .forEach(point -> {
+            boolean onlyWaiting = point.logSincePrevious() == null || point.name().epoch() <= epoch;
+            Stream.concat(onlyWaiting ? Stream.<LogPiece>empty() : point.logSincePrevious().stream(), point.waiting().stream())
+              .forEach(piece -> pieces.add(new SavedPiece(backup, point, piece)));
+          });
     }
     return pieces;
   }

@@ -1,5 +1,6 @@
 package coref.distributor.rebuild;
 
+import coref.distributor.backup.ReplayedMentions;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
@@ -179,36 +180,14 @@ final class RecordSalvager {
     return WriteSegmentsStage.rewrittenStacks(notes);
   }
 
-  /** Stores the damaged shards' mentions among these. A pass takes a stream for each shard. */
+  /** Stores the damaged shards' mentions. Erasures are left out, since the orders have them. */
   private void admit(
-      Cut mentions, Sharding sharding, Set<Integer> damaged, RebuildPassExecutor passes) {
-    for (List<Long> streams : Iterables.partition(mentions.streams().keySet(), sharding.shards())) {
-      MentionInput input = new SavedMentions(List.copyOf(streams), mentions, sharding, damaged);
+      Cut saved, Sharding sharding, Set<Integer> damaged, RebuildPassExecutor passes) {
+    ReplayedMentions mentions = new ReplayedMentions(saved, it -> !it.isTombstone() && damaged.contains(sharding.shardOf(MentionInput.keyOf(it))));
+    int shares = saved.streams().isEmpty() ? 0 : settings.passes(saved.mentionsSince(Cut.EMPTY), sharding.shards());
+    for (int share = 0; share < shares; share++) {
+      MentionInput input = mentions.shareOfIds(share, shares);
       passes.run(pipeline -> new BodyImporter(pipeline, settings).mentions(input));
-    }
-  }
-
-  /** Erasures and decisions are left out, since the {@link Orders} have them. */
-  private record SavedMentions(List<Long> streams, Cut ends, Sharding sharding, Set<Integer> shards)
-      implements MentionInput {
-    @Override
-    public void read(int part, int parts, Consumer<Mention> consumer) {
-      Consumer<Mention> ifWanted =
-          mention -> {
-            if (!mention.isTombstone()
-                && shards.contains(sharding.shardOf(MentionInput.keyOf(mention)))) {
-              consumer.accept(mention);
-            }
-          };
-      try {
-        for (int at = part; at < streams.size(); at += parts) {
-          long stream = streams.get(at);
-          ReplayedLog.read(
-              stream, 0, ends.of(stream).entries(), entry -> entry.forEach(ifWanted, event -> {}));
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
     }
   }
 }

@@ -121,6 +121,15 @@ public record Backup(String address, String owner, BackupTarget target) {
     return JSON.readValue(readPacked(name.file()), BackupPoint.class);
   }
 
+  /** The point that a piece of the log belongs to. */
+  BackupPoint pointOf(LogPiece piece) throws IOException {
+    return point(
+        catalog().points().stream()
+            .filter(it -> it.number() == piece.point())
+            .findFirst()
+            .orElseThrow(() -> DamagedFileException.absent(piece.file(), null)));
+  }
+
   public Manifest manifest(long epoch) throws IOException {
     byte[] bytes = read(manifestFile(epoch));
     try {

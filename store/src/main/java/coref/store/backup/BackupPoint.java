@@ -41,6 +41,15 @@ public record BackupPoint(
     }
   }
 
+  /** The first epoch that is known to have taken an entry of the log, or else the next one. */
+  long epochOf(long stream, long entry) {
+    return epochs.stream()
+        .filter(it -> it.cut.of(stream).entries() > entry)
+        .findFirst()
+        .map(PublishedCut::epoch)
+        .orElse(name.epoch() + 1);
+  }
+
   public PublishedCut ownEpoch() {
     return epochs.get(epochs.size() - 1);
   }

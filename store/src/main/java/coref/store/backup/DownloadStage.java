@@ -139,8 +139,13 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
           decision ->
               counters.addPayload(
                   new ByteWriter().varint(DECISION).bytes(decision.bytes()).toBytes());
+      BackupPoint point = null;
       for (LogPiece piece : shareOf(log, shard.index(), shard.sharding().shards())) {
-        var stream = withRetries(() -> ReplayedLog.store(piece, backup, epoch, report));
+        if (point == null || point.name().number() != piece.point()) {
+          point = withRetries(() -> backup.pointOf(piece));
+        }
+        BackupPoint own = point;
+        var stream = withRetries(() -> ReplayedLog.store(piece, own, backup, epoch, report));
         ByteWriter note = new ByteWriter().varint(PIECE).fixed64(stream.getKey());
         counters.addPayload(
             note.varint(stream.getValue().entries())

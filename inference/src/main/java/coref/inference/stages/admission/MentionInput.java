@@ -1,5 +1,6 @@
 package coref.inference.stages.admission;
 
+import java.util.function.ObjLongConsumer;
 import coref.dataflow.KeyRange;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ShardLookup;
@@ -20,6 +21,12 @@ public interface MentionInput extends Serializable {
   default void read(
       int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
     read(part, parts, mentions);
+  }
+
+  /** The same, with the epoch that first took each mention if they are replayed, and otherwise 0. */
+  default void readWithEpochs(
+      int part, int parts, ObjLongConsumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
+    read(part, parts, mention -> mentions.accept(mention, 0), decisions);
   }
 
   /** The mentions whose ids have these keys, and the decision events whose first mention has. */

@@ -1,5 +1,6 @@
 package coref.inference.stages.rebuild;
 
+import coref.inference.stages.admission.SentBody;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -73,7 +74,7 @@ public record BodyImporter(Workers workers, InferenceSettings settings) {
       exchange.forEach(
           MessageChannels.MENTIONS,
           (key, in) -> {
-            byte[] body = in.bytes();
+            byte[] body = SentBody.readFrom(in).body();
             long handle = lookup.handleOf(ShardLookup.idOf(body));
             UnresolvedBodies bodies = new UnresolvedBodies(handle, shard, counters);
             if (conflicts) {
