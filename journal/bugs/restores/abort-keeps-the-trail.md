@@ -9,12 +9,7 @@
   - A read that was admitted before the gateway knew of the restore is checked again before it is answered, since the restrictions now come only just before the epoch.
 - **Test:** `RestoreTest.anAbortDropsTheTrailAndTheRestrictionsAlsoIfTheyArriveLate` and the four after it, `StagedRestoreTest`, the case, and `restore-stops-in-its-trail` on a cluster.
 - **Cost:** two more kinds of upload, so the command needs a service of its own version. A new kind of record and a new field, which only a restore writes; earlier releases cannot read the table of a service that this one has restored.
-  What an aborted restore has appended stays on the disks, unread. The trail gets a 503 from the first append until the restore is published or aborted.
+  What an aborted restore had appended [stayed on the disks at first](aborted-restore-leaves-its-trail.md). The trail gets a 503 from the first append until the restore is published or aborted.
   The restored entries follow the new service's own `restore` entries. An earlier release's command still imports at once, through `POST /v1/audit`.
 
 Two designs lost. Importing after the publication leaves a service in use without its trail, and with revoked tokens valid, if the importer dies. A point of no return before the import leaves no way out of a restore that then keeps failing.
-
-## Given up
-
-Freeing what an aborted restore has appended (`RestoredAccessTest.whatAnAbortedRestoreHasAppendedStillTakesRoom`). Those records lie among the service's own, whose numbers are the readers' cursors, in files that are never rewritten.
-That nobody can remove a record is itself a promise. The only ways around it are to append at another time, which are the two designs that lost.

@@ -13,7 +13,7 @@ import java.util.Optional;
 /**
  * Stores the table of users and the audit trail, as bytes that the gateway interprets. Neither is
  * part of a snapshot, so both can be written while epochs are failing. The trail has no operation
- * that changes or removes a record. After an {@link IOException}, a write may or may not be stored.
+ * that changes or removes an entry which can be shown. After an {@link IOException}, a write may or may not be stored.
  */
 public interface AccessStore {
   /** The table of users. Each change raises the version by one. */
@@ -57,6 +57,11 @@ public interface AccessStore {
       return words.length < 4
           ? Optional.empty()
           : Optional.of(new Piece(parseLong(words[1]), parseLong(words[2]), parseLong(words[3])));
+    }
+
+    /** The same, without its entries if it is a {@link Piece} with a number below {@code end}. */
+    public AuditRecord withoutPieceBefore(long end) {
+      return number < end && piece().isPresent() ? new AuditRecord(number, ofRestore(0, "")) : this;
     }
 
     public boolean isOfARestore() {
@@ -142,6 +147,12 @@ public interface AccessStore {
 
   /** A number above that of every record that was confirmed or given before this call began. */
   long auditEnd() throws IOException;
+
+  /**
+   * {@linkplain AuditRecord#withoutPieceBefore Empties} the pieces of uploaded trails before that
+   * record. The caller has to know that none of them can be published any more.
+   */
+  void dropPiecesBefore(long end) throws IOException;
 
   /** The blobs to which old records were moved. */
   default List<Long> archives() throws IOException {

@@ -637,6 +637,29 @@ class ClusterStorageTest extends StorageContract {
   }
 
   @Test
+  void thePiecesOfAnAbortedRestoreLeaveZooKeeperAndTheArchives() throws Exception {
+    ClusterAccessStore trail = (ClusterAccessStore) fixture.storage(0).access();
+    long first = StorageTestCluster.retry(trail::auditEnd);
+    trail.appendAudit("own".getBytes(UTF_8));
+    for (int index = 0; index < 140; index++) {
+      trail.appendAudit(new AccessStore.AuditRecord.Piece(1, 2, index).with("x".repeat(20_000)));
+    }
+    var unused = trail.archive();
+    long end = trail.auditEnd();
+
+    StorageTestCluster.retry(() -> { trail.dropPiecesBefore(end); return null; });
+
+    List<String> left = new ArrayList<>();
+    for (long from = first; from < end; ) {
+      List<AccessStore.AuditRecord> some = trail.readAudit(from);
+      some.forEach(it -> left.add(new String(it.bytes(), UTF_8)));
+      from = some.get(some.size() - 1).number() + 1;
+    }
+    assertThat(trail.archives()).isNotEmpty();
+    assertThat(left).hasSize(141).startsWith("own").noneMatch(it -> it.contains("x"));
+  }
+
+  @Test
   void aDeposedLeaderCanNeitherPublishNorRetire() throws Exception {
     ZooKeeperClients.ensure(curator, "/deposed");
     EpochPointer pointer = fixture.storage(1).fencedBy("/deposed").pointer();

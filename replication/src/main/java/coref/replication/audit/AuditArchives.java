@@ -90,13 +90,8 @@ public final class AuditArchives {
     if (!fillArchive(records)) {
       return false;
     }
-    ByteWriter out = new ByteWriter();
-    List<Op> ops = new ArrayList<>();
-    for (AuditRecord archived : records) {
-      out.varint(archived.number()).bytes(archived.bytes());
-      ops.add(recent.deletionOf(archived));
-    }
-    long blob = blobs.write(out.toBytes(), BlobStore.AUDIT);
+    List<Op> ops = new ArrayList<>(records.stream().map(recent::deletionOf).toList());
+    long blob = blobs.write(bytesOf(records), BlobStore.AUDIT);
     long last = records.get(records.size() - 1).number();
     ops.add(ZooKeeperClients.create(archiveZnode(last), Longs.toByteArray(blob)));
     try {
@@ -109,6 +104,12 @@ public final class AuditArchives {
       blobs.delete(blob);
       return false;
     }
+  }
+
+  private static byte[] bytesOf(List<AuditRecord> records) {
+    ByteWriter out = new ByteWriter();
+    records.forEach(it -> out.varint(it.number()).bytes(it.bytes()));
+    return out.toBytes();
   }
 
   static boolean fillArchive(List<AuditRecord> records) {
@@ -170,14 +171,28 @@ public final class AuditArchives {
     }
     DamagedArchive left = new DamagedArchive();
     blobs.readSurvivors(blob, goneNodes::contains, left);
+    replace(blob, last, left.repaired(last));
+  }
+
+  public void dropPiecesBefore(long end) throws IOException {
+    for (var archive : archivesByBlob().entrySet()) {
+      List<AuditRecord> stored = read(archive.getValue());
+      List<AuditRecord> left = stored.stream().map(it -> it.withoutPieceBefore(end)).toList();
+      if (!left.equals(stored)) {
+        replace(archive.getKey(), archive.getValue(), bytesOf(left));
+      }
+    }
+  }
+
+  private void replace(long blob, long last, byte[] bytes) throws IOException {
     Stat stat = new Stat();
     String znode = archiveZnode(last);
     byte[] named =
         ZooKeeperClients.call(() -> curator.getData().storingStatIn(stat).forPath(znode));
     // Another request may have replaced it, and deleted it while it was read here.
     if (Longs.fromByteArray(named) == blob) {
-      long repaired = blobs.write(left.repaired(last), BlobStore.AUDIT);
-      recent.commit(List.of(Op.setData(znode, Longs.toByteArray(repaired), stat.getVersion())));
+      long next = blobs.write(bytes, BlobStore.AUDIT);
+      recent.commitDurably(Op.setData(znode, Longs.toByteArray(next), stat.getVersion()));
       blobs.delete(blob);
     }
   }

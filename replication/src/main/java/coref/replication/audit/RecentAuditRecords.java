@@ -131,8 +131,25 @@ public final class RecentAuditRecords {
     }
   }
 
+  /** It fails if one of them is archived or emptied meanwhile, and can then be called again. */
+  public void dropPiecesBefore(long end) throws IOException {
+    for (long number : folders.numbers(0)) {
+      for (AuditRecord stored : read(List.of(number))) {
+        AuditRecord left = stored.withoutPieceBefore(end);
+        if (!left.equals(stored)) {
+          commit(List.of(Op.setData(folders.znode(number), left.bytes(), 0)));
+        }
+      }
+    }
+  }
+
+  /** It fails for a piece that has been emptied since it was read. */
   Op deletionOf(AuditRecord archived) {
-    return Op.delete(folders.znode(archived.number()), -1);
+    return Op.delete(folders.znode(archived.number()), archived.piece().isPresent() ? 0 : -1);
+  }
+
+  void commitDurably(Op change) throws IOException {
+    disks.commit(session(), change);
   }
 
   List<OpResult> commit(List<Op> ops) throws IOException {

@@ -215,6 +215,14 @@ final class ClusterAccessStore implements AccessStore {
     return numbers.stream().mapToLong(number -> number + 1).max().orElse(0);
   }
 
+  /** Archives come last, so a record that is moved meanwhile is found in one of them. */
+  @Override
+  public void dropPiecesBefore(long end) throws IOException {
+    recent.catchUp();
+    recent.dropPiecesBefore(end);
+    archives.dropPiecesBefore(end);
+  }
+
   @Override
   public List<Long> archives() throws IOException {
     return archives.blobIds();

@@ -312,6 +312,11 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   public AccessStore access() {
     AtomicBoolean unreachable = accessCutOff;
     return new AccessStore() {
+      @Override
+      public void dropPiecesBefore(long end) throws IOException {
+        reachable().dropPiecesBefore(end);
+      }
+
       private AccessStore reachable() throws IOException {
         if (unreachable.get()) {
           refusedAccesses.incrementAndGet();

@@ -1,5 +1,6 @@
 package coref.store.local;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import coref.store.DurableFiles;
@@ -198,6 +199,22 @@ final class LogFile {
           .write(path);
     }
     count(batches);
+  }
+
+  /** Puts a file with these entries in its place. A crash leaves one of the two, whole. */
+  LogFile replacedBy(List<LogEntry> entries) throws IOException {
+    Path next = path.resolveSibling(path.getFileName() + "-next");
+    new LogFile(next).delete();
+    create(next).append(entries);
+    // With the other file's end, the shorter one would pass for damaged.
+    Path ends = SyncedEnd.folderOf(path.getParent());
+    Files.deleteIfExists(SyncedEnd.fileOf(path));
+    DurableFiles.sync(ends);
+    Files.move(next, path, ATOMIC_MOVE);
+    DurableFiles.sync(path.getParent());
+    Files.move(SyncedEnd.fileOf(next), SyncedEnd.fileOf(path), ATOMIC_MOVE);
+    DurableFiles.sync(ends);
+    return scan(path);
   }
 
   /** Removes what a failed append has left, which the next start would count as entries. */

@@ -23,7 +23,7 @@ import java.util.TreeSet;
  * published. The distributor stores them between its {@linkplain RestoreStaging#claim claim} and
  * its publish, and {@linkplain #withdraw withdraws} them before it gives up a claim.
  *
- * <p>No record can be taken out of the trail. So each {@linkplain AuditRecord#ofRestore names} its
+ * <p>Only an abort empties what an attempt has appended to the trail. So each record {@linkplain AuditRecord#ofRestore names} its
  * attempt, and a reader passes over those of any but the published one, and what that has taken
  * over.
  */

@@ -77,7 +77,7 @@ record StagedTrail(Storage storage, List<StagedChunk> chunks) {
     return runs.isEmpty() ? 0 : runs.get(runs.size() - 1).end();
   }
 
-  /** Appends the pieces that are missing. No room can be won back, so it begins only if all fit. */
+  /** Appends the pieces that are missing. It begins only if all fit. */
   void append(RestoreInfo restore) throws IOException {
     long upload = upload();
     if (restore.earlier().stream().anyMatch(run -> run.upload() != upload)) {

@@ -165,15 +165,19 @@ final class RestoredAccessTest {
 
   /** A known limit, which is expected to fail: nothing can be taken out of the trail. */
   @Test
-  void whatAnAbortedRestoreHasAppendedStillTakesRoom() throws IOException {
+  void anAbortFreesWhatWasAppendedAndTheOtherRecordsKeepTheirNumbers() throws IOException {
     submit(10);
     dieAfter(4);
-    access.withdraw();
-    staging.clear();
-    long bytes = storage.access().readAudit(0).stream().mapToLong(it -> it.bytes().length).sum();
+    storage.access().appendAudit("own".getBytes(UTF_8));
 
-    assertThatThrownBy(() -> assertThat(bytes).isLessThan(20_000))
-        .isInstanceOf(AssertionError.class);
+    storage.access().dropPiecesBefore(5);
+
+    storage.access().appendAudit("later".getBytes(UTF_8));
+    storage.close();
+    storage = LocalStorage.open(folder, 1);
+    assertThat(storage.access().readAudit(0).stream().mapToLong(it -> it.bytes().length).sum()).isLessThan(100);
+    assertThat(storage.access().readAudit(4).get(0).bytes()).asString(UTF_8).isEqualTo("own");
+    assertThat(storage.access().readAudit(5).get(0).bytes()).asString(UTF_8).isEqualTo("later");
   }
 
   @Test

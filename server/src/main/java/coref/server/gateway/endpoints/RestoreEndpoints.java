@@ -206,8 +206,13 @@ public final class RestoreEndpoints implements AutoCloseable {
             throw ProblemException.unavailable(
                 "The restore is just being published. Try again, to hear whether it was.");
           }
-          Manifest newest = deployment.storage().pointer().latest();
-          return newest.provenance().restore() == null ? describe(newest, Map.of()) : notEmpty();
+          // The end is read first, since another restore may begin at any time.
+          long end = deployment.access().auditEnd();
+          if (outcome().restore() != null) {
+            return notEmpty();
+          }
+          deployment.access().dropPiecesBefore(end);
+          return describe(deployment.storage().pointer().latest(), Map.of());
         });
   }
 
