@@ -1,5 +1,6 @@
 package coref.query;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -27,7 +28,7 @@ import java.util.function.Supplier;
  * its entity's distinct values. So the long ones are fetched and used one at a time, and the last
  * few are kept: a very large entity costs its size once an epoch, and after that a question costs
  * only its own mention. One of over {@link #MAX_BYTES} is never fetched, and the summary of a
- * sample of the entity's mentions stands in for it. Thread-safe.
+ * sample of the entity's mentions stands in for it. Nothing is kept for over a minute, since it may have been erased. Thread-safe.
  */
 public final class EntitySummaryCache {
   /** Packed. A summary takes several times as much once it is unpacked. */
@@ -51,6 +52,7 @@ public final class EntitySummaryCache {
 
   private final Executor executor;
   private final int maxBytes;
+  private final Executor expiry;
 
   // Not Caffeine: it prefers what was asked often, and so keeps a large entity's summary of a past
   // epoch and refuses this epoch's. Also, space must be freed before a summary is unpacked, not
@@ -59,13 +61,15 @@ public final class EntitySummaryCache {
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private CompletableFuture<?> fetching = completedFuture(null);
   private volatile CachedCuts lastCuts;
+  private boolean isExpiring;
 
   /** The executor does all the work that needs the model. */
   public EntitySummaryCache(Executor executor) {
-    this(executor, MAX_BYTES);
+    this(executor, MAX_BYTES, CompletableFuture.delayedExecutor(1, MINUTES));
   }
 
-  EntitySummaryCache(Executor executor, int maxBytes) {
+  EntitySummaryCache(Executor executor, int maxBytes, Executor expiry) {
+ this.expiry = expiry;
     this.executor = executor;
     this.maxBytes = maxBytes;
   }
@@ -83,6 +87,7 @@ public final class EntitySummaryCache {
     EntityCuts cuts = new EntityCuts(new StoredEntity(entity, row, model, 0), model);
     if (row.length > LONG_ROW_BYTES) {
       lastCuts = new CachedCuts(row, model, cuts);
+ expireSoon();
     }
     return cuts;
   }
@@ -165,7 +170,25 @@ public final class EntitySummaryCache {
   private synchronized CachedSummary put(Key key, CachedSummary sum) {
     evict(sum.bytes);
     cached.put(key, sum);
+    expireSoon();
     return sum;
+  }
+
+  private synchronized void expireSoon() {
+    if (!isExpiring) {
+      isExpiring = true;
+      expiry.execute(this::clear);
+    }
+  }
+
+  private synchronized void clear() {
+    isExpiring = false;
+    cached.clear();
+    lastCuts = null;
+  }
+
+  synchronized boolean isEmpty() {
+    return cached.isEmpty() && lastCuts == null;
   }
 
   /** All that are kept may together be as long as the longest one. */

@@ -178,8 +178,20 @@ final class MentionScorerTest {
         .isLessThanOrEqualTo(1 + 1e-9);
   }
 
+  @Test
+  void nothingOfALargeEntityStaysInMemoryOnceItsTimeIsUp() {
+    List<Runnable> due = new ArrayList<>();
+    EntitySummaryCache cache = new EntitySummaryCache(Runnable::run, SMALL_LIMIT, due::add);
+    var unused = explain(reader.scorer(model, cache), "namesake");
+    assertThat(cache.isEmpty()).isFalse();
+
+    due.forEach(Runnable::run);
+
+    assertThat(cache.isEmpty()).isTrue();
+  }
+
   private MentionScorer scorer(int maxBytes) {
-    return reader.scorer(model, new EntitySummaryCache(Runnable::run, maxBytes));
+    return reader.scorer(model, new EntitySummaryCache(Runnable::run, maxBytes, expiry -> {}));
   }
 
   private Explanation explain(MentionScorer scorer, String id) {

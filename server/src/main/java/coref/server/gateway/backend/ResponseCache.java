@@ -1,5 +1,7 @@
 package coref.server.gateway.backend;
 
+import com.github.benmanes.caffeine.cache.Scheduler;
+import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -32,6 +34,8 @@ public final class ResponseCache {
     this.replies =
         Caffeine.newBuilder()
             .executor(Runnable::run)
+            // Or else an erased mention would stay in the memory of a gateway that nobody asks.
+ .expireAfterAccess(Duration.ofMinutes(1)).scheduler(Scheduler.systemScheduler())
             .maximumWeight(maxBytes)
             .weigher(ResponseCache::sizeOf)
             .build();
