@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param withoutLog the numbers of points whose log was given up, or whose predecessor was
  * @param access the files of the {@link AccessArchive}, in order and without gaps
  * @param keepSeconds for how long its points were to be kept, or 0 if that is not known
+ * @param otherTargets the addresses of the service's other backups
  */
 public record BackupCatalog(
     String owner,
@@ -29,7 +30,11 @@ public record BackupCatalog(
     Set<Long> snapshots,
     Set<Long> withoutLog,
     List<RecordRange> access,
-    long keepSeconds) {
+    long keepSeconds,
+ List<String> otherTargets) {
+ public BackupCatalog {
+ otherTargets = otherTargets == null ? List.of() : otherTargets;
+}
 
   /**
    * Names one version of a catalog.
@@ -87,19 +92,19 @@ public record BackupCatalog(
   }
 
   private BackupCatalog with(List<PointName> kept, Set<Long> epochs, Set<Long> numbers) {
-    return new BackupCatalog(owner, id, parent, kept, epochs, numbers, access, keepSeconds);
+    return new BackupCatalog(owner, id, parent, kept, epochs, numbers, access, keepSeconds, otherTargets);
   }
 
   public BackupCatalog withAccess(List<RecordRange> ranges) {
-    return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, ranges, keepSeconds);
+    return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, ranges, keepSeconds, otherTargets);
   }
 
   public BackupCatalog withOwner(String other) {
-    return new BackupCatalog(other, id, parent, points, snapshots, withoutLog, access, keepSeconds);
+    return new BackupCatalog(other, id, parent, points, snapshots, withoutLog, access, keepSeconds, otherTargets);
   }
 
-  public BackupCatalog withKeepSeconds(long seconds) {
-    return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, access, seconds);
+  public BackupCatalog withSettings(long seconds, List<String> others) {
+    return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, access, seconds, others);
   }
 
   /** The same contents, as the next version. */
@@ -112,6 +117,6 @@ public record BackupCatalog(
         snapshots,
         withoutLog,
         access,
-        keepSeconds);
+keepSeconds, otherTargets);
   }
 }

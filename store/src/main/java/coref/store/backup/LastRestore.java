@@ -1,5 +1,12 @@
 package coref.store.backup;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+import coref.store.ThreadPools;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.util.List;
 import coref.store.restore.EpochGap;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,22 +27,45 @@ public record LastRestore(long point, long epoch, long time) {
 
   private static final String FILE = "last-restore";
 
+  /** Another target may have been lost with the service, or may hang. */
+  private static final int OTHER_TARGETS_TIMEOUT_SECONDS = 5;
+
   /**
-   * The last epoch that a service may have used by now which was restored since that point, or 0.
-   * An earlier restore was a drill, since the old service went on after it.
+   * The last epoch that a service may have used by now which was restored since that point, from
+   * any target in reach, or 0. An earlier restore was a drill, since the old service went on after it.
    */
   public static long lastPossiblyUsed(Backup backup, PointName newest, Instant now)
       throws IOException {
-    LastRestore last;
+    List<CompletableFuture<Optional<LastRestore>>> others =
+        backup.catalog().otherTargets().stream().map(LastRestore::readIfInReach).toList();
+    return Stream.concat(
+            read(backup).filter(it -> it.point >= newest.number()).stream(),
+            others.stream().flatMap(it -> it.join().stream()).filter(it -> it.time >= newest.takenAt()))
+        .mapToLong(it -> EpochGap.lastPossiblyUsed(it.epoch, Duration.between(Instant.ofEpochMilli(it.time), now)))
+        .max()
+        .orElse(0);
+  }
+
+  private static Optional<LastRestore> read(Backup backup) throws IOException {
     try {
-      last = Backup.JSON.readValue(backup.readPacked(FILE), LastRestore.class);
+      return Optional.of(Backup.JSON.readValue(backup.readPacked(FILE), LastRestore.class));
     } catch (BackupRefusedException absentOrDamaged) {
-      return 0;
+      return Optional.empty();
     }
-    return last.point < newest.number()
-        ? 0
-        : EpochGap.lastPossiblyUsed(
-            last.epoch, Duration.between(Instant.ofEpochMilli(last.time), now));
+  }
+
+  private static CompletableFuture<Optional<LastRestore>> readIfInReach(String address) {
+    Supplier<Optional<LastRestore>> read =
+        () -> {
+          try {
+            return read(Backup.open(address));
+          } catch (IOException | RuntimeException e) {
+            LOG.warn("Whether {} was restored before is not known: {}", address, e.toString());
+            return Optional.empty();
+          }
+        };
+    return CompletableFuture.supplyAsync(read, task -> ThreadPools.background("last-restore").newThread(task).start())
+        .completeOnTimeout(Optional.empty(), OTHER_TARGETS_TIMEOUT_SECONDS, SECONDS);
   }
 
   /** An older version's target is left as it is, since that version may still be writing it. */

@@ -1,5 +1,6 @@
 package coref.store.backup.writing;
 
+import java.util.List;
 import coref.store.FolderIdentity;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupCatalog;
@@ -127,12 +128,13 @@ final class CatalogWriter {
 
   /** Stores a changed catalog in place of the one whose id it still has. */
   void commit(Backup backup, BackupCatalog changed) throws IOException {
-    long keepSeconds =
-        BackupState.read(requests)
+    BackupState state = BackupState.read(requests);
+    List<String> others = state.targets().stream().filter(TargetState::mayHaveBackup).map(TargetState::address).filter(it -> !it.equals(address)).toList();
+    long keepSeconds = state
             .target(address)
             .map(it -> it.request().keepSeconds())
             .orElse(changed.keepSeconds());
-    BackupCatalog next = changed.withKeepSeconds(keepSeconds).committedBy(writer);
+    BackupCatalog next = changed.withSettings(keepSeconds, others).committedBy(writer);
     advance(changed, next);
     new CatalogFiles(backup).write(next);
     advance(next, next);
