@@ -1,7 +1,7 @@
 package coref.distributor;
 
-import coref.distributor.backup.ReplayedMentions;
 import coref.dataflow.KeyRange;
+import coref.distributor.backup.ReplayedMentions;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.pass.PassKind;
@@ -117,8 +117,12 @@ final class AttemptInput {
   /** Only a share that was halved again and again has the bodies of one id divided. */
   private MentionInput replayedIn(PassScope scope) {
     long shares = Math.min(scope.every(), (long) replayPlan.passes() * MAX_SHARES_BY_ID);
-    MentionInput ids = new ReplayedMentions(base.provenance().replay().mentions()).shareOfIds(scope.index() % shares, shares);
-    return shares == scope.every() ? ids : ids.split(scope.index() / shares, scope.every() / shares);
+    MentionInput ids =
+        new ReplayedMentions(base.provenance().replay().mentions())
+            .shareOfIds(scope.index() % shares, shares);
+    return shares == scope.every()
+        ? ids
+        : ids.split(scope.index() / shares, scope.every() / shares);
   }
 
   /** Null for an ordinary pass. */

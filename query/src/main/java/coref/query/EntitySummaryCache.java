@@ -1,7 +1,7 @@
 package coref.query;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.dataflow.codec.ByteWriter;
@@ -28,7 +28,8 @@ import java.util.function.Supplier;
  * its entity's distinct values. So the long ones are fetched and used one at a time, and the last
  * few are kept: a very large entity costs its size once an epoch, and after that a question costs
  * only its own mention. One of over {@link #MAX_BYTES} is never fetched, and the summary of a
- * sample of the entity's mentions stands in for it. Nothing is kept for over a minute, since it may have been erased. Thread-safe.
+ * sample of the entity's mentions stands in for it. Nothing is kept for over a minute, since it may
+ * have been erased. Thread-safe.
  */
 public final class EntitySummaryCache {
   /** Packed. A summary takes several times as much once it is unpacked. */
@@ -69,7 +70,7 @@ public final class EntitySummaryCache {
   }
 
   EntitySummaryCache(Executor executor, int maxBytes, Executor expiry) {
- this.expiry = expiry;
+    this.expiry = expiry;
     this.executor = executor;
     this.maxBytes = maxBytes;
   }
@@ -87,7 +88,7 @@ public final class EntitySummaryCache {
     EntityCuts cuts = new EntityCuts(new StoredEntity(entity, row, model, 0), model);
     if (row.length > LONG_ROW_BYTES) {
       lastCuts = new CachedCuts(row, model, cuts);
- expireSoon();
+      expireSoon();
     }
     return cuts;
   }

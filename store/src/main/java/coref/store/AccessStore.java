@@ -13,7 +13,8 @@ import java.util.Optional;
 /**
  * Stores the table of users and the audit trail, as bytes that the gateway interprets. Neither is
  * part of a snapshot, so both can be written while epochs are failing. The trail has no operation
- * that changes or removes an entry which can be shown. After an {@link IOException}, a write may or may not be stored.
+ * that changes or removes an entry which can be shown. After an {@link IOException}, a write may or
+ * may not be stored.
  */
 public interface AccessStore {
   /** The table of users. Each change raises the version by one. */

@@ -146,7 +146,12 @@ public final class BackupRepair {
           () -> {
             List<LogEntry> entries = new ArrayList<>();
             ReplayedLog.fetch(
-                piece, saved.backup(), piece.first(), end, environment.segments(), ReplayedLog.markingEpochs(piece, saved.point(), entries::add));
+                piece,
+                saved.backup(),
+                piece.first(),
+                end,
+                environment.segments(),
+                ReplayedLog.markingEpochs(piece, saved.point(), entries::add));
             return entries;
           };
       if (piece.first() < end) {

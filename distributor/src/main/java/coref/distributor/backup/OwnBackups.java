@@ -1,12 +1,12 @@
 package coref.distributor.backup;
 
-import coref.store.backup.BackupPoint;
 import static java.util.stream.Collectors.toSet;
 
 import coref.store.Orders;
 import coref.store.backup.AccessRestore;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupCatalog;
+import coref.store.backup.BackupPoint;
 import coref.store.backup.BackupState;
 import coref.store.backup.DamagedFileException;
 import coref.store.backup.LogPiece;
@@ -134,11 +134,15 @@ public final class OwnBackups {
       points(backup, BackupCatalog::points).stream()
           .filter(name -> name.epoch() + 2 > epoch)
           .flatMap(name -> read(backup, () -> backup.point(name)).stream())
-          .forEach(point -> {
-            boolean onlyWaiting = point.logSincePrevious() == null || point.name().epoch() <= epoch;
-            Stream.concat(onlyWaiting ? Stream.<LogPiece>empty() : point.logSincePrevious().stream(), point.waiting().stream())
-              .forEach(piece -> pieces.add(new SavedPiece(backup, point, piece)));
-          });
+          .forEach(
+              point -> {
+                boolean onlyWaiting =
+                    point.logSincePrevious() == null || point.name().epoch() <= epoch;
+                Stream.concat(
+                        onlyWaiting ? Stream.<LogPiece>empty() : point.logSincePrevious().stream(),
+                        point.waiting().stream())
+                    .forEach(piece -> pieces.add(new SavedPiece(backup, point, piece)));
+              });
     }
     return pieces;
   }

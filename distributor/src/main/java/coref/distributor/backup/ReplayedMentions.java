@@ -1,11 +1,11 @@
 package coref.distributor.backup;
 
-import coref.store.backup.ReplayedLog;
-import coref.inference.stages.decisions.DecisionEvent;
 import coref.dataflow.KeyRange;
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.Mention;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.model.mentions.Mention;
+import coref.store.backup.ReplayedLog;
 import coref.store.log.Cut;
 import java.io.IOException;
 import java.io.Serializable;
@@ -51,11 +51,14 @@ public record ReplayedMentions(Cut streams, Filter wanted) implements MentionInp
     List<Long> all = List.copyOf(streams.streams().keySet());
     try {
       for (int at = part; at < all.size(); at += parts) {
-        ReplayedLog.readWithEpochs(all.get(at), streams.of(all.get(at)).entries(), (mention, epoch) -> {
-          if (wanted.test(mention)) {
-            mentions.accept(mention, epoch);
-          }
-        });
+        ReplayedLog.readWithEpochs(
+            all.get(at),
+            streams.of(all.get(at)).entries(),
+            (mention, epoch) -> {
+              if (wanted.test(mention)) {
+                mentions.accept(mention, epoch);
+              }
+            });
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

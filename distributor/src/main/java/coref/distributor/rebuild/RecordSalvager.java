@@ -1,13 +1,12 @@
 package coref.distributor.rebuild;
 
-import coref.distributor.backup.ReplayedMentions;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Iterables;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
 import coref.distributor.backup.BackupRepair;
 import coref.distributor.backup.OwnBackups;
+import coref.distributor.backup.ReplayedMentions;
 import coref.inference.context.InferenceSettings;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.decisions.DecisionEvent;
@@ -15,10 +14,8 @@ import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.ErasureRepair;
 import coref.inference.stages.rebuild.RecordRepair;
-import coref.model.mentions.Mention;
 import coref.query.index.QueryIndex;
 import coref.store.Orders;
-import coref.store.backup.ReplayedLog;
 import coref.store.compaction.LostSegment;
 import coref.store.log.Cut;
 import coref.store.snapshot.DataLoss;
@@ -31,14 +28,12 @@ import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One attempt to write the record anew without its lost segments. A rebuild must follow. */
@@ -183,8 +178,14 @@ final class RecordSalvager {
   /** Stores the damaged shards' mentions. Erasures are left out, since the orders have them. */
   private void admit(
       Cut saved, Sharding sharding, Set<Integer> damaged, RebuildPassExecutor passes) {
-    ReplayedMentions mentions = new ReplayedMentions(saved, it -> !it.isTombstone() && damaged.contains(sharding.shardOf(MentionInput.keyOf(it))));
-    int shares = saved.streams().isEmpty() ? 0 : settings.passes(saved.mentionsSince(Cut.EMPTY), sharding.shards());
+    ReplayedMentions mentions =
+        new ReplayedMentions(
+            saved,
+            it -> !it.isTombstone() && damaged.contains(sharding.shardOf(MentionInput.keyOf(it))));
+    int shares =
+        saved.streams().isEmpty()
+            ? 0
+            : settings.passes(saved.mentionsSince(Cut.EMPTY), sharding.shards());
     for (int share = 0; share < shares; share++) {
       MentionInput input = mentions.shareOfIds(share, shares);
       passes.run(pipeline -> new BodyImporter(pipeline, settings).mentions(input));

@@ -1,6 +1,5 @@
 package coref.feeds.s3;
 
-import java.util.Arrays;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.ObjectStore;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;

@@ -647,7 +647,11 @@ class ClusterStorageTest extends StorageContract {
     var unused = trail.archive();
     long end = trail.auditEnd();
 
-    StorageTestCluster.retry(() -> { trail.dropPiecesBefore(end); return null; });
+    StorageTestCluster.retry(
+        () -> {
+          trail.dropPiecesBefore(end);
+          return null;
+        });
 
     List<String> left = new ArrayList<>();
     for (long from = first; from < end; ) {

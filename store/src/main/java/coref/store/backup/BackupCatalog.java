@@ -31,10 +31,10 @@ public record BackupCatalog(
     Set<Long> withoutLog,
     List<RecordRange> access,
     long keepSeconds,
- List<String> otherTargets) {
- public BackupCatalog {
- otherTargets = otherTargets == null ? List.of() : otherTargets;
-}
+    List<String> otherTargets) {
+  public BackupCatalog {
+    otherTargets = otherTargets == null ? List.of() : otherTargets;
+  }
 
   /**
    * Names one version of a catalog.
@@ -92,19 +92,23 @@ public record BackupCatalog(
   }
 
   private BackupCatalog with(List<PointName> kept, Set<Long> epochs, Set<Long> numbers) {
-    return new BackupCatalog(owner, id, parent, kept, epochs, numbers, access, keepSeconds, otherTargets);
+    return new BackupCatalog(
+        owner, id, parent, kept, epochs, numbers, access, keepSeconds, otherTargets);
   }
 
   public BackupCatalog withAccess(List<RecordRange> ranges) {
-    return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, ranges, keepSeconds, otherTargets);
+    return new BackupCatalog(
+        owner, id, parent, points, snapshots, withoutLog, ranges, keepSeconds, otherTargets);
   }
 
   public BackupCatalog withOwner(String other) {
-    return new BackupCatalog(other, id, parent, points, snapshots, withoutLog, access, keepSeconds, otherTargets);
+    return new BackupCatalog(
+        other, id, parent, points, snapshots, withoutLog, access, keepSeconds, otherTargets);
   }
 
   public BackupCatalog withSettings(long seconds, List<String> others) {
-    return new BackupCatalog(owner, id, parent, points, snapshots, withoutLog, access, seconds, others);
+    return new BackupCatalog(
+        owner, id, parent, points, snapshots, withoutLog, access, seconds, others);
   }
 
   /** The same contents, as the next version. */
@@ -117,6 +121,7 @@ public record BackupCatalog(
         snapshots,
         withoutLog,
         access,
-keepSeconds, otherTargets);
+        keepSeconds,
+        otherTargets);
   }
 }

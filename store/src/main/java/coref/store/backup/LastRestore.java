@@ -1,16 +1,17 @@
 package coref.store.backup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+
 import coref.store.ThreadPools;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.util.List;
 import coref.store.restore.EpochGap;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +33,8 @@ public record LastRestore(long point, long epoch, long time) {
 
   /**
    * The last epoch that a service may have used by now which was restored since that point, from
-   * any target in reach, or 0. An earlier restore was a drill, since the old service went on after it.
+   * any target in reach, or 0. An earlier restore was a drill, since the old service went on after
+   * it.
    */
   public static long lastPossiblyUsed(Backup backup, PointName newest, Instant now)
       throws IOException {
@@ -40,8 +42,13 @@ public record LastRestore(long point, long epoch, long time) {
         backup.catalog().otherTargets().stream().map(LastRestore::readIfInReach).toList();
     return Stream.concat(
             read(backup).filter(it -> it.point >= newest.number()).stream(),
-            others.stream().flatMap(it -> it.join().stream()).filter(it -> it.time >= newest.takenAt()))
-        .mapToLong(it -> EpochGap.lastPossiblyUsed(it.epoch, Duration.between(Instant.ofEpochMilli(it.time), now)))
+            others.stream()
+                .flatMap(it -> it.join().stream())
+                .filter(it -> it.time >= newest.takenAt()))
+        .mapToLong(
+            it ->
+                EpochGap.lastPossiblyUsed(
+                    it.epoch, Duration.between(Instant.ofEpochMilli(it.time), now)))
         .max()
         .orElse(0);
   }
@@ -64,7 +71,8 @@ public record LastRestore(long point, long epoch, long time) {
             return Optional.empty();
           }
         };
-    return CompletableFuture.supplyAsync(read, task -> ThreadPools.background("last-restore").newThread(task).start())
+    return CompletableFuture.supplyAsync(
+            read, task -> ThreadPools.background("last-restore").newThread(task).start())
         .completeOnTimeout(Optional.empty(), OTHER_TARGETS_TIMEOUT_SECONDS, SECONDS);
   }
 

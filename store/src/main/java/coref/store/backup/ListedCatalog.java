@@ -36,7 +36,8 @@ public final class ListedCatalog {
         points.stream().map(PointName::epoch).filter(manifests::contains).collect(toSet()),
         Set.of(),
         accessIn(backup),
-        /* keepSeconds= */ 0, List.of());
+        /* keepSeconds= */ 0,
+        List.of());
   }
 
   /** A manifest is written just before its point, so it shows that the newest point is missing. */

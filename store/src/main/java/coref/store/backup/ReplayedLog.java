@@ -1,8 +1,6 @@
 package coref.store.backup;
 
 import coref.model.mentions.Mention;
-import java.util.function.ObjLongConsumer;
-import java.util.ArrayList;
 import coref.store.BlobStore;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
@@ -16,11 +14,13 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Entries that a restored epoch reads beside the service's own log. They are blobs of that epoch,
  * and are never appended to the log, so a restore that is aborted leaves none of them behind. Each
- * blob passes for a stream with a negative id. An entry without bytes gives, as its count, the epoch that first took the entries after it.
+ * blob passes for a stream with a negative id. An entry without bytes gives, as its count, the
+ * epoch that first took the entries after it.
  */
 public final class ReplayedLog {
   private static final int ENTRIES_PER_BLOB = 4096;
@@ -44,14 +44,19 @@ public final class ReplayedLog {
   }
 
   /** Gives the mentions of a blob's first entries, each with the epoch that first took it, or 0. */
-  public static void readWithEpochs(long stream, long end, ObjLongConsumer<Mention> consumer) throws IOException {
+  public static void readWithEpochs(long stream, long end, ObjLongConsumer<Mention> consumer)
+      throws IOException {
     long[] epoch = {0};
-    read(stream, 0, end, entry -> {
-      if (isMark(entry)) {
-        epoch[0] = entry.mentions();
-      }
-      entry.forEach(mention -> consumer.accept(mention, epoch[0]), event -> {});
-    });
+    read(
+        stream,
+        0,
+        end,
+        entry -> {
+          if (isMark(entry)) {
+            epoch[0] = entry.mentions();
+          }
+          entry.forEach(mention -> consumer.accept(mention, epoch[0]), event -> {});
+        });
   }
 
   /** Gives the stream's entries from first up to end, once the whole piece has been checked. */
@@ -72,10 +77,12 @@ public final class ReplayedLog {
   }
 
   /** Takes a piece's entries from its start, and hands each on after one that names its epoch. */
-  public static Consumer<LogEntry> markingEpochs(LogPiece piece, BackupPoint point, Consumer<LogEntry> out) {
+  public static Consumer<LogEntry> markingEpochs(
+      LogPiece piece, BackupPoint point, Consumer<LogEntry> out) {
     long[] next = {piece.first()};
     return entry -> {
-      out.accept(new LogEntry(Math.toIntExact(point.epochOf(piece.stream(), next[0]++)), new byte[0]));
+      out.accept(
+          new LogEntry(Math.toIntExact(point.epochOf(piece.stream(), next[0]++)), new byte[0]));
       out.accept(entry);
     };
   }
@@ -93,7 +100,8 @@ public final class ReplayedLog {
    * its end. It has to be called in a task.
    */
   static Map.Entry<Long, Cut.StreamPosition> store(
-      LogPiece piece, BackupPoint point, Backup backup, long epoch, Consumer<LogEntry> decisions) throws IOException {
+      LogPiece piece, BackupPoint point, Backup backup, long epoch, Consumer<LogEntry> decisions)
+      throws IOException {
     TaskEnvironment environment = TaskEnvironment.current();
     LongSummaryStatistics stored = new LongSummaryStatistics();
     LogPiece.EntrySource mentions =
@@ -104,14 +112,17 @@ public final class ReplayedLog {
                 piece.first(),
                 piece.end(),
                 environment.segments(),
-                markingEpochs(piece, point, entry -> {
-                  if (entry.hasMentions() || isMark(entry)) {
-                    stored.accept(mentionsIn(entry));
-                    out.accept(entry);
-                  } else {
-                    decisions.accept(entry);
-                  }
-                }));
+                markingEpochs(
+                    piece,
+                    point,
+                    entry -> {
+                      if (entry.hasMentions() || isMark(entry)) {
+                        stored.accept(mentionsIn(entry));
+                        out.accept(entry);
+                      } else {
+                        decisions.accept(entry);
+                      }
+                    }));
     try (SegmentCache.TemporaryFile file = environment.segments().temporaryFile()) {
       LogPiece.write(mentions, file.path());
       return Map.entry(
@@ -131,7 +142,8 @@ public final class ReplayedLog {
         LogPiece.write(some::forEach, file.path());
         streams.put(
             ~environment.storage().blobs().put(file.path(), epoch),
-            new Cut.StreamPosition(some.size(), some.stream().mapToLong(ReplayedLog::mentionsIn).sum()));
+            new Cut.StreamPosition(
+                some.size(), some.stream().mapToLong(ReplayedLog::mentionsIn).sum()));
       }
     }
     return streams;

@@ -23,9 +23,9 @@ import java.util.TreeSet;
  * published. The distributor stores them between its {@linkplain RestoreStaging#claim claim} and
  * its publish, and {@linkplain #withdraw withdraws} them before it gives up a claim.
  *
- * <p>Only an abort empties what an attempt has appended to the trail. So each record {@linkplain AuditRecord#ofRestore names} its
- * attempt, and a reader passes over those of any but the published one, and what that has taken
- * over.
+ * <p>Only an abort empties what an attempt has appended to the trail. So each record {@linkplain
+ * AuditRecord#ofRestore names} its attempt, and a reader passes over those of any but the published
+ * one, and what that has taken over.
  */
 public record RestoredAccess(Storage storage) {
   private static final ObjectMapper JSON = new ObjectMapper();

@@ -175,7 +175,8 @@ final class RestoredAccessTest {
     storage.access().appendAudit("later".getBytes(UTF_8));
     storage.close();
     storage = LocalStorage.open(folder, 1);
-    assertThat(storage.access().readAudit(0).stream().mapToLong(it -> it.bytes().length).sum()).isLessThan(100);
+    assertThat(storage.access().readAudit(0).stream().mapToLong(it -> it.bytes().length).sum())
+        .isLessThan(100);
     assertThat(storage.access().readAudit(4).get(0).bytes()).asString(UTF_8).isEqualTo("own");
     assertThat(storage.access().readAudit(5).get(0).bytes()).asString(UTF_8).isEqualTo("later");
   }

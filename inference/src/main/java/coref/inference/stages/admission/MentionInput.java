@@ -1,6 +1,5 @@
 package coref.inference.stages.admission;
 
-import java.util.function.ObjLongConsumer;
 import coref.dataflow.KeyRange;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ShardLookup;
@@ -8,6 +7,7 @@ import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.mentions.Mention;
 import java.io.Serializable;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /** The mentions of one epoch: files, or a stretch of the ingest log. Repeats do no harm. */
@@ -23,7 +23,9 @@ public interface MentionInput extends Serializable {
     read(part, parts, mentions);
   }
 
-  /** The same, with the epoch that first took each mention if they are replayed, and otherwise 0. */
+  /**
+   * The same, with the epoch that first took each mention if they are replayed, and otherwise 0.
+   */
   default void readWithEpochs(
       int part, int parts, ObjLongConsumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
     read(part, parts, mention -> mentions.accept(mention, 0), decisions);

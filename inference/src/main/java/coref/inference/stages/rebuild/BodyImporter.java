@@ -1,6 +1,5 @@
 package coref.inference.stages.rebuild;
 
-import coref.inference.stages.admission.SentBody;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -15,6 +14,7 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.ReadMentionsStage;
+import coref.inference.stages.admission.SentBody;
 import coref.inference.stages.admission.UnresolvedBodies;
 
 /**

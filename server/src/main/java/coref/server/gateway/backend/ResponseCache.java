@@ -1,12 +1,12 @@
 package coref.server.gateway.backend;
 
-import com.github.benmanes.caffeine.cache.Scheduler;
-import java.time.Duration;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import coref.server.gateway.http.ApiResponse;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -35,7 +35,8 @@ public final class ResponseCache {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             // Or else an erased mention would stay in the memory of a gateway that nobody asks.
- .expireAfterAccess(Duration.ofMinutes(1)).scheduler(Scheduler.systemScheduler())
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .scheduler(Scheduler.systemScheduler())
             .maximumWeight(maxBytes)
             .weigher(ResponseCache::sizeOf)
             .build();

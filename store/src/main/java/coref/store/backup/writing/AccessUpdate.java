@@ -144,7 +144,12 @@ final class AccessUpdate {
     AuditRecord last = records.get(records.size() - 1);
     return access.readAudit(last.number()).stream()
         .limit(1)
-        .anyMatch(own -> Orders.isGap(own) || Arrays.equals(own.withoutPieceBefore(Long.MAX_VALUE).bytes(), last.withoutPieceBefore(Long.MAX_VALUE).bytes()));
+        .anyMatch(
+            own ->
+                Orders.isGap(own)
+                    || Arrays.equals(
+                        own.withoutPieceBefore(Long.MAX_VALUE).bytes(),
+                        last.withoutPieceBefore(Long.MAX_VALUE).bytes()));
   }
 
   private static BackupRefusedException otherTrail() {

@@ -1,6 +1,5 @@
 package coref.store.backup.writing;
 
-import java.util.List;
 import coref.store.FolderIdentity;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupCatalog;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -129,11 +129,14 @@ final class CatalogWriter {
   /** Stores a changed catalog in place of the one whose id it still has. */
   void commit(Backup backup, BackupCatalog changed) throws IOException {
     BackupState state = BackupState.read(requests);
-    List<String> others = state.targets().stream().filter(TargetState::mayHaveBackup).map(TargetState::address).filter(it -> !it.equals(address)).toList();
-    long keepSeconds = state
-            .target(address)
-            .map(it -> it.request().keepSeconds())
-            .orElse(changed.keepSeconds());
+    List<String> others =
+        state.targets().stream()
+            .filter(TargetState::mayHaveBackup)
+            .map(TargetState::address)
+            .filter(it -> !it.equals(address))
+            .toList();
+    long keepSeconds =
+        state.target(address).map(it -> it.request().keepSeconds()).orElse(changed.keepSeconds());
     BackupCatalog next = changed.withSettings(keepSeconds, others).committedBy(writer);
     advance(changed, next);
     new CatalogFiles(backup).write(next);
