@@ -10,7 +10,7 @@ from urllib.parse import parse_qs
 import pandas as pd
 import pytest
 from coref import BadInput, Client, Mention, NotFound, Reason
-from playwright.sync_api import Browser, Locator, Page, expect
+from playwright.sync_api import Browser, Locator, Page, Route, expect
 from running import TIMEOUT_MILLIS, Service, coref, eventually, started
 
 MARKUP = "<img src=x onerror=alert(1)>"
@@ -170,6 +170,52 @@ def test_a_suggestion_that_another_analyst_has_answered_is_refused_and_marked(pa
     expect(row).to_contain_text("no longer suggested")
     expect(page.get_by_role("link", name="Decide").first).to_be_visible()
     undo(client, decision_id)
+
+
+def test_merge_is_refused_while_the_answer_of_another_analyst_waits_for_its_epoch(page: Page, client: Client) -> None:
+    page.get_by_role("link", name="Review").click()
+    row = first_merge_of_the_queue(page)
+    pair, answers = compared_in(row), []
+
+    def answer_first(route: Route) -> None:
+        answers.append(client.decide("different", *pair).id)
+        route.continue_()
+
+    page.route("**/v1/decisions?ticket=*", answer_first)
+    page.evaluate("window.confirm = () => true")
+    row.get_by_role("button", name="Merge").click()
+    expect(row).to_contain_text("Nothing was saved")
+    eventually(lambda: [decision.id for decision in client.decisions()][:1] == answers)
+    undo(client, answers[0])
+
+
+def test_a_rejected_split_keeps_its_entity_whole_and_no_part_of_it_is_suggested_again(
+    page: Page, client: Client, service: Service
+) -> None:
+    cut = max(client.suggestions(), key=lambda one: one.apart_size)
+    [entity] = cut.entities
+    assert cut.apart_size > 1
+    page.goto(f"{service.url}/#/entity?id={entity.id}")
+    page.locator("li[data-row]").filter(has_text="of somebody else").get_by_role("link", name="Decide").click()
+    page.get_by_role("button", name="Same", exact=True).click()
+    expect(page.get_by_text(f"All of {entity.id}")).to_be_visible()
+    decision = next(client.decisions())
+    assert (decision.status, decision.entities, decision.bound) == ("held", [entity.id], entity.size)
+    assert {client.mention(id).entity for id in cut.apart} == {entity.id}
+    assert "different" not in [one.kind for one in client.suggestions(entity.id)]
+    undo(client, decision.id)
+
+
+def test_a_comparison_decides_on_each_entity_as_of_the_epoch_in_which_it_was_read(
+    page: Page, client: Client, service: Service
+) -> None:
+    earlier = {"epoch": client.snapshot().epoch}
+    client.ingest([Mention("late", "person", "Tobiah Wrenfield")], wait=True)
+    page.route("**/v1/mentions/other", lambda route: route.fulfill(json=route.fetch().json() | earlier), times=1)
+    page.goto(f"{service.url}/#/compare?a=other&b=late")
+    page.get_by_role("button", name="Merge their entities").click()
+    expect(page.get_by_text("These two mentions are in one entity")).to_be_visible()
+    undo(client, next(client.decisions()).id)
 
 
 def test_strictness_splits_entities_and_the_export_verifies(client: Client, service: Service, tmp_path: Path) -> None:

@@ -6,6 +6,6 @@
 
 **Cause.** Each gateway counts only the waiting decisions that it has admitted.
 
-**Fix.** None yet. No attempt has been made.
+**Fix.** All gateways [admit decisions in one order](../../admitting-decisions.md).
 
-**Test.** `chain-outruns-its-limit-at-three-nodes`, which is expected to fail.
+**Test.** `chain-outruns-its-limit-at-three-nodes`, `DecisionAdmissionTest`.

@@ -6,8 +6,8 @@
 
 **Cause.** The limit was judged by the newest snapshot alone.
 
-**Fix.** `ChainLimit` adds the decisions that the gateway has admitted and the snapshot lacks. Those that wait at other gateways are still not counted: that would need one place that admits them all.
+**Fix.** `ChainLimit` adds the decisions that the gateway has admitted and the snapshot lacks. Those that wait at other gateways [came later](chain-outruns-its-limit-at-three-nodes.md).
 
-**Test.** `chain-outruns-its-limit`, `ChainLimitTest`.
+**Test.** `chain-outruns-its-limit`, `DecisionAdmissionTest`.
 
 **Cost.** The first decision after each epoch asks for the chains of all that wait. The query between nodes has changed.

@@ -6,6 +6,7 @@
 
 **Cause.** The comparison did not ask again before it decided, and the queue sees only published decisions.
 
-**Fix.** In part. The comparison now refuses if a snapshot has a new decision on its pair. An answer that still waits for its epoch is not seen, which takes a check in the service, so the case still fails.
+**Fix.** The first fix had the pages ask again before they decided, which missed an answer that still waited for its epoch. Those checks are gone.
+The pages now name the suggestion in the decision, and the service judges that [in the order of all decisions](../../admitting-decisions.md).
 
-**Test.** The case `answered-suggestion-is-merged`.
+**Test.** The case `answered-suggestion-is-merged`, `DecisionAdmissionTest`, and `test_merge_is_refused_while_the_answer_of_another_analyst_waits...` in a browser.

@@ -1,6 +1,6 @@
 // Two mentions side by side, and the analyst's decision on them.
 
-import { Problem, get, mayDecide, path } from "./api.js";
+import { Problem, find, get, mayDecide, path } from "./api.js";
 import { decide, decisionButton, decisionTable, decisionsOn } from "./decisions.js";
 import { form, h, text } from "./dom.js";
 import { count, label } from "./format.js";
@@ -26,15 +26,17 @@ export async function compare({ a, b, suggested }) {
   const sides = await Promise.all([a, b].map((id) => get(path`mentions/${id}`)));
   const decisions = await decisionsOnBoth([a, b]);
   const together = sides[0].entity === sides[1].entity;
+  const suggestion = suggested && (await suggestionOn(sides, suggested));
   const content = [
     heading("Are these the same?", `These two mentions are in ${together ? "one entity" : "different entities"}.`),
+    suggested && !suggestion && decisions.length === 0 && notice("warning", "This is no longer suggested."),
     together && (await unmergedNotice(entitiesBeforeSame.get(JSON.stringify([a, b])))),
     decisions.length > 0 && card("Decided so far", await decisionTable(decisions)),
     h(
       "div",
       { class: "columns comparison" },
       card(null, sideBySide(sides)),
-      card("Your decision", decisionForm(sides, suggested === "same" && !together, decisions)),
+      card("Your decision", decisionForm(sides, suggestion)),
     ),
   ];
   return { title: "Compare", epoch: Math.min(sides[0].epoch, sides[1].epoch), content };
@@ -46,10 +48,17 @@ async function decisionsOnBoth(mentions) {
   return onFirst.filter(({ id }) => shared.has(id));
 }
 
-async function requireUnanswered(mentions, shownDecisions) {
-  const shown = new Set(shownDecisions.map(({ id }) => id));
-  if ((await decisionsOnBoth(mentions)).every(({ id, status }) => shown.has(id) || status === "revoked")) return;
-  throw new Problem(409, "Somebody has decided on these two meanwhile. Reload the page to see.");
+/** The open suggestion of this kind that has one of the mentions on each side, if there is one. */
+async function suggestionOn([first, second], wanted) {
+  const page = await find("suggestions", { entity: first.entity });
+  const divides = ({ entities, apart }) =>
+    apart ? apart.includes(first.mention.id) !== apart.includes(second.mention.id) && first.entity === second.entity : entities[1].id === second.entity;
+  return page?.suggestions.find((one) => one.kind === wanted && one.entities[0].id === first.entity && divides(one));
+}
+
+/** The two entities may have been read from different epochs. */
+function merging(entities, seen) {
+  return { kind: "same", epoch: Math.max(...seen), entities, seen };
 }
 
 /** Same binds two mentions, so it may move just one of them. A retired id leads to its successor. */
@@ -58,7 +67,7 @@ async function unmergedNotice(before) {
   const [first, second] = await Promise.all(before.map((id) => get(path`entities/${id}`, { limit: 1 })));
   if (first.id === second.id) return null;
   const described = ({ id, name, size }) => [entityLink(id, name), ` (${count(size, "mention")})`];
-  const body = { kind: "same", epoch: Math.min(first.epoch, second.epoch), entities: [first.id, second.id] };
+  const body = merging([first.id, second.id], [first.epoch, second.epoch]);
   const outcome = h("div");
   const warning = notice(
     "warning",
@@ -122,27 +131,28 @@ function agreement(values) {
   return first === second ? badge("good", "equal") : badge("warning", "differs");
 }
 
-/** For a suggested merge the question is about the entities, so Same merges those. */
-function decisionForm(sides, isOfMerge, shownDecisions) {
+/** A suggestion is about whole entities, so its Same binds those. */
+function decisionForm(sides, suggestion) {
   if (!mayDecide()) return h("p", { class: "muted" }, "You lack the right to decide. Your operator can grant it.");
   const outcome = h("div");
   const mentions = sides.map(({ mention }) => mention.id);
   const entities = sides.map(({ entity }) => entity);
-  const epoch = Math.min(...sides.map((side) => side.epoch));
-  const removing = (side) => ({ kind: "different", epoch, entity: entities[side], apart: [mentions[side]] });
+  const epochs = sides.map(({ epoch }) => epoch);
+  const together = entities[0] === entities[1];
+  const removing = (side) => ({ kind: "different", epoch: epochs[side], entity: entities[side], apart: [mentions[side]] });
   const bodies = {
     same: { kind: "same", mentions },
     different: { kind: "different", mentions },
-    merge: { kind: "same", epoch, entities },
+    merge: merging(entities, epochs),
+    whole: { kind: "same", epoch: Math.max(...epochs), entity: entities[0] },
     first: removing(0),
     second: removing(1),
   };
   const button = (value, caption, style) => h("button", { class: style, name: "choice", value }, caption);
   const hint = (words) => h("p", { class: "muted small" }, words);
   function submitted({ choice, note, reference }) {
-    if (choice === "same" && entities[0] !== entities[1]) entitiesBeforeSame.set(JSON.stringify(mentions), entities);
-    const check = isOfMerge ? () => requireUnanswered(mentions, shownDecisions) : undefined;
-    decide({ ...bodies[choice], note: note.trim() || undefined }, outcome, { reference, check });
+    if (choice === "same" && !together) entitiesBeforeSame.set(JSON.stringify(mentions), entities);
+    decide({ ...bodies[choice], suggestion: suggestion?.id, note: note.trim() || undefined }, outcome, { reference });
   }
   return form(
     { class: "decide" },
@@ -155,17 +165,18 @@ function decisionForm(sides, isOfMerge, shownDecisions) {
       pattern: "[A-Za-z0-9._\\/:#\\-]{1,64}",
       title: "The audit trail keeps it for good. Letters, digits and ._/:#- without spaces",
     }),
-    entities[0] === entities[1]
+    together
       ? [
           button("first", "Remove the first", "primary against"),
           button("second", "Remove the second", "primary against"),
           hint("That mention does not belong here. It leaves the entity, and the others stay."),
         ]
-      : [button("merge", isOfMerge ? "Same" : "Merge their entities", "primary"), hint("All mentions of both become one entity.")],
-    !isOfMerge && button("same", "Same"),
+      : [button("merge", suggestion ? "Same" : "Merge their entities", "primary"), hint("All mentions of both become one entity.")],
+    suggestion && together && [button("whole", "Same"), hint("All mentions of the entity stay together.")],
+    !suggestion && button("same", "Same"),
     button("different", "Different"),
     hint(
-      isOfMerge
+      suggestion && !together
         ? "These two mentions stay apart, and so their entities do."
         : "These bind only the two mentions. Which of them moves, and whether others follow, is up to the evidence.",
     ),

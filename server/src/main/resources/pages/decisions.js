@@ -90,7 +90,7 @@ function addressOf({ id, entities, mentions: [a, b] }) {
 export function boundBy({ kind, entities, as_of: epoch, bound, apart, apart_size: apartSize }) {
   const [first, second] = entities.map((id) => entityLink(id, code(id)));
   const scope = h("small", {}, `${count(bound, "mention")}, as of epoch ${epoch}`);
-  if (kind === "same") return ["All of ", first, " and ", second, scope];
+  if (kind === "same") return ["All of ", first, second && [" and ", second], scope];
   if (apart.length === 0) return [`${count(apartSize, "mention")} apart from `, first, scope];
   const listed = apart.slice(0, LISTED_APART).map((id) => h("div", {}, mentionLink(id, code(id))));
   return [listed, apartSize > listed.length && `and ${count(apartSize - listed.length, "other")} `, "apart from ", first, scope];
@@ -126,13 +126,10 @@ function revokeButton({ id }, outcome) {
   return h("button", { class: "small", onclick }, "Revoke");
 }
 
-/** Makes the decision that the body of a request describes, unless `check` throws. */
-export function decide(body, outcome, { reference, shown, check }) {
+/** Makes the decision that the body of a request describes. */
+export function decide(body, outcome, { reference, shown }) {
   takeEffect(
-    async () => {
-      await check?.();
-      return rule("POST", "decisions", { body: { ...body, author: user().name }, query: { reference: reference || null } });
-    },
+    () => rule("POST", "decisions", { body: { ...body, author: user().name }, query: { reference: reference || null } }),
     ({ status }) => status !== "revoked",
     outcome,
     shown,
@@ -140,8 +137,8 @@ export function decide(body, outcome, { reference, shown, check }) {
 }
 
 /** Asks the question, and then decides. A reader gets no button. */
-export function decisionButton(caption, question, body, outcome, shown, check) {
-  const onclick = () => confirm(question) && decide(body, outcome, { shown, check });
+export function decisionButton(caption, question, body, outcome, shown) {
+  const onclick = () => confirm(question) && decide(body, outcome, { shown });
   return mayDecide() && h("button", { class: "small", onclick }, caption);
 }
 
@@ -164,7 +161,7 @@ export async function takeEffect(send, isShown, outcome, shown = refresh) {
 
 /** The cause of an outage is for operators, whose page has it. */
 function failure({ status, message, unknown }) {
-  const cause = status >= 500 ? "The service cannot take decisions just now." : message;
+  const cause = status >= 500 ? "The service cannot take decisions just now." : message.replace(/ Nothing was stored\.$/u, "");
   if (unknown) return `${cause} It may or may not be saved; sending it again does no harm.`;
   return `${cause} Nothing was saved.${status === 0 || status >= 500 ? " Try again later." : ""}`;
 }

@@ -1,6 +1,6 @@
 // The merges and cuts that are worth an analyst's look: those of one entity, and the queue of all.
 
-import { Problem, find, firstFilled, get } from "./api.js";
+import { find, firstFilled, get } from "./api.js";
 import { asPercent } from "./confidence.js";
 import { decisionButton } from "./decisions.js";
 import { address, fill, h, refresh } from "./dom.js";
@@ -40,25 +40,15 @@ function queue(suggestions, epoch, cursor) {
       if (!list.isConnected) return;
     }
   }
-  // Each button asks again before it decides, so a failure here does no harm.
+  // The service refuses a second answer, so a failure here does no harm.
   if (cursor) markAnswered().catch(() => null);
   return list;
 }
 
-/** Whether the newest snapshot still makes the suggestion. */
-async function isOpen(suggestion) {
-  const key = ({ kind, entities, apart = [] }) => JSON.stringify([kind, entities.map(({ id }) => id), [...apart].sort()]);
-  let page = {};
-  do {
-    page = await find("suggestions", { entity: suggestion.entities[0].id, cursor: page.next });
-    if (page?.suggestions.map(key).includes(key(suggestion))) return true;
-  } while (page?.next);
-  return false;
-}
-
-async function requireOpen(suggestion) {
-  if (await isOpen(suggestion)) return;
-  throw new Problem(409, "This is no longer suggested. Somebody may have decided on it; press Decide to see.");
+/** Whether the newest snapshot still makes the suggestion. One page holds all of an entity's. */
+async function isOpen({ id, entities }) {
+  const page = await find("suggestions", { entity: entities[0].id });
+  return page?.suggestions.some((suggestion) => suggestion.id === id);
 }
 
 /** It fills itself, so that an entity's page does not wait for the model. */
@@ -85,7 +75,7 @@ function rows(suggestions, epoch, known) {
 /** A very large cut lists only some of its mentions, so one press could not make it. */
 function acceptButton(suggestion, epoch, outcome, inQueue) {
   const { kind, entities, apart, apart_size: apartSize } = suggestion;
-  const check = () => requireOpen(suggestion);
+  const answer = { kind, epoch, suggestion: suggestion.id };
   // The queue is held at its epoch, so the row stays, and says what has become of it.
   const shown = ({ id, in_force: inForce }) =>
     fill(
@@ -97,11 +87,11 @@ function acceptButton(suggestion, epoch, outcome, inQueue) {
   const ids = entities.map(({ id }) => id);
   if (kind === "same") {
     const question = `Make one entity of these ${count(entities[0].size + entities[1].size, "mention")}?`;
-    return decisionButton("Merge", question, { kind, epoch, entities: ids }, outcome, inQueue ? shown : refresh, check);
+    return decisionButton("Merge", question, { ...answer, entities: ids }, outcome, inQueue ? shown : refresh);
   }
   const question = `Take ${count(apartSize, "mention")} out of this entity?`;
-  const body = { kind, epoch, entity: ids[0], apart };
-  return apart.length === apartSize && decisionButton("Split", question, body, outcome, inQueue ? shown : refresh, check);
+  const body = { ...answer, entity: ids[0], apart };
+  return apart.length === apartSize && decisionButton("Split", question, body, outcome, inQueue ? shown : refresh);
 }
 
 function row(suggestion, epoch, known) {

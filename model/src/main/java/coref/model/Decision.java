@@ -22,12 +22,14 @@ import java.util.regex.Pattern;
  * the mentions that they had in an epoch.
  *
  * @param first a mention's id, or an entity's
- * @param second the same; but for a "different" on an entity, a digest of the mentions set apart
+ * @param second the same; but for a "different" on an entity, a digest of the mentions set apart,
+ *     and for a "same" on one entity the word "whole"
  * @param epoch 0 for a decision on two mentions
  */
 public record Decision(Kind kind, String first, String second, long epoch) {
   private static final Pattern ID_ON_ENTITIES =
-      Pattern.compile("([SD])([1-9][0-9]{0,17})-(e[0-9a-f]{9,16})-([ex][0-9a-f]{9,16})");
+      Pattern.compile("([SD])([1-9][0-9]{0,17})-(e[0-9a-f]{9,16})-([ex][0-9a-f]{9,16}|whole)");
+  private static final String WHOLE = "whole";
   private static final int IS_SAME = 1;
   private static final int ON_ENTITIES = 2;
 
@@ -69,12 +71,27 @@ public record Decision(Kind kind, String first, String second, long epoch) {
 
   /** That these mentions are different from all the others that the entity had in the epoch. */
   public static Decision settingApart(String entity, List<String> apart, long epoch) {
-    long digest = apart.stream().distinct().mapToLong(Hashes::of).sum();
-    return new Decision(Kind.DIFFERENT, entity, "x" + HexFormat.of().toHexDigits(digest), epoch);
+    return new Decision(Kind.DIFFERENT, entity, digestOf(apart), epoch);
+  }
+
+  /** That all the mentions which the entity had in the epoch are the same. */
+  public static Decision keepingWhole(String entity, long epoch) {
+    return new Decision(Kind.SAME, entity, WHOLE, epoch);
+  }
+
+  /** Stands for a set of mentions in an id. */
+  public static String digestOf(List<String> mentions) {
+    return "x"
+        + HexFormat.of().toHexDigits(mentions.stream().distinct().mapToLong(Hashes::of).sum());
   }
 
   public boolean isOnEntities() {
     return epoch > 0;
+  }
+
+  /** Whether it is a "same" on one entity, which has no second side. */
+  public boolean keepsWhole() {
+    return isOnEntities() && second.equals(WHOLE);
   }
 
   /** The two mentions that it names, or none if it is on entities. */
@@ -86,7 +103,7 @@ public record Decision(Kind kind, String first, String second, long epoch) {
   public List<String> entities() {
     return !isOnEntities()
         ? List.of()
-        : kind == Kind.SAME ? List.of(first, second) : List.of(first);
+        : kind == Kind.SAME && !keepsWhole() ? List.of(first, second) : List.of(first);
   }
 
   /** What it is listed under: its mentions, or else its number. */
@@ -136,7 +153,7 @@ public record Decision(Kind kind, String first, String second, long epoch) {
     try {
       Matcher parts = ID_ON_ENTITIES.matcher(id);
       if (parts.matches()) {
-        Kind kind = parts.group(4).startsWith("e") ? Kind.SAME : Kind.DIFFERENT;
+        Kind kind = parts.group(4).startsWith("x") ? Kind.DIFFERENT : Kind.SAME;
         return Optional.of(
                 new Decision(kind, parts.group(3), parts.group(4), Long.parseLong(parts.group(2))))
             .filter(decision -> decision.id().equals(id));

@@ -12,6 +12,8 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongBiFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -42,11 +44,13 @@ public final class EntityCuts {
     this.whole = entity.mutableSummary();
     this.odds = model.tuning().odds(whole.type());
     if (units.size() > 1) {
-      mergeAndCut();
+      cuts.addAll(mergeAndCut(Summary::gain, this::lossOf));
     }
   }
 
-  private void mergeAndCut() {
+  private List<Cut> mergeAndCut(
+      ToLongBiFunction<Summary, Summary> gain, ToLongFunction<Summary> loss) {
+    List<Cut> found = new ArrayList<>();
     int count = units.size();
     Summary[] sums = new Summary[count];
     BitSet[] groups = new BitSet[count];
@@ -55,8 +59,8 @@ public final class EntityCuts {
       groups[i] = new BitSet();
       groups[i].set(i);
       sums[i] = sumOf(groups[i]);
-      addCut(groups[i], sums[i]);
-      updateGains(gains, sums, i);
+      found.add(cutOf(groups[i], sums[i], loss));
+      updateGains(gains, sums, i, gain);
     }
     for (int left = count; left > 2; left--) {
       int into = -1;
@@ -72,27 +76,29 @@ public final class EntityCuts {
       sums[into].add(sums[from]);
       sums[from] = null;
       groups[into].or(groups[from]);
-      addCut(groups[into], sums[into]);
-      updateGains(gains, sums, into);
+      found.add(cutOf(groups[into], sums[into], loss));
+      updateGains(gains, sums, into, gain);
     }
+    return found;
   }
 
-  private static void updateGains(long[][] gains, Summary[] sums, int changed) {
+  private static void updateGains(
+      long[][] gains, Summary[] sums, int changed, ToLongBiFunction<Summary, Summary> gain) {
     for (int other = 0; other < sums.length; other++) {
       if (other != changed && sums[other] != null) {
-        gains[changed][other] = sums[changed].gain(sums[other]);
+        gains[changed][other] = gain.applyAsLong(sums[changed], sums[other]);
         gains[other][changed] = gains[changed][other];
       }
     }
   }
 
-  private void addCut(BitSet group, Summary sum) {
+  private Cut cutOf(BitSet group, Summary sum, ToLongFunction<Summary> loss) {
     BitSet minority = (BitSet) group.clone();
     long others = whole.size() - sum.size();
     if (sum.size() > others) {
       minority.flip(0, units.size());
     }
-    cuts.add(new Cut(minority, Math.min(sum.size(), others), lossOf(sum)));
+    return new Cut(minority, Math.min(sum.size(), others), loss.applyAsLong(sum));
   }
 
   /** A "same" on entities has no term of the score, but holds as firmly as one on two mentions. */
@@ -143,14 +149,50 @@ public final class EntityCuts {
 
   /**
    * Of the cuts that are {@linkplain Doubt#isClose close}, that whose size times odds is highest.
+   * No part of a rejected cut counts.
    */
   public synchronized Optional<Split> mostDoubtful() {
-    return cuts.stream()
-        .filter(cut -> 1 - odds.probability(cut.loss) >= Doubt.MIN_CONFIDENCE)
+    List<Cut> close = cuts.stream().filter(this::isClose).toList();
+    List<Cut> rejected = close.isEmpty() || whole.constraintScore() <= 0 ? List.of() : rejected();
+    return close.stream()
+        .filter(
+            cut -> rejected.stream().noneMatch(it -> cut.units.stream().allMatch(it.units::get)))
         .max(
             Comparator.comparingDouble(
                 cut -> StrictMath.log((double) cut.size) - odds.log(cut.loss)))
         .map(this::split);
+  }
+
+  private boolean isClose(Cut cut) {
+    return 1 - odds.probability(cut.loss) >= Doubt.MIN_CONFIDENCE;
+  }
+
+  /**
+   * The cuts that the evidence alone leaves in doubt, and that a "same" on two mentions crosses.
+   */
+  private List<Cut> rejected() {
+    return mergeAndCut(
+            (one, other) -> one.gain(other) - constraintGain(one, other),
+            part -> whole.gainOfSubset(part) - constraintLoss(part))
+        .stream()
+        .filter(cut -> isClose(cut) && constraintLoss(sumOf(cut.units)) > 0)
+        .toList();
+  }
+
+  private static long constraintGain(Summary one, Summary other) {
+    return one.isConstrained() && other.isConstrained()
+        ? one.constraints().scoreWith(other.constraints(), 1)
+            - one.constraintScore()
+            - other.constraintScore()
+        : 0;
+  }
+
+  private long constraintLoss(Summary part) {
+    return part.isConstrained()
+        ? whole.constraintScore()
+            - whole.constraints().scoreWith(part.constraints(), -1)
+            - part.constraintScore()
+        : 0;
   }
 
   private Split split(Cut cut) {

@@ -53,6 +53,7 @@ import coref.store.DiskReserve;
 import coref.store.RebuildReserve;
 import coref.store.Storage;
 import coref.store.backup.UploadTask;
+import coref.store.log.AdmissionLog;
 import coref.store.log.IngestLog;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Manifest;
@@ -254,6 +255,11 @@ public final class NodeServer implements Deployment {
   @Override
   public AccessStore access() {
     return storage.access();
+  }
+
+  @Override
+  public AdmissionLog admissionLog() {
+    return storage.admissionLog();
   }
 
   @Override

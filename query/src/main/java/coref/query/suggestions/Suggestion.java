@@ -1,6 +1,7 @@
 package coref.query.suggestions;
 
 import coref.inference.confidence.Doubt;
+import coref.model.Decision;
 import coref.query.index.EntityPreview;
 import java.util.List;
 
@@ -17,4 +18,9 @@ public record Suggestion(
     List<EntityPreview> entities,
     List<String> mentions,
     List<String> apart,
-    long apartSize) {}
+    long apartSize) {
+  public SuggestionId id() {
+    return new SuggestionId(
+        entities.get(0).id(), apart.isEmpty() ? entities.get(1).id() : Decision.digestOf(apart));
+  }
+}

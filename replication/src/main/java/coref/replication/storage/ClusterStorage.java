@@ -32,6 +32,7 @@ import coref.rpc.StatusClient;
 import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
+import coref.store.log.AdmissionLog;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.snapshot.DataLoss;
@@ -121,6 +122,10 @@ public final class ClusterStorage implements Storage {
   @Override
   public IngestLog log() {
     return log;
+  }
+
+  public AdmissionLog admissionLog() {
+    return new ZooKeeperAdmissionLog(curator);
   }
 
   /** An appender of the log that can also store for other gateways. */

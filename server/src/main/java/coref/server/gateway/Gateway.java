@@ -29,6 +29,8 @@ import coref.server.gateway.base.BaseEndpoints;
 import coref.server.gateway.changes.ChangeFeedEndpoint;
 import coref.server.gateway.changes.MentionChangesEndpoint;
 import coref.server.gateway.changes.WatchEndpoint;
+import coref.server.gateway.decisions.DecisionAdmission;
+import coref.server.gateway.endpoints.AdmissionSnapshots;
 import coref.server.gateway.endpoints.AuditEndpoints;
 import coref.server.gateway.endpoints.DecisionEndpoints;
 import coref.server.gateway.endpoints.ErasureEndpoints;
@@ -106,7 +108,6 @@ public final class Gateway implements AutoCloseable {
     ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics, audit);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     queries = new QueryEndpoints(deployment, epochs, metrics);
-    decisions = new DecisionEndpoints(deployment, epochs, uploads, ingest, queries, audit);
     erasures = new ErasureEndpoints(deployment, epochs, ingest, queries, audit);
     scoringExecutor = new ScoringExecutor(deployment.storage().blobs(), queries);
     ExplanationEndpoint explanations = new ExplanationEndpoint(epochs, queries, scoringExecutor);
@@ -126,6 +127,14 @@ public final class Gateway implements AutoCloseable {
     MentionChangesEndpoint changes =
         new MentionChangesEndpoint(deployment, epochs, snapshots, queries);
     SuggestionEndpoint suggestions = new SuggestionEndpoint(epochs, queries, scoringExecutor);
+    DecisionAdmission admission =
+        new DecisionAdmission(
+            deployment.admissionLog(),
+            new AdmissionSnapshots(
+                epochs, queries, suggestions::isMadeBy, deployment.storage().log()),
+            System::nanoTime);
+    decisions =
+        new DecisionEndpoints(deployment, epochs, uploads, ingest, queries, audit, admission);
     TuningEndpoints tuning =
         new TuningEndpoints(
             deployment, epochs, uploads, audit, blocking, scoringExecutor.executor());

@@ -94,6 +94,29 @@ class EntityDecisionEndpointsTest {
   }
 
   @Test
+  void anEntityThatIsDecidedToBeWholeStaysSoInARestoreUntilThatIsRevoked() throws Exception {
+    CorefClient client = fixture.client();
+    String request =
+        "{\"kind\":\"same\",\"epoch\":%d,\"entity\":\"%s\"}"
+            .formatted(seen, entityOf(client, "a0"));
+    String path = "/v1/decisions/" + decide(client, request);
+    fixture.resolve(
+        person("a", 0, 3, "Ines Tarrant", 1950).replace("\"type", "\"revision\":1,\"type"));
+    assertThat(sizes(client, "a0", "a9", "c0")).containsExactly(30, 30, 35);
+
+    ExportContents export = ExportContents.from(client, folder);
+    try (GatewayFixture other =
+        new GatewayFixture(folder.resolve("other"), GatewayLimits.DEFAULT)) {
+      new RestoreClient(other.client(), line -> {})
+          .restore(List.of(export.folder()), ExportContents.verifier(folder), 0);
+      assertThat(other.client().get(path).toString()).contains("held", "\"bound\":30");
+      other.client().delete(path);
+      other.resolve(GatewayFixture.mentions(502, 1));
+      assertThat(sizes(other.client(), "a0", "a9")).containsExactly(38, 27);
+    }
+  }
+
+  @Test
   void aRevokedOneNamesNoMentionThatIsErasedLater() throws Exception {
     CorefClient client = fixture.client();
     String path = "/v1/decisions/" + decide(client, apart(client, seen, "c0", "c1"));

@@ -16,6 +16,7 @@ import coref.query.suggestions.QuestionReader;
 import coref.query.suggestions.QuestionReader.DrawnQuestion;
 import coref.query.suggestions.ReviewQueue;
 import coref.query.suggestions.Suggestion;
+import coref.query.suggestions.SuggestionId;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.endpoints.ExplanationEndpoint;
 import coref.server.gateway.endpoints.QueryEndpoints;
@@ -66,6 +67,17 @@ public record SuggestionEndpoint(
             entity == null
                 ? new ReviewQueue(finder).all(limit, cursor).thenApply(Optional::of)
                 : new ReviewQueue(finder).of(entity, limit, cursor));
+  }
+
+  /** Whether the snapshot makes the suggestion. */
+  public CompletableFuture<Boolean> isMadeBy(Manifest snapshot, SuggestionId id) {
+    return page(snapshot, id.entity(), ReviewQueue.MAX_LIMIT, null)
+        .thenApply(
+            page ->
+                page.stream()
+                    .flatMap(it -> it.items().stream())
+                    .map(Suggestion::id)
+                    .anyMatch(id::equals));
   }
 
   /** Each request draws anew, so its answer is not cached. */
@@ -131,6 +143,7 @@ public record SuggestionEndpoint(
 
   private static void write(Suggestion suggestion, JsonGenerator json) throws IOException {
     Doubt doubt = suggestion.doubt();
+    json.writeStringField("id", suggestion.id().text());
     json.writeStringField("kind", doubt.kind().label());
     json.writeArrayFieldStart("entities");
     for (EntityPreview entity : suggestion.entities()) {

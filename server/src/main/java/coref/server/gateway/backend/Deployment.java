@@ -3,6 +3,8 @@ package coref.server.gateway.backend;
 import coref.query.transport.ShardTransport;
 import coref.store.AccessStore;
 import coref.store.Storage;
+import coref.store.local.LocalAdmissionLog;
+import coref.store.log.AdmissionLog;
 import coref.store.log.IngestLog;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
@@ -21,6 +23,11 @@ public interface Deployment {
   /** The gateway's end of the log, which the gateway closes. */
   default IngestLog.Appender appender() throws IOException {
     return storage().log().appender();
+  }
+
+  /** The default is for a service with one gateway. */
+  default AdmissionLog admissionLog() throws IOException {
+    return new LocalAdmissionLog(storage());
   }
 
   /** Has another gateway store the audit entry of a read. Empty if this one is to store it. */

@@ -26,12 +26,15 @@ public record DecisionRequest(Decision decision, List<String> apart, Map<String,
       return new DecisionRequest(DecisionJson.parsePair(json), List.of(), Map.of());
     }
     boolean same = Decision.Kind.of(json.path("kind").textValue()) == Decision.Kind.SAME;
+    boolean merges = same && json.hasNonNull("entities");
     for (String field :
-        same ? List.of("mentions", "entity", "apart") : List.of("mentions", "entities")) {
+        merges
+            ? List.of("mentions", "entity", "apart")
+            : List.of("mentions", same ? "apart" : "entities")) {
       if (json.hasNonNull(field)) {
         throw new BadInputException(
-            ("\"%s\" does not fit the rest. Give two \"mentions\"; or \"same\" with two \"entities\";"
-                    + " or \"different\" with an \"entity\" and the mentions to set \"apart\"")
+            ("\"%s\" does not fit the rest. Give two \"mentions\"; or \"same\" with two \"entities\""
+                    + " or one \"entity\"; or \"different\" with an \"entity\" and the mentions to set \"apart\"")
                 .formatted(field));
       }
     }
@@ -40,10 +43,18 @@ public record DecisionRequest(Decision decision, List<String> apart, Map<String,
       throw new BadInputException(
           "\"epoch\" is not a number from 1 on; give that of the answer in which you saw the entities");
     }
-    return same ? same(json, epoch.asLong()) : different(json, epoch.asLong());
+    if (merges) {
+      return merge(json, epoch.asLong());
+    }
+    return same ? whole(json, epoch.asLong()) : different(json, epoch.asLong());
   }
 
-  private static DecisionRequest same(JsonNode json, long epoch) {
+  private static DecisionRequest whole(JsonNode json, long epoch) {
+    return new DecisionRequest(
+        Decision.keepingWhole(entity(json.path("entity")), epoch), List.of(), Map.of());
+  }
+
+  private static DecisionRequest merge(JsonNode json, long epoch) {
     JsonNode ids = json.path("entities");
     if (!ids.isArray() || ids.size() != 2 || entity(ids.get(0)).equals(entity(ids.get(1)))) {
       throw new BadInputException("\"entities\" is not a list of two different ids; give two");

@@ -101,6 +101,9 @@ public record EntityDecisionCheck(
   }
 
   private CompletableFuture<Optional<ProblemException>> objectionToTypes() {
+    if (decision.entities().size() == 1) {
+      return completedFuture(Optional.empty());
+    }
     return reader
         .entity(decision.first(), 1, null)
         .thenCombine(

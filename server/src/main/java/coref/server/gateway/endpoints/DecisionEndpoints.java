@@ -8,7 +8,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.cache.CacheBuilder;
 import coref.dataflow.codec.Hashes;
-import coref.inference.stages.decisions.ChainSize;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionState.Status;
@@ -19,11 +18,12 @@ import coref.query.SnapshotReader;
 import coref.query.results.PageCursor;
 import coref.query.results.ResolvedMention;
 import coref.query.results.ResultPage;
+import coref.query.suggestions.SuggestionId;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
-import coref.server.gateway.decisions.ChainLimit;
+import coref.server.gateway.decisions.DecisionAdmission;
 import coref.server.gateway.decisions.DecisionRequest;
 import coref.server.gateway.decisions.EntityDecisionCheck;
 import coref.server.gateway.endpoints.QueryEndpoints.SnapshotQuery;
@@ -33,6 +33,7 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.export.DecisionJson;
+import coref.store.log.AdmissionLog;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
@@ -56,11 +57,6 @@ public final class DecisionEndpoints implements AutoCloseable {
   private static final int MAX_AUTHORS = 2000;
   private static final int RECENT_DECISIONS = 4096;
 
-  private static final String CHAIN_TOO_LONG =
-      "In epoch %d, the mentions that \"same\" joins to these have over %d decisions. Revoke some"
-          + " and wait until a snapshot holds that, or give the mentions one identifier instead."
-          + " Nothing was stored.";
-
   private static final String TOO_MANY_NOTES =
       ("This decision has %d notes already; send it without a note, and beyond %d authors as one of them."
               + " Nothing was stored.")
@@ -76,7 +72,7 @@ public final class DecisionEndpoints implements AutoCloseable {
   private final IngestEndpoint ingest;
   private final QueryEndpoints queries;
   private final AuditTrail audit;
-  private final ChainLimit chainLimit = new ChainLimit();
+  private final DecisionAdmission admission;
   private final BoundedThreadPool tickets = new BoundedThreadPool("tickets", 4);
 
   /** Hashes of each author and note that this gateway took while an epoch was the newest. */
@@ -87,7 +83,11 @@ public final class DecisionEndpoints implements AutoCloseable {
           .<DecisionInEpoch, Set<Long>>build()
           .asMap();
 
-  /** A decision event, and its request's place in the order, which may not be drawn yet. */
+  /**
+   * A decision event, and its request's place in the order, which may not be drawn yet.
+   *
+   * @param answers the suggestion that has to be open, or null
+   */
   private record DecisionDraft(
       Decision decision,
       List<String> apart,
@@ -95,6 +95,7 @@ public final class DecisionEndpoints implements AutoCloseable {
       boolean revokes,
       String author,
       String note,
+      SuggestionId answers,
       CompletableFuture<Long> place) {
     /** How many authors and notes a decision may have before this one is refused. */
     int limit() {
@@ -110,13 +111,15 @@ public final class DecisionEndpoints implements AutoCloseable {
       RequestBodyReceiver uploads,
       IngestEndpoint ingest,
       QueryEndpoints queries,
-      AuditTrail audit) {
+      AuditTrail audit,
+      DecisionAdmission admission) {
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
     this.ingest = ingest;
     this.queries = queries;
     this.audit = audit;
+    this.admission = admission;
   }
 
   public CompletableFuture<ApiResponse> drawTicket(ApiRequest request) {
@@ -141,6 +144,9 @@ public final class DecisionEndpoints implements AutoCloseable {
                       false,
                       author(request, text(json, "author", AUTHOR_LENGTH)),
                       text(json, "note", NOTE_LENGTH),
+                      json.hasNonNull("suggestion")
+                          ? SuggestionId.parse(json.get("suggestion").asText())
+                          : null,
                       place));
             });
   }
@@ -153,7 +159,7 @@ public final class DecisionEndpoints implements AutoCloseable {
                 submit(
                     request,
                     new DecisionDraft(
-                        decision, List.of(), Map.of(), true, author, "", drawPlace(request))))
+                        decision, List.of(), Map.of(), true, author, "", null, drawPlace(request))))
         .orElseGet(() -> get(request));
   }
 
@@ -179,14 +185,12 @@ public final class DecisionEndpoints implements AutoCloseable {
         .readLatest(
             snapshot -> {
               SnapshotReader reader = queries.reader(snapshot, request);
-              // Later requests go on using this one, so it is not charged to this request.
-              DecisionReader decisions = queries.reader(snapshot).decisions();
               return objection(draft, snapshot, reader)
                   .thenCompose(
                       objection ->
                           objection.isPresent() || draft.revokes
                               ? completedFuture(objection)
-                              : exceededLimit(draft, decisions, snapshot.epoch()))
+                              : objectionToNotes(draft, reader.decisions(), snapshot.epoch()))
                   .thenCompose(
                       objection ->
                           objection.isPresent()
@@ -237,19 +241,34 @@ public final class DecisionEndpoints implements AutoCloseable {
       }
       isNew = texts.add(text);
     }
+    CompletableFuture<Void> ended = new CompletableFuture<>();
     return draft
         .place
-        .thenApply(place -> attribute(draft, place, snapshot))
         .thenCompose(
-            event -> record(request, draft).thenCompose(done -> storeIfWanted(request, event)))
+            place -> admitAndStore(request, draft, attribute(draft, place, snapshot), ended))
         .whenComplete(
             (reply, failure) -> {
+              ended.complete(null);
               if (isNew && (failure != null || reply.status() != 200)) {
                 synchronized (texts) {
                   texts.remove(text); // No further snapshot may come to make room.
                 }
               }
             });
+  }
+
+  private CompletableFuture<ApiResponse> admitAndStore(
+      ApiRequest request, DecisionDraft draft, DecisionEvent event, CompletableFuture<?> ended) {
+    AdmissionLog.Entry entry = new AdmissionLog.Entry(draft.decision, event.attribution().ticket());
+    CompletableFuture<Optional<ProblemException>> judged =
+        draft.revokes
+            ? completedFuture(Optional.empty())
+            : admission.admit(entry, draft.answers, ended);
+    return judged.thenCompose(
+        objection ->
+            objection.isPresent()
+                ? completedFuture(objection.get().toReply())
+                : record(request, draft).thenCompose(done -> storeIfWanted(request, event)));
   }
 
   private static Optional<ProblemException> rejectionReason(
@@ -280,20 +299,15 @@ public final class DecisionEndpoints implements AutoCloseable {
   }
 
   /** Limits are judged here, since nothing that was acknowledged may be dropped. */
-  private CompletableFuture<Optional<ProblemException>> exceededLimit(
+  private static CompletableFuture<Optional<ProblemException>> objectionToNotes(
       DecisionDraft draft, DecisionReader decisions, long epoch) {
     return decisions
         .state(draft.decision)
-        .thenCombine(
-            chainLimit.admit(draft.decision, epoch, decisions::chains),
-            (state, admitted) -> {
-              if (!admitted) {
-                return Optional.of(CHAIN_TOO_LONG.formatted(epoch, ChainSize.MAX_DECISIONS));
-              }
-              return state.filter(one -> hasNoRoomFor(draft, one)).map(one -> TOO_MANY_NOTES);
-            })
         .thenApply(
-            reason -> reason.map(text -> new ProblemException(409, text).member("epoch", epoch)));
+            state ->
+                state
+                    .filter(one -> hasNoRoomFor(draft, one))
+                    .map(one -> new ProblemException(409, TOO_MANY_NOTES).member("epoch", epoch)));
   }
 
   private static boolean hasNoRoomFor(DecisionDraft draft, DecisionState state) {
@@ -402,5 +416,6 @@ public final class DecisionEndpoints implements AutoCloseable {
   @Override
   public void close() {
     tickets.close();
+    admission.close();
   }
 }

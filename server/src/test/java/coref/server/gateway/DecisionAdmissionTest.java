@@ -1,0 +1,218 @@
+package coref.server.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import coref.inference.stages.decisions.ChainSize;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.model.Decision;
+import coref.model.Decision.Kind;
+import coref.query.SnapshotReader;
+import coref.query.suggestions.SuggestionId;
+import coref.server.gateway.decisions.DecisionAdmission;
+import coref.server.gateway.http.GatewayLimits;
+import coref.store.local.LocalAdmissionLog;
+import coref.store.local.LocalStorage;
+import coref.store.log.AdmissionLog;
+import coref.store.log.AdmissionLog.Entry;
+import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
+import coref.store.snapshot.Manifest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two gateways admit decisions by one service's snapshots. Only the tests store any. */
+@Timeout(300)
+final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
+  private static final int HALF = ChainSize.MAX_DECISIONS / 2 + 1;
+
+  @TempDir Path folder;
+  private final SharedLog log = new SharedLog();
+  private final AtomicLong nanos = new AtomicLong();
+  private final DecisionAdmission one = new DecisionAdmission(log, this, nanos::get);
+  private final DecisionAdmission other = new DecisionAdmission(log, this, nanos::get);
+  private GatewayFixture fixture;
+  private volatile boolean logIsPublished;
+  private volatile boolean suggested = true;
+  private long ticket = 1;
+
+  private static final class SharedLog implements AdmissionLog {
+    final NavigableMap<Long, List<Entry>> batches = new TreeMap<>();
+    long end;
+
+    @Override
+    public synchronized Tail read(long from) {
+      return new Tail(new TreeMap<>(batches.tailMap(from)), end);
+    }
+
+    @Override
+    public synchronized boolean append(long expected, List<Entry> batch, long trimBefore) {
+      if (expected != end) {
+        return false;
+      }
+      batches.headMap(trimBefore).clear();
+      batches.put(end++, batch);
+      return true;
+    }
+  }
+
+  @BeforeEach
+  void start() throws Exception {
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    fixture.resolve(
+        GatewayFixture.mention("0", "Maria Okafor")
+            + GatewayFixture.mention("1", "Wei Dorsen")
+            + GatewayFixture.mentions(0, 20));
+  }
+
+  @AfterEach
+  void stop() {
+    one.close();
+    other.close();
+    fixture.close();
+  }
+
+  @Test
+  void decisionsThatWaitAtAnyGatewayCountUntilTheyCannotHaveBeenStored() throws Exception {
+    admitAll(one, IntStream.range(0, HALF));
+    admitAll(other, IntStream.rangeClosed(HALF + 1, 2 * HALF));
+
+    assertThat(admits(one, link(HALF), null).join()).isFalse();
+    nextEpoch();
+    assertThat(admits(other, link(HALF), null).join()).isFalse();
+    assertThat(admits(other, link(7), null).join()).as("a repeat").isTrue();
+    nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    assertThat(admits(other, link(3 * HALF), null).join()).as("another chain").isTrue();
+    nextEpoch();
+    nextEpoch();
+    assertThat(admits(other, link(HALF), null).join()).isTrue();
+    assertThat(log.batches).hasSizeLessThan(3);
+  }
+
+  @Test
+  void ofJoinsThatComeAtOnceOnlyThoseAreAdmittedThatFit() {
+    admitAll(one, IntStream.range(0, 12_000).filter(link -> link % 4000 != 0));
+
+    var joins = List.of(admits(one, link(4000), null), admits(other, link(8000), null));
+
+    assertThat(joins).map(CompletableFuture::join).containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
+  void aDecisionThatASnapshotShowsAsRevokedCountsOnlyIfItIsMadeAgain() throws Exception {
+    int last = ChainSize.MAX_DECISIONS;
+    admitAll(one, IntStream.rangeClosed(0, last));
+
+    storeAndRevoke(link(0));
+    assertThat(admits(one, link(0), null).join()).isTrue();
+    nextEpoch();
+    assertThat(admits(other, link(last + 1), null).join()).as("while it waits again").isFalse();
+
+    storeAndRevoke(link(0));
+    assertThat(admits(other, link(last + 1), null).join()).isTrue();
+  }
+
+  @Test
+  void aSuggestionTakesOneAnswerUnlessThatIsNeverStored() throws Exception {
+    SuggestionId suggestion = new SuggestionId(entityOf("0"), entityOf("1"));
+    Decision merge = new Decision(Kind.SAME, entityOf("0"), entityOf("1"), 1);
+    Decision different = new Decision(Kind.DIFFERENT, "0", "1");
+
+    assertThat(admits(one, different, null).join()).isTrue();
+    assertThat(admits(other, merge, suggestion).join()).isFalse();
+    assertThat(admits(other, different, suggestion).join()).as("a repeat").isTrue();
+    logIsPublished = true;
+    assertThat(admits(other, merge, suggestion).join()).as("while it may be stored").isFalse();
+    nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    suggested = false;
+    assertThat(admits(other, merge, suggestion).join()).isFalse();
+    suggested = true;
+    assertThat(admits(other, merge, suggestion).join()).isTrue();
+  }
+
+  @Test
+  void afterARestartTheOnlyGatewayKnowsWhatWaitsInTheLog() throws Exception {
+    try (LocalStorage before = LocalStorage.open(folder.resolve("other"), 1);
+        IngestLog.Appender appender = before.log().appender()) {
+      appender.append(event(link(0), false)).join();
+    }
+    try (LocalStorage after = LocalStorage.open(folder.resolve("other"), 1)) {
+      assertThat(new LocalAdmissionLog(after).read(0).batches())
+          .isEqualTo(Map.of(0L, List.of(new Entry(link(0), 1))));
+    }
+  }
+
+  private static Decision link(int number) {
+    return new Decision(Kind.SAME, "" + number, "" + (number + 1));
+  }
+
+  private void admitAll(DecisionAdmission gateway, IntStream links) {
+    for (List<Integer> some : Lists.partition(links.boxed().toList(), 500)) {
+      assertThat(some.stream().map(it -> admits(gateway, link(it), null)).toList())
+          .allMatch(CompletableFuture::join);
+    }
+  }
+
+  private CompletableFuture<Boolean> admits(
+      DecisionAdmission gateway, Decision decision, SuggestionId answers) {
+    return gateway
+        .admit(new Entry(decision, ticket), answers, completedFuture(null))
+        .thenApply(Optional::isEmpty);
+  }
+
+  private LogEntry event(Decision decision, boolean revokes) {
+    return LogEntry.of(
+        new DecisionEvent(decision, revokes, new DecisionEvent.Attribution(ticket++, 0, "", "")));
+  }
+
+  private void storeAndRevoke(Decision decision) throws Exception {
+    try (IngestLog.Appender appender = fixture.storage().log().appender()) {
+      appender.append(event(decision, false)).join();
+      appender.append(event(decision, true)).join();
+    }
+    nextEpoch();
+  }
+
+  private void nextEpoch() throws Exception {
+    fixture.resolve(
+        GatewayFixture.mention("after" + fixture.files.newest().epoch(), "Ines Tarrant"));
+  }
+
+  private String entityOf(String mention) throws Exception {
+    return fixture.client().get("/v1/mentions/" + mention).path("entity").asText();
+  }
+
+  @Override
+  public CompletableFuture<Manifest> latest() {
+    return completedFuture(fixture.files.newest());
+  }
+
+  @Override
+  public SnapshotReader reader(Manifest snapshot) {
+    return new SnapshotReader(snapshot, fixture.shards(snapshot, /* bulk= */ false));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> suggests(Manifest snapshot, SuggestionId suggestion) {
+    return completedFuture(suggested);
+  }
+
+  @Override
+  public boolean isLogPublished(Manifest snapshot) {
+    return logIsPublished;
+  }
+}
