@@ -4,10 +4,12 @@ import ssl
 import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import nullcontext
+from http import HTTPStatus
 from typing import Literal
 
 from .analysis import Analysis
 from .backups import Backups
+from .errors import Refused
 from .feed import Feed
 from .following import Following, Moment, moment
 from .inputs import FILES, Input, Rows, Source, Table, lines_of
@@ -196,7 +198,15 @@ class Client(Analysis, Backups, Following, Review, Screening):
 
     def remove_user(self, user: str) -> None:
         """Takes all their rights, and revokes their tokens."""
-        self._transport.send("DELETE", f"/v1/users/{segment(user)}").confirm("rights")
+        path = f"/v1/users/{segment(user)}"
+        try:
+            self._transport.send("DELETE", path, {"ticket": self._ticket("users")}).confirm("rights")
+        except Refused as refusal:
+            if refusal.status != HTTPStatus.CONFLICT:
+                raise
+            # Somebody has granted them something meanwhile, perhaps to hold the removal off.
+            query = {"ticket": self._ticket("users"), "overrule": "true"}
+            self._transport.send("DELETE", path, query).confirm("rights")
 
     def create_token(self, user: str, *, read_only: bool = False, source: str | None = None) -> Token:
         """With `source`, the token sends only ids of that source, and may at most read besides."""

@@ -234,12 +234,28 @@ public final class CorefClient {
   /** A change of users or settings that undoes no later one, however late a try of it arrives. */
   public JsonNode putInOrder(String path, Map<String, ?> body)
       throws IOException, InterruptedException {
-    long ticket = confirm(post("/v1/tickets/users", ""), "ticket").asLong();
-    JsonNode answer = put(path + "?ticket=" + ticket, body);
+    JsonNode answer = put(withTicket(path), body);
     for (String field : body.keySet()) {
       confirm(answer, field);
     }
     return answer;
+  }
+
+  /** A try that arrives late undoes no later grant, and no other administrator can hold it off. */
+  public void removeUser(String name) throws IOException, InterruptedException {
+    String path = "/v1/users/" + encode(name);
+    try {
+      confirm(delete(withTicket(path)), "rights");
+    } catch (ErrorResponseException e) {
+      if (!e.is(409)) {
+        throw e;
+      }
+      confirm(delete(withTicket(path) + "&overrule=true"), "rights");
+    }
+  }
+
+  private String withTicket(String path) throws IOException, InterruptedException {
+    return path + "?ticket=" + confirm(post("/v1/tickets/users", ""), "ticket").asLong();
   }
 
   public JsonNode delete(String path) throws IOException, InterruptedException {

@@ -40,7 +40,7 @@ public final class UserCommand {
   @Command(name = "remove", description = "Takes all rights from a user, and revokes their tokens.")
   void remove(@Mixin ClientOptions service, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
-    CorefClient.confirm(service.client(TIMEOUT).delete(path(name)), "rights");
+    service.client(TIMEOUT).removeUser(name);
     spec.commandLine().getOut().println(name + " has no rights and no tokens now.");
   }
 

@@ -306,6 +306,24 @@ class UsersTest {
   }
 
   @Test
+  void aLateRemovalUndoesNoGrantAndOverrulesOnlyThoseOfOthers() throws Exception {
+    String ana = tokenOfNewUser("ana", "admin");
+    String eve = tokenOfNewUser("eve", "admin");
+    String removal = "/v1/users/eve?ticket=" + ticket("users");
+    send(ana, "POST", "/v1/tokens", "{\"user\":\"eve\"}");
+    problem(send(ana, "DELETE", removal, ""), 409);
+    problem(send(ana, "DELETE", removal + "&overrule=true", ""), 409);
+
+    removal = "/v1/users/eve?ticket=" + ticket("users");
+    String posing = send(eve, "POST", "/v1/tokens", "{\"user\":\"ana\"}").json().path("token").asText();
+    send(posing, "PUT", "/v1/users/eve", "{\"rights\":[\"admin\"]}");
+    problem(send(ana, "DELETE", removal, ""), 409);
+    assertThat(send(ana, "DELETE", removal + "&overrule=true", "").status()).isEqualTo(200);
+    assertThat(send(ana, "DELETE", removal, "").status()).as("a repeat").isEqualTo(200);
+    problem(send(eve, "GET", "/v1/me", ""), 401);
+  }
+
+  @Test
   void aDownloadEndsWithItsToken() throws Exception {
     fixture.resolve(GatewayFixture.mentions(0, 30));
     String ana = tokenOfNewUser("ana", "read");

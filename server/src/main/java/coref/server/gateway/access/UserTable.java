@@ -27,7 +27,7 @@ import java.util.TreeSet;
  * @param users the rights of each name. A user who was removed stays, with none
  * @param tokens by their ids, the oldest first
  * @param revokedSharedTokens the labels of their roles
- * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}
+ * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}. Under a name followed by a space and a credential, it has that of the last rights or token that the user got from that credential
  * @param everRestricted the users who have ever lost a right or were removed, or whose rights were
  *     set with a ticket or without a gain; and {@link #SETTINGS}, unless logging was only ever
  *     turned on, once and without a ticket
@@ -151,9 +151,11 @@ public record UserTable(
     Map<String, Set<Right>> remaining = new TreeMap<>(users);
     remaining.remove(user);
     Map<String, Long> tickets = new LinkedHashMap<>(changedAt);
+    tickets.keySet().removeIf(key -> key.startsWith(user + " "));
     Set<String> restricted = new TreeSet<>(everRestricted);
     List<String> former =
         changedAt.keySet().stream()
+.filter(it -> !it.contains(" "))
             .filter(
                 it -> !remaining.containsKey(it) && !it.equals(SETTINGS) && !it.equals(FORGOTTEN))
             .sorted(Comparator.comparing(changedAt::get))
@@ -171,6 +173,26 @@ public record UserTable(
   /** A request with an earlier ticket may have been begun before the subject's last change. */
   public long lastChangeOf(String subject) {
     return changedAt.getOrDefault(keptAs(subject), 0L);
+  }
+
+  /** Notes that the caller has set the user's rights, or has made them a token. */
+  public UserTable withGrantAt(String user, Caller caller, long ticket) {
+    return withChangedAt(grantKey(user, caller), ticket);
+  }
+
+  /** The ticket of the caller's last grant to the user, or 0. */
+  public long lastGrantBy(Caller caller, String user) {
+    return changedAt.getOrDefault(grantKey(user, caller), 0L);
+  }
+
+  /** The same of anybody's. */
+  public long lastGrantTo(String user) {
+    return changedAt.keySet().stream().filter(key -> key.startsWith(user + " ")).mapToLong(changedAt::get).max().orElse(0);
+  }
+
+  /** By the token too, since an administrator can make a token in any name. */
+  private static String grantKey(String user, Caller caller) {
+    return String.join(" ", user, caller.token(), caller.account());
   }
 
   public boolean mayHaveBeenRestricted(String user) {

@@ -120,7 +120,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
                   + " ?ticket=. `coref user set` does so. Nothing was changed.")
               .formatted(name));
     }
-    UserTable next = inOrder(request, name, table, roomy.withRights(name, rights));
+    Tickets.Places ticket = tickets.of(request);
+    UserTable next = inOrder(ticket, name, table, roomy.withRights(name, rights)).withGrantAt(name, request.caller(), ticket.now());
     // It may be meant to take back a grant that has not arrived yet.
     boolean restricts =
         Tickets.isIn(request) || (table.users().containsKey(name) && before.containsAll(rights));
@@ -164,22 +165,25 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   /** The name stays in the table, so that the request can be repeated. */
   public CompletableFuture<ApiResponse> remove(ApiRequest request) {
     String name = request.argument();
-    return update(
-            request,
-            table -> {
-              requireUser(table, name);
-              List<String> tokens = table.tokenIdsOf(name);
-              var details = Map.of("user", name, "before", table.rightsOf(name));
-              // It yields to no ticket, or else the user could hold it off with changes of their
-              // own.
-              UserTable removed =
-                  table.withRights(name, Set.of()).withRestricted(name).withRevoked(tokens);
-              return new Change(
-                  removed.withChangedAt(name, tickets.of(request).now()),
-                  AuditTrail.entry(request, "remove_user", details),
-                  false);
-            })
-        .thenApply(table -> rightsOf(name, table));
+    return update(request, table -> remove(request, table, name)).thenApply(table -> rightsOf(name, table));
+  }
+
+  /**
+   * A removal with a ticket yields to later grants. Administrators could hold off their own removal
+   * with those, so a client that is refused overrules them. Then only its own later grants count.
+   */
+  private Change remove(ApiRequest request, UserTable table, String name) throws IOException {
+    requireUser(table, name);
+    UserTable removed = table.withRights(name, Set.of()).withRestricted(name).withRevoked(table.tokenIdsOf(name));
+    long granted = request.flag("overrule") ? table.lastGrantBy(request.caller(), name) : table.lastGrantTo(name);
+    Tickets.Places ticket = tickets.of(request);
+    if (Tickets.isIn(request) && ticket.begun() < granted && !removed.equals(table)) {
+      throw changedMeanwhile();
+    }
+    return new Change(
+        removed.withChangedAt(name, ticket.now()),
+        AuditTrail.entry(request, "remove_user", Map.of("user", name, "before", table.rightsOf(name))),
+        false);
   }
 
   private static ApiResponse rightsOf(String name, UserTable table) {
@@ -203,7 +207,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
                     }));
   }
 
-  private Change createToken(ApiRequest request, UserTable table, JsonNode body, String token) {
+  private Change createToken(ApiRequest request, UserTable table, JsonNode body, String token) throws IOException {
     if (!body.path("user").isTextual()) {
       throw new BadInputException("\"user\" is not a string; give the name of the token's owner");
     }
@@ -223,7 +227,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
       details.put("source", source);
     }
     return new Change(
-        table.withToken(
+        table.withGrantAt(user, request.caller(), tickets.of(request).now()).withToken(
             id,
             new UserTable.Token(
                 user,
@@ -316,7 +320,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
           "This was set before, so turning it off needs a ticket: POST /v1/tickets/users, and add"
               + " ?ticket=. `coref audit --log-searches` does so. Nothing was changed.");
     }
-    UserTable next = inOrder(request, UserTable.SETTINGS, table, table.withLogSearches(on));
+    UserTable next = inOrder(tickets.of(request), UserTable.SETTINGS, table, table.withLogSearches(on));
     // A try of this request may be on its way, or of an earlier one that this is to take back.
     boolean restricts = !on || table.restrictions().logSearches() || Tickets.isIn(request);
     return new Change(
@@ -354,20 +358,22 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   }
 
   /** Refuses a request that was begun before the last change of its subject, and would undo it. */
-  private UserTable inOrder(ApiRequest request, String subject, UserTable before, UserTable after)
-      throws IOException {
-    Tickets.Places ticket = tickets.of(request);
+  private static UserTable inOrder(Tickets.Places ticket, String subject, UserTable before, UserTable after) {
     boolean isLate = ticket.begun() < before.lastChangeOf(subject);
     if (after.equals(before) && isLate) {
       return before;
     }
     if (isLate) {
-      throw new ProblemException(
-          409,
-          "This was changed after the request had begun. Look at it, and ask anew if you still want"
-              + " to. Nothing was changed.");
+      throw changedMeanwhile();
     }
     return after.withChangedAt(subject, ticket.now());
+  }
+
+  private static ProblemException changedMeanwhile() {
+    return new ProblemException(
+        409,
+        "This was changed after the request had begun. Look at it, and ask anew if you still want"
+            + " to. Nothing was changed.");
   }
 
   private boolean hasEnded(UserTable.Token token) {
