@@ -196,6 +196,25 @@ class UsersTest {
   }
 
   @Test
+  void theTrailOfAnEntityHasItsSuggestionsAndTheDownloads() throws Exception {
+    long epoch = fixture.resolve(GatewayFixture.mention("m0", "Ada King"));
+    String entity = fixture.client().get("/v1/mentions/m0").path("entity").asText();
+    String ana = tokenOfNewUser("ana", "read");
+    fixture.client().put("/v1/audit/settings", Map.of("log_searches", true));
+
+    for (String path : List.of("suggestions?entity=" + entity, "snapshots/latest/assignments", "changes/mentions?from=" + epoch, "snapshots/latest/model", "snapshots/latest")) {
+      assertThat(send(ana, "GET", "/v1/" + path, "").status()).as(path).isEqualTo(200);
+    }
+
+    List<JsonNode> entries = trail(Map.of("about", entity));
+    assertThat(entries)
+        .map(it -> it.at("/details/route").asText())
+        .containsExactly("/v1/suggestions", "/v1/snapshots/{epoch}/assignments", "/v1/changes/mentions");
+    assertThat(entries.get(1).at("/details/epoch").asLong()).isEqualTo(epoch);
+    assertThat(trail(Map.of("about", "nobody"))).isEmpty();
+  }
+
+  @Test
   void aDownloadOfSupersededRevisionsIsLoggedAsARead() throws Exception {
     fixture.resolve(GatewayFixture.mentions(0, 2));
     String ana = tokenOfNewUser("ana", "read", "admin");

@@ -1,5 +1,7 @@
 package coref.server.gateway.access;
 
+import java.util.stream.Stream;
+import coref.client.ApiConstants;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoUnit.MILLIS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -69,6 +71,10 @@ public final class AuditTrail implements AutoCloseable {
    * A filing's id is erased with its mentions, and the trail is kept, so it has only the entities.
    */
   private static final String DOCUMENT = "/v1/documents/{id}";
+
+  private static final String SUGGESTIONS = "/v1/suggestions";
+
+  private static final Pattern DOWNLOADS = Pattern.compile("/v1/changes/mentions|/v1/snapshots/\\{epoch}/(?!model$).+");
 
   private static final Set<String> SEARCHES = Set.of("/v1/search", "/v1/reconcile", "/v1/matches");
 
@@ -168,8 +174,15 @@ public final class AuditTrail implements AutoCloseable {
       return completedFuture(null);
     }
     Map<String, Object> details = new TreeMap<>(Map.of("route", route));
-    if (request.argument() != null && !route.equals(DOCUMENT)) {
-      details.put("id", request.argument());
+    String id = route.equals(SUGGESTIONS) ? request.parameter("entity") : request.argument();
+    if (id != null && !route.equals(DOCUMENT)) {
+      details.put("id", id);
+    }
+    if (isDownload(route)) {
+      details.put("epoch", reply.headers().get(ApiConstants.EPOCH_HEADER));
+      Stream.of("from", "to", "part", "parts")
+          .filter(name -> request.parameter(name) != null)
+          .forEach(name -> details.put(name, request.parameter(name)));
     }
     String action = SEARCHES.contains(route) ? "search" : "read";
     if (!AnsweredEntities.areShownBy(route)) {
@@ -183,6 +196,11 @@ public final class AuditTrail implements AutoCloseable {
       stored.add(enqueue(entry(request, action, details)));
     }
     return CompletableFuture.allOf(stored.toArray(CompletableFuture[]::new));
+  }
+
+  /** Whether the route streams data of all entities, which are too many for an entry to list. */
+  public static boolean isDownload(String route) {
+    return DOWNLOADS.matcher(route).matches();
   }
 
   private CompletableFuture<Void> enqueue(byte[] entry) {

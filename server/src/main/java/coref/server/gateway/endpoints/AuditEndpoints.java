@@ -1,5 +1,6 @@
 package coref.server.gateway.endpoints;
 
+import coref.inference.schema.EntityIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -145,7 +146,12 @@ public record AuditEndpoints(
     return Stream.of("user", "action", "reference")
             .filter(field -> request.parameter(field) != null)
             .allMatch(field -> request.parameter(field).equals(entry.path(field).textValue()))
-        && (about == null || holds(entry.path("details"), about));
+        && (about == null || isAbout(entry.path("details"), about));
+  }
+
+  private static boolean isAbout(JsonNode details, String subject) {
+    return holds(details, subject)
+        || (AuditTrail.isDownload(details.path("route").asText()) && EntityIds.parse(subject) != EntityIds.NONE);
   }
 
   private static boolean holds(JsonNode json, String text) {
