@@ -89,7 +89,7 @@ Another reader, who also wrote none of the product, read the tests that changed 
 | `promises-of-serve`, `UpgradeTest` | Both ask for a gap of over 100,000 epochs, and the case also for no more than the runbook's formula allows. Both hold |
 | the planted bugs | `checker/test` checks that every patch applies. They were not run |
 
-**A wrong guess.** The first `late-tries` asked that a repeated removal stop a late one, as the old case's control said, and failed. That control also fails at `66293c16`: it was left from a fix that was [undone](bugs/users/late-removal.md#given-up).
+**A wrong guess.** The first `late-tries` asked that a repeated removal stop a late one, as the old case's control said, and failed. That control also fails at `66293c16`: it was left from a fix that was [undone](bugs/users/late-removal.md#what-failed-first).
 No document promises it, so the check went.
 
 **"Reconciled gain" in `random-histories`: the check was wrong.** It asked that a query score just as the stored mention does, which [a new source](a-new-source.md) rightly does not.

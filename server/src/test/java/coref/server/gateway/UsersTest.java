@@ -202,14 +202,21 @@ class UsersTest {
     String ana = tokenOfNewUser("ana", "read");
     fixture.client().put("/v1/audit/settings", Map.of("log_searches", true));
 
-    for (String path : List.of("suggestions?entity=" + entity, "snapshots/latest/assignments", "changes/mentions?from=" + epoch, "snapshots/latest/model", "snapshots/latest")) {
+    for (String path :
+        List.of(
+            "suggestions?entity=" + entity,
+            "snapshots/latest/assignments",
+            "changes/mentions?from=" + epoch,
+            "snapshots/latest/model",
+            "snapshots/latest")) {
       assertThat(send(ana, "GET", "/v1/" + path, "").status()).as(path).isEqualTo(200);
     }
 
     List<JsonNode> entries = trail(Map.of("about", entity));
     assertThat(entries)
         .map(it -> it.at("/details/route").asText())
-        .containsExactly("/v1/suggestions", "/v1/snapshots/{epoch}/assignments", "/v1/changes/mentions");
+        .containsExactly(
+            "/v1/suggestions", "/v1/snapshots/{epoch}/assignments", "/v1/changes/mentions");
     assertThat(entries.get(1).at("/details/epoch").asLong()).isEqualTo(epoch);
     assertThat(trail(Map.of("about", "nobody"))).isEmpty();
   }
@@ -334,7 +341,8 @@ class UsersTest {
     problem(send(ana, "DELETE", removal + "&overrule=true", ""), 409);
 
     removal = "/v1/users/eve?ticket=" + ticket("users");
-    String posing = send(eve, "POST", "/v1/tokens", "{\"user\":\"ana\"}").json().path("token").asText();
+    String posing =
+        send(eve, "POST", "/v1/tokens", "{\"user\":\"ana\"}").json().path("token").asText();
     send(posing, "PUT", "/v1/users/eve", "{\"rights\":[\"admin\"]}");
     problem(send(ana, "DELETE", removal, ""), 409);
     assertThat(send(ana, "DELETE", removal + "&overrule=true", "").status()).isEqualTo(200);

@@ -4,7 +4,6 @@ import coref.store.Storage;
 import coref.store.log.AdmissionLog;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
-import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +35,7 @@ public final class LocalAdmissionLog implements AdmissionLog {
     List<Entry> left = new ArrayList<>();
     for (long stream : inherited.streams().keySet()) {
       long end = inherited.of(stream).entries();
-long first = Math.min(end, published.of(stream).entries());
+      long first = Math.min(end, published.of(stream).entries());
       try {
         storage.log().read(stream, first, end, it -> addTo(left, it));
       } catch (IOException e) {

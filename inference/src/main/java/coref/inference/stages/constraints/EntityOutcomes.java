@@ -58,7 +58,9 @@ final class EntityOutcomes {
             == (Bindings.isOfSame(number) ? 1 : first.entities.size() + second.entities.size());
     boolean erased = state.extent().erased();
     // It was replayed onto a backup that is older than one of its entities.
-    boolean lacksSide = !erased && (first.mentions == 0 || (second.mentions == 0 && !state.decision().keepsWhole()));
+    boolean lacksSide =
+        !erased
+            && (first.mentions == 0 || (second.mentions == 0 && !state.decision().keepsWhole()));
     List<String> listed = second.setApart.stream().sorted().limit(Extent.MAX_LISTED).toList();
     return state
         .with(new Extent(first.mentions + second.mentions, second.setApart.size(), listed, erased))

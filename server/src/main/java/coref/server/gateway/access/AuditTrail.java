@@ -1,7 +1,5 @@
 package coref.server.gateway.access;
 
-import java.util.stream.Stream;
-import coref.client.ApiConstants;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoUnit.MILLIS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -13,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import coref.client.ApiConstants;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.MentionJson;
 import coref.server.BoundedThreadPool;
@@ -37,6 +36,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +74,8 @@ public final class AuditTrail implements AutoCloseable {
 
   private static final String SUGGESTIONS = "/v1/suggestions";
 
-  private static final Pattern DOWNLOADS = Pattern.compile("/v1/changes/mentions|/v1/snapshots/\\{epoch}/(?!model$).+");
+  private static final Pattern DOWNLOADS =
+      Pattern.compile("/v1/changes/mentions|/v1/snapshots/\\{epoch}/(?!model$).+");
 
   private static final Set<String> SEARCHES = Set.of("/v1/search", "/v1/reconcile", "/v1/matches");
 

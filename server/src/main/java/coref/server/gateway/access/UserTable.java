@@ -27,7 +27,9 @@ import java.util.TreeSet;
  * @param users the rights of each name. A user who was removed stays, with none
  * @param tokens by their ids, the oldest first
  * @param revokedSharedTokens the labels of their roles
- * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}. Under a name followed by a space and a credential, it has that of the last rights or token that the user got from that credential
+ * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}.
+ *     Under a name followed by a space and a credential, it has that of the last rights or token
+ *     that the user got from that credential
  * @param everRestricted the users who have ever lost a right or were removed, or whose rights were
  *     set with a ticket or without a gain; and {@link #SETTINGS}, unless logging was only ever
  *     turned on, once and without a ticket
@@ -155,7 +157,7 @@ public record UserTable(
     Set<String> restricted = new TreeSet<>(everRestricted);
     List<String> former =
         changedAt.keySet().stream()
-.filter(it -> !it.contains(" "))
+            .filter(it -> !it.contains(" "))
             .filter(
                 it -> !remaining.containsKey(it) && !it.equals(SETTINGS) && !it.equals(FORGOTTEN))
             .sorted(Comparator.comparing(changedAt::get))
@@ -187,7 +189,11 @@ public record UserTable(
 
   /** The same of anybody's. */
   public long lastGrantTo(String user) {
-    return changedAt.keySet().stream().filter(key -> key.startsWith(user + " ")).mapToLong(changedAt::get).max().orElse(0);
+    return changedAt.keySet().stream()
+        .filter(key -> key.startsWith(user + " "))
+        .mapToLong(changedAt::get)
+        .max()
+        .orElse(0);
   }
 
   /** By the token too, since an administrator can make a token in any name. */

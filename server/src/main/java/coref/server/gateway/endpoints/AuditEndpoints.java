@@ -1,6 +1,5 @@
 package coref.server.gateway.endpoints;
 
-import coref.inference.schema.EntityIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import coref.inference.schema.EntityIds;
 import coref.model.mentions.BadInputException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
@@ -151,7 +151,8 @@ public record AuditEndpoints(
 
   private static boolean isAbout(JsonNode details, String subject) {
     return holds(details, subject)
-        || (AuditTrail.isDownload(details.path("route").asText()) && EntityIds.parse(subject) != EntityIds.NONE);
+        || (AuditTrail.isDownload(details.path("route").asText())
+            && EntityIds.parse(subject) != EntityIds.NONE);
   }
 
   private static boolean holds(JsonNode json, String text) {

@@ -121,7 +121,9 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
               .formatted(name));
     }
     Tickets.Places ticket = tickets.of(request);
-    UserTable next = inOrder(ticket, name, table, roomy.withRights(name, rights)).withGrantAt(name, request.caller(), ticket.now());
+    UserTable next =
+        inOrder(ticket, name, table, roomy.withRights(name, rights))
+            .withGrantAt(name, request.caller(), ticket.now());
     // It may be meant to take back a grant that has not arrived yet.
     boolean restricts =
         Tickets.isIn(request) || (table.users().containsKey(name) && before.containsAll(rights));
@@ -165,7 +167,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   /** The name stays in the table, so that the request can be repeated. */
   public CompletableFuture<ApiResponse> remove(ApiRequest request) {
     String name = request.argument();
-    return update(request, table -> remove(request, table, name)).thenApply(table -> rightsOf(name, table));
+    return update(request, table -> remove(request, table, name))
+        .thenApply(table -> rightsOf(name, table));
   }
 
   /**
@@ -174,15 +177,20 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
    */
   private Change remove(ApiRequest request, UserTable table, String name) throws IOException {
     requireUser(table, name);
-    UserTable removed = table.withRights(name, Set.of()).withRestricted(name).withRevoked(table.tokenIdsOf(name));
-    long granted = request.flag("overrule") ? table.lastGrantBy(request.caller(), name) : table.lastGrantTo(name);
+    UserTable removed =
+        table.withRights(name, Set.of()).withRestricted(name).withRevoked(table.tokenIdsOf(name));
+    long granted =
+        request.flag("overrule")
+            ? table.lastGrantBy(request.caller(), name)
+            : table.lastGrantTo(name);
     Tickets.Places ticket = tickets.of(request);
     if (Tickets.isIn(request) && ticket.begun() < granted && !removed.equals(table)) {
       throw changedMeanwhile();
     }
     return new Change(
         removed.withChangedAt(name, ticket.now()),
-        AuditTrail.entry(request, "remove_user", Map.of("user", name, "before", table.rightsOf(name))),
+        AuditTrail.entry(
+            request, "remove_user", Map.of("user", name, "before", table.rightsOf(name))),
         false);
   }
 
@@ -207,7 +215,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
                     }));
   }
 
-  private Change createToken(ApiRequest request, UserTable table, JsonNode body, String token) throws IOException {
+  private Change createToken(ApiRequest request, UserTable table, JsonNode body, String token)
+      throws IOException {
     if (!body.path("user").isTextual()) {
       throw new BadInputException("\"user\" is not a string; give the name of the token's owner");
     }
@@ -227,16 +236,18 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
       details.put("source", source);
     }
     return new Change(
-        table.withGrantAt(user, request.caller(), tickets.of(request).now()).withToken(
-            id,
-            new UserTable.Token(
-                user,
-                UserTable.sha256(token),
-                now,
-                readOnly,
-                false,
-                users.secret().fingerprint(),
-                source)),
+        table
+            .withGrantAt(user, request.caller(), tickets.of(request).now())
+            .withToken(
+                id,
+                new UserTable.Token(
+                    user,
+                    UserTable.sha256(token),
+                    now,
+                    readOnly,
+                    false,
+                    users.secret().fingerprint(),
+                    source)),
         AuditTrail.entry(request, "create_token", details),
         true);
   }
@@ -320,7 +331,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
           "This was set before, so turning it off needs a ticket: POST /v1/tickets/users, and add"
               + " ?ticket=. `coref audit --log-searches` does so. Nothing was changed.");
     }
-    UserTable next = inOrder(tickets.of(request), UserTable.SETTINGS, table, table.withLogSearches(on));
+    UserTable next =
+        inOrder(tickets.of(request), UserTable.SETTINGS, table, table.withLogSearches(on));
     // A try of this request may be on its way, or of an earlier one that this is to take back.
     boolean restricts = !on || table.restrictions().logSearches() || Tickets.isIn(request);
     return new Change(
@@ -358,7 +370,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   }
 
   /** Refuses a request that was begun before the last change of its subject, and would undo it. */
-  private static UserTable inOrder(Tickets.Places ticket, String subject, UserTable before, UserTable after) {
+  private static UserTable inOrder(
+      Tickets.Places ticket, String subject, UserTable before, UserTable after) {
     boolean isLate = ticket.begun() < before.lastChangeOf(subject);
     if (after.equals(before) && isLate) {
       return before;
