@@ -40,3 +40,14 @@ The strangers that pass are namesakes, as nearly all neighbours in `aminer_autho
 
 The weights are not fitted. They were changed after a look at these sets, and after [an independent test](bugs/tables/strangers-pass-by-what-all-rows-share.md), so the figures are not those of unseen data. At first an equal date of birth weighed 3 and an equal year 1, which held back 4.0% of the single fields of `historical_50k`.
 And any shared value with six digits counted as an identifier, so equal coordinates let 0.9% of the random strangers of `patstat_companies` pass.
+
+After the fixes for [colleagues](bugs/tables/colleagues-replace-each-other.md), [Chinese names](bugs/tables/chinese-strangers-pass-for-typos.md) and [plain corrections](bugs/tables/plain-corrections-are-held-back.md), the same measurement gave this. It also counts pairs of equal rows, with which the 19.1% above is 18.3%.
+
+| set | one field: held back | whole row: held back | random strangers that pass | neighbours that pass |
+| --- | --- | --- | --- | --- |
+| aminer_authors | 0.00% of 18,067 | 0.0% of 5,982 | 1.17% of 7,464 | 98% |
+| febrl3 | 0.00% of 6,943 | 1.8% of 2,995 | 0.00% of 4,990 | 0% |
+| fec_committees | 0.01% of 59,115 | 7.7% of 22,908 | 0.04% of 50,932 | 14% |
+| historical_50k | 2.78% of 107,405 | 18.5% of 45,355 | 0.20% of 50,494 | 15% |
+| ofac_sanctions | 11.48% of 17,619 | 29.1% of 11,723 | 0.03% of 20,008 | 8% |
+| patstat_companies | 2.99% of 7,550 | 12.7% of 2,277 | 0.28% of 2,127 | 5% |

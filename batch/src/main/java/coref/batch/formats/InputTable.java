@@ -12,6 +12,8 @@ public interface InputTable extends Closeable {
   /** How a value that is not text becomes text. */
   enum Reading {
     VALUE,
+    /** Refuses a float that is too large to be exact, since it may stand for several filings. */
+    DOC,
     /** Refuses what has no one spelling, since an id must never be read otherwise. */
     ID
   }

@@ -46,8 +46,10 @@ final class JsonShape {
     boolean inArray = objects.parser().getParsingContext().getParent().inArray();
     shape.readFields();
     boolean alone = !inArray && !objects.next();
+    // Spark's files of lines end in .json.
     boolean isLine =
-        fileName.matches("(?is).*\\.(ndjson|jsonl)(\\.gz)?") && isHeader.test(shape.fields);
+        fileName.matches("(?is).*(\\.ndjson|\\.jsonl|part-\\d{5}[^/]*\\.json)(\\.gz)?")
+            && isHeader.test(shape.fields);
     if (shape.rows != null && alone && !isLine) {
       throw new BadInputException(
           "the rows are wrapped in %s; save them alone, as a list of objects. If the outer object is the one row, put it in [ ]"

@@ -122,8 +122,20 @@ record ParquetText(Map<Type, ZoneId> zones, Reading reading) {
     return fields.toString();
   }
 
+  private static boolean isRounded(Group parent, int field, int i, PrimitiveType type) {
+    return switch (type.getPrimitiveTypeName()) {
+      case FLOAT -> Math.ulp(parent.getFloat(field, i)) > 1;
+      case DOUBLE -> Math.ulp(parent.getDouble(field, i)) > 1;
+      default -> false;
+    };
+  }
+
   private String primitive(Group parent, int field, int i, PrimitiveType type) {
     LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
+    if (reading == Reading.DOC && isRounded(parent, field, i, type)) {
+      throw new BadInputException(
+          "a float this large has lost digits, so filings would run together");
+    }
     if (reading == Reading.ID && !hasOneSpelling(type)) {
       throw new BadInputException("an id has to be text, an integer, a decimal or a date");
     }

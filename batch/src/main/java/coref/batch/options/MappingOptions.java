@@ -1,5 +1,6 @@
 package coref.batch.options;
 
+import static coref.model.features.MentionAttributes.isMarkedPrivate;
 import static coref.model.features.MentionAttributes.keyOf;
 
 import coref.batch.tables.ColumnMapping;
@@ -153,7 +154,8 @@ final class MappingOptions implements Serializable {
       if (sides.length < 2) {
         throw new BadInputException("--map %s is not FIELD=COLUMN.".formatted(pair));
       }
-      columns.computeIfAbsent(keyOf(sides[0]), field -> new ArrayList<>()).add(sides[1]);
+      String key = (isMarkedPrivate(sides[0]) ? "_" : "") + keyOf(sides[0]);
+      columns.computeIfAbsent(key, field -> new ArrayList<>()).add(sides[1]);
     }
     return columns;
   }

@@ -94,6 +94,7 @@ final class OrdinaryFilesTest {
       value = {
         "id,name,city/a,Al,Ely/id,city,name/b,Ely,Bo | second header",
         "id,name,city/a,Al,Ely/id,name,phone/b,Bo,123 | second header",
+        "id,name,doc/a,Al,1.19313E+17 | lost digits",
         "id,name/NULL,Al | stands for none",
         "id,name/\\N,Al | stands for none",
         "id,name/a\u00a0,Al | no-break space",

@@ -7,8 +7,11 @@ import coref.model.text.EditDistance;
 import coref.model.text.Romanization;
 import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /** How much two names have in common, without regard to how rare their words are. Ascending. */
 enum NameOverlap {
@@ -24,6 +27,7 @@ enum NameOverlap {
 
   private static final int MIN_LENGTH_FOR_TYPO = 3;
   private static final int MIN_LENGTH_FOR_TWO_TYPOS = 7;
+  private static final Pattern SYLLABLE = Pattern.compile(".{1,4}(ng)?");
 
   static NameOverlap of(ParsedName one, ParsedName other, boolean person) {
     List<String> a = one.words();
@@ -32,6 +36,10 @@ enum NameOverlap {
       return WHOLE;
     }
     if (a.stream().noneMatch(x -> x.length() > 1 && b.stream().anyMatch(y -> areAlike(x, y)))) {
+      return NONE;
+    }
+    // Most Chinese and Korean syllables are within one typo of many others.
+    if (person && Collections.disjoint(a, b) && isSyllabic(a) && isSyllabic(b)) {
       return NONE;
     }
     boolean first = areAlike(a.get(0), b.get(0));
@@ -47,6 +55,20 @@ enum NameOverlap {
     return oneWordChanged && !(person && NameWords.isLeadingFamilyName(a.get(0)))
         ? FIRST_WORD
         : COMMON_FIRST_WORD;
+  }
+
+  /** For two people's names in Chinese or Korean script, whose romanizations have no typos. */
+  static NameOverlap ofSyllables(ParsedName one, ParsedName other) {
+    List<String> a = one.words();
+    List<String> b = other.words();
+    if (String.join("", a).equals(String.join("", b)) || Set.copyOf(a).equals(Set.copyOf(b))) {
+      return WHOLE;
+    }
+    return Collections.disjoint(a, b) ? NONE : COMMON_FIRST_WORD;
+  }
+
+  private static boolean isSyllabic(List<String> name) {
+    return name.stream().allMatch(SYLLABLE.asMatchPredicate());
   }
 
   private static long wordsMissingFrom(List<String> name, List<String> words) {

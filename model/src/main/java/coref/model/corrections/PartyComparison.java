@@ -39,6 +39,21 @@ public final class PartyComparison {
       Pattern.compile(
           "(company|charity|entity|person|customer|client|member|supplier|vendor)?(id|no|nr|num|number|ref)");
 
+  /** In a person's row, colleagues share it. */
+  private static final Pattern EMPLOYER_KEY = Pattern.compile("company|charity|entity");
+
+  /** One digit again and again, perhaps after a mask. */
+  private static final Pattern PLACEHOLDER_CODE = Pattern.compile("\\??(\\d)\\1{3,}+");
+
+  private static final Pattern ADDRESS_KEY =
+      Pattern.compile(
+          "(registered|business|home|postal|mailing|residential|service)?(office)?address(line)?1?");
+
+  private static final Pattern NO_ADDRESS =
+      Pattern.compile("(?i)\\b(no|not|none|unknown|unavailable|withheld|same)\\b");
+
+  private static final Pattern HAN_OR_HANGUL = Pattern.compile("[\\p{IsHan}\\p{IsHangul}\\h]+");
+
   private final Mention mention;
   private final Features features;
 
@@ -58,7 +73,9 @@ public final class PartyComparison {
   private static String keyOf(String given, Mention.Type type) {
     return AttributeKeys.namesIdentifier(given, type == Mention.Type.PERSON)
         ? "identifier"
-        : AttributeKeys.canonical(given);
+        : ADDRESS_KEY.matcher(AttributeKeys.identity(given)).matches()
+            ? "address"
+            : AttributeKeys.canonical(given);
   }
 
   private static String cut(String text) {
@@ -78,11 +95,17 @@ public final class PartyComparison {
       return mention.name().equals(other.mention.name()) ? 1 : 0;
     }
     boolean person = mention.type() == Mention.Type.PERSON;
+    boolean syllabic =
+        person && HAN_OR_HANGUL.matcher(mention.name() + other.mention.name()).matches();
+    // Two aliases prove nothing: both may be "None known".
     NameOverlap best =
-        names()
-            .flatMap(mine -> other.names().map(theirs -> NameOverlap.of(mine, theirs, person)))
-            .max(Comparator.naturalOrder())
-            .orElseThrow();
+        syllabic
+            ? NameOverlap.ofSyllables(features.name(), other.features.name())
+            : Stream.concat(
+                    names().map(mine -> NameOverlap.of(mine, other.features.name(), person)),
+                    other.names().map(theirs -> NameOverlap.of(features.name(), theirs, person)))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
     return switch (best) {
       case WHOLE -> 4;
       case FIRST_WORD -> 0;
@@ -103,7 +126,7 @@ public final class PartyComparison {
       return sharedKeys(other).anyMatch(key -> holdsCode(key) && agrees(key, other)) ? 3 : 0;
     }
     if (mine.stream().anyMatch(theirs::contains)) {
-      return 6;
+      return mine.stream().filter(theirs::contains).allMatch(IdentifierParser::isMasked) ? 3 : 6;
     }
     // Consecutive numbers differ by as little as a typo does.
     return mine.stream().anyMatch(a -> theirs.stream().anyMatch(b -> isTypo(a, b))) ? -1 : -3;
@@ -115,12 +138,14 @@ public final class PartyComparison {
         .flatMap(codes -> Stream.of(codes.split(";", -1)))
         .map(IdentifierParser::withoutKind)
         .filter(code -> code.length() >= MIN_CODE_LENGTH || !id.endsWith(code))
+        .filter(code -> !PLACEHOLDER_CODE.matcher(code).matches())
         .toList();
   }
 
   private boolean holdsCode(String key) {
     String code = IdentifierParser.code(mention.attrs().get(key));
     return OWN_NUMBER_KEY.matcher(AttributeKeys.identity(key)).matches()
+        && !(mention.type() == Mention.Type.PERSON && EMPLOYER_KEY.matcher(key).lookingAt())
         && code != null
         && code.length() >= MIN_CODE_LENGTH;
   }
@@ -133,9 +158,10 @@ public final class PartyComparison {
     }
     if (mine.startsWith(theirs) || theirs.startsWith(mine)) {
       boolean whole = Math.min(mine.length(), theirs.length()) == "yyyymmdd".length();
-      return whole ? 4 : mine.equals(theirs) ? 2 : 1;
+      return whole ? 4 : mine.equals(theirs) && mine.length() > "yyyy".length() ? 2 : 1;
     }
-    return isTypo(mine, theirs) ? 0 : -4;
+    String swapped = mine.replaceFirst("^(.{4})(..)(..)$", "$1$3$2");
+    return isTypo(mine, theirs) || swapped.equals(theirs) ? 0 : -4;
   }
 
   private static boolean isTypo(String a, String b) {
@@ -149,21 +175,34 @@ public final class PartyComparison {
   private int otherAttributes(PartyComparison other) {
     List<String> contacts =
         sharedKeys(other).filter(key -> holdsContact(key) && other.holdsContact(key)).toList();
-    if (!contacts.isEmpty()) {
-      List<String> agreeing = contacts.stream().filter(key -> agrees(key, other)).toList();
+    List<String> agreeing = contacts.stream().filter(key -> agrees(key, other)).toList();
+    // An e-mail address changes with the name.
+    if (!agreeing.isEmpty() || contacts.stream().anyMatch(key -> !key.equals("email"))) {
       boolean moved = contacts.contains("address") && !agreeing.contains("address");
       return agreeing.isEmpty() ? -1 : moved || agreeing.equals(List.of("postcode")) ? 1 : 2;
     }
-    List<String> rest = sharedKeys(other).filter(key -> !key.equals("birth_date")).toList();
-    long differing = rest.stream().filter(key -> !agrees(key, other)).count();
-    return differing > 0 && 2 * differing >= rest.size() ? -1 : 0;
+    List<String> rest =
+        sharedKeys(other)
+            .filter(
+                key ->
+                    !key.equals("birth_date")
+                        && values(key).stream().noneMatch(AttributeValue::isDate))
+            .toList();
+    List<String> differing = rest.stream().filter(key -> !agrees(key, other)).toList();
+    // One column of the sender's own, such as "updated_by", changes with any correction.
+    boolean telling =
+        differing.size() > 1
+            || differing.stream()
+                .anyMatch(key -> AttributeKeys.isWellKnown(key) && !key.equals("email"));
+    return telling && 2 * differing.size() >= rest.size() ? -1 : 0;
   }
 
   /** False for a placeholder, such as 000-000-0000. */
   private boolean holdsContact(String key) {
     String value = mention.attrs().get(key);
     return switch (key) {
-      case "address", "postcode" -> true;
+      case "address", "postcode" ->
+          WordNormalizer.hasDigit(value) || !NO_ADDRESS.matcher(value).find();
       case "email" -> value.contains("@");
       case "phone" -> value.chars().filter(Character::isDigit).distinct().count() > 2;
       default -> false;
@@ -175,10 +214,17 @@ public final class PartyComparison {
   }
 
   private boolean agrees(String key, PartyComparison other) {
-    return value(key).isSameAs(other.value(key));
+    List<AttributeValue> theirs = other.values(key);
+    return values(key).stream().anyMatch(mine -> theirs.stream().anyMatch(mine::isSameAs));
   }
 
-  private AttributeValue value(String key) {
-    return new AttributeValue(AttributeKeys.identity(key), mention.attrs().get(key));
+  private List<AttributeValue> values(String key) {
+    String identity = AttributeKeys.identity(key);
+    String text = mention.attrs().get(key);
+    List<String> items =
+        key.equals("email") || key.equals("phone")
+            ? AttributeValue.items(identity, text)
+            : List.of(text);
+    return items.stream().map(item -> new AttributeValue(identity, item)).toList();
   }
 }

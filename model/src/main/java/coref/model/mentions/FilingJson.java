@@ -80,6 +80,7 @@ public final class FilingJson {
     if (!filing.isEmpty()) {
       shared.put(OTHER_FIELDS, object(filing));
     }
+    Optional<String> dateField = filing.keySet().stream().filter(Mention::isDateField).findFirst();
     int number = 1;
     try (JsonParser json = MentionJson.parserAtStartOf(list)) {
       for (long bytes = 0; json.nextToken() != JsonToken.END_ARRAY; number++) {
@@ -89,6 +90,9 @@ public final class FilingJson {
         Map<String, String> own = fields(json);
         own.putIfAbsent("id", quoted(doc + "#" + number));
         shared.forEach(own::putIfAbsent);
+        if (own.keySet().stream().noneMatch(Mention::isDateField)) {
+          dateField.ifPresent(key -> own.put(key, filing.get(key)));
+        }
         byte[] line = MentionJson.unicode(object(own), "mentions").getBytes(UTF_8);
         bytes += line.length;
         consumer.accept(parseMention(line, bytes > maxBytes));
@@ -96,6 +100,18 @@ public final class FilingJson {
     } catch (BadInputException e) {
       throw new BadInputException("mention %d of the filing: %s".formatted(number, e.getMessage()));
     }
+  }
+
+  /**
+   * Whether a further field only repeats the filing's "Date". Version 0.2.0 stored no such copy.
+   */
+  static boolean isCopyOfDate(String field, Map<String, String> extra) {
+    return !field.equals(Mention.DATE)
+        && Mention.isDateField(field)
+        && extra.containsKey(OTHER_FIELDS)
+        && extra.get(OTHER_FIELDS).startsWith("{")
+        && JsonValues.text(extra.get(field))
+            .equals(JsonValues.entries(extra.get(OTHER_FIELDS)).getOrDefault(field, ""));
   }
 
   private static Mention parseMention(byte[] line, boolean hasGrownTooMuch) {

@@ -239,6 +239,7 @@ public final class MentionJson {
   public static Mention withoutLayout(Mention mention) {
     Map<String, String> extra = new TreeMap<>(mention.extra());
     extra.remove("attrs", "{}");
+    extra.keySet().removeIf(field -> FilingJson.isCopyOfDate(field, mention.extra()));
     extra.replaceAll(
         (field, value) -> {
           try (JsonParser json = parserAtStartOf(value)) {

@@ -23,6 +23,13 @@ final class PartyComparisonTest {
           PERSON  | Ann Lee/address=1 Mill St/city=A  | Ann Lee/address=9 High Rd/city=B
           PERSON  | Ann Lee/dob=1971-04-09            | Ann Lee/dob=1984-11-23
           PERSON  | Ann Lee/ssn=078-05-1121           | Tom Orr/ssn=078051121
+          PERSON  | 陈刚                              | 陳 剛
+          PERSON  | 王小明/address=1 Mill St          | 王小朋/address=1 Mill St
+          PERSON  | Ann Lee/title=Miss/at=2020-01-01  | Ann Marsh/title=Mrs/at=2026-12-01
+          PERSON  | Ann Lee/email=lee@x.org           | Ann Marsh/email=marsh@x.org
+          PERSON  | Ann Lee/dob=1971-04-09/zip=LS1    | Ann Lee/dob=1971-09-04/zip=YO2
+          COMPANY | Quill Ltd/email=a@q.org           | Nib plc/email=a@q.org; b@n.org
+          COMPANY | Quill Ltd/address_line_1=1 Mill St| Nib plc/address_line_1=1 Mill St
           PERSON  | Unknown                           | Ann Lee
           COMPANY | Quill Ltd/city=York               | Quill Holdings Limited/city=Hull
           COMPANY | Quill Ltd/company_number=04471123 | Nib plc/company_number=04471123
@@ -47,6 +54,17 @@ final class PartyComparisonTest {
           PERSON  | Ann Lee/identifier=4812           | Tom Orr/identifier=4812
           PERSON  | Ann Lee/batch=77120045            | Tom Orr/batch=77120045
           COMPANY | Quill Holdings Ltd                | Nib Holdings Ltd
+          PERSON  | 陈刚                              | 王军
+          PERSON  | 王平                              | 王明
+          PERSON  | 김민준                            | 김민정
+          PERSON  | Zhao Ping                         | Zhou Peng
+          PERSON  | Ann Lee/city=York                 | Ann Marsh/city=Hull
+          PERSON  | Ann Lee/company_number=04471123   | Tom Lee/company_number=04471123
+          PERSON  | Ann Lee/dob=1971/zip=LS1          | Tom Lee/dob=1971/zip=LS1
+          PERSON  | Ann Lee/identifier=9999999        | Tom Orr/identifier=9999999
+          PERSON  | Ann Lee/ssn=XXX-XX-1234           | Tom Orr/ssn=XXX-XX-1234
+          PERSON  | Ann Lee/alias=None known          | Tom Orr/alias=None known
+          COMPANY | Quill Ltd/address=Address unknown | Nib Ltd/address=Address unknown
           PERSON  | Kim Minjun                        | Kim Seoyeon
           PERSON  | Cllr Ann Lee                      | Cllr Tom Orr
           COMPANY | Quill Ltd/naics_code=541110       | Nib Ltd/naics_code=541110

@@ -8,45 +8,58 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Counts the conflicts of one bucket that leave out a body with one of these {@link
- * BodyFingerprint}s. A body that a higher revision has corrected since is not left out.
- *
- * @param asWinner whether to count the conflicts that such a body has won instead
+ * Finds the conflicts of one bucket in which a body with one of these {@link BodyFingerprint}s has
+ * the role.
  */
-public record ConflictsOfBodiesQuery(LongSet fingerprints, boolean asWinner)
+public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
     implements ShardQuery<ConflictsOfBodiesQuery.Found> {
-  /** {@code example} is the id of one of them, or empty. */
-  public record Found(long conflicts, String example) {
-    public static final Found NONE = new Found(0, "");
+  public enum Role {
+    /** It has lost, and no higher revision has corrected it since. */
+    LEFT_OUT,
+    /** It is resolved, and the loser has the same revision. */
+    WINNER,
+    /** It has lost, whatever has come since. */
+    LOSER
+  }
 
-    public Found plus(Found other) {
-      return new Found(conflicts + other.conflicts, conflicts > 0 ? example : other.example);
+  /** {@code losers} are fingerprints, and {@code example} is the id of one of them, or empty. */
+  public record Found(LongList losers, String example) {
+    public static final Found NONE = new Found(LongList.of(), "");
+
+    public static Found sum(Collection<Found> parts) {
+      LongList losers = new LongArrayList();
+      parts.forEach(part -> losers.addAll(part.losers));
+      return new Found(
+          losers,
+          parts.stream().map(Found::example).filter(id -> !id.isEmpty()).findFirst().orElse(""));
     }
   }
 
   public static CompletableFuture<Found> find(
-      LongList fingerprints, boolean asWinner, ShardClient shards) {
+      LongList fingerprints, Role role, ShardClient shards) {
     Map<Integer, ConflictsOfBodiesQuery> byBucket = new HashMap<>();
     for (long fingerprint : fingerprints) {
       byBucket
           .computeIfAbsent(
               Sharding.bucketOf(fingerprint),
-              bucket -> new ConflictsOfBodiesQuery(new LongOpenHashSet(1), asWinner))
+              bucket -> new ConflictsOfBodiesQuery(new LongOpenHashSet(1), role))
           .fingerprints
           .add(fingerprint);
     }
-    return shards
-        .queryAll(List.copyOf(byBucket.values()))
-        .thenApply(answers -> answers.stream().reduce(Found.NONE, Found::plus));
+    return shards.queryAll(List.copyOf(byBucket.values())).thenApply(Found::sum);
   }
 
   @Override
@@ -61,23 +74,19 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, boolean asWinner)
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.varint(fingerprints.size());
-    fingerprints.forEach((long fingerprint) -> out.fixed64(fingerprint));
-    out.varint(asWinner ? 1 : 0);
+    write(fingerprints, out);
+    out.varint(role.ordinal());
   }
 
   static ConflictsOfBodiesQuery readFrom(ByteReader in) {
-    LongSet fingerprints = new LongOpenHashSet();
-    for (int left = in.count(); left > 0; left--) {
-      fingerprints.add(in.fixed64());
-    }
-    return new ConflictsOfBodiesQuery(fingerprints, in.count() == 1);
+    LongSet fingerprints = new LongOpenHashSet(readFingerprints(in));
+    return new ConflictsOfBodiesQuery(fingerprints, Role.values()[in.count()]);
   }
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
     LongSet ids = LongOpenHashSet.toSet(fingerprints.longStream().map(BodyFingerprint::idPart));
-    Found[] found = {Found.NONE};
+    List<Found> each = new ArrayList<>();
     shard
         .rows()
         .scan(
@@ -88,27 +97,45 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, boolean asWinner)
               String id = ShardLookup.idOf(row);
               if (ids.contains(BodyFingerprint.idPart(ShardLookup.keyOf(id)))
                   && counts(shard.mention(shard.handleOf(id)), ShardLookup.mentionOf(row))) {
-                found[0] = found[0].plus(new Found(1, id));
+                each.add(
+                    new Found(LongList.of(BodyFingerprint.of(ShardLookup.mentionOf(row))), id));
               }
               return true;
             });
-    out.varint(found[0].conflicts).string(found[0].example);
+    Found found = Found.sum(each);
+    write(found.losers, out);
+    out.string(found.example);
   }
 
   private boolean counts(Mention winner, Mention loser) {
     long won = BodyFingerprint.of(winner);
     long lost = BodyFingerprint.of(loser);
     boolean tied = winner.revision() == loser.revision();
-    if (asWinner) {
-      return tied && fingerprints.contains(won);
-    }
-    return fingerprints.contains(lost)
-        && lost != won
-        && (tied || PartyComparison.areStrangers(winner, loser));
+    return switch (role) {
+      case WINNER -> tied && fingerprints.contains(won);
+      case LOSER -> fingerprints.contains(lost);
+      case LEFT_OUT ->
+          fingerprints.contains(lost)
+              && lost != won
+              && (tied || PartyComparison.areStrangers(winner, loser));
+    };
   }
 
   @Override
   public Found readAnswer(ByteReader in) {
-    return new Found(in.varint(), in.string());
+    return new Found(readFingerprints(in), in.string());
+  }
+
+  private static void write(LongCollection fingerprints, ByteWriter out) {
+    out.varint(fingerprints.size());
+    fingerprints.forEach((long fingerprint) -> out.fixed64(fingerprint));
+  }
+
+  private static LongList readFingerprints(ByteReader in) {
+    LongList fingerprints = new LongArrayList();
+    for (int left = in.count(); left > 0; left--) {
+      fingerprints.add(in.fixed64());
+    }
+    return fingerprints;
   }
 }

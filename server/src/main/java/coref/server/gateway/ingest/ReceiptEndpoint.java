@@ -8,6 +8,7 @@ import coref.model.mentions.BadInputException;
 import coref.query.SnapshotReader;
 import coref.query.shard.ConflictsOfBodiesQuery;
 import coref.query.shard.ConflictsOfBodiesQuery.Found;
+import coref.query.shard.ConflictsOfBodiesQuery.Role;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
@@ -18,6 +19,7 @@ import coref.store.snapshot.Manifest;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.LongBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +35,8 @@ public final class ReceiptEndpoint implements AutoCloseable {
 
   private static final int LOOKUPS_AT_ONCE = 10_000;
   private static final int TIMEOUT_SECONDS = 20;
+
+  private record Conflicts(long count, String example) {}
 
   private final Deployment deployment;
   private final SnapshotSelector epochs;
@@ -78,14 +82,14 @@ public final class ReceiptEndpoint implements AutoCloseable {
             .filter(it -> it.values().limit() > 1 || it.lineage().leadsTo(snapshot))
             .toList();
     boolean lost = !receipts.stream().allMatch(receipt -> receipt.lineage().leadsTo(snapshot));
-    Found found = withConflicts && !lost ? conflicts(receipts, snapshot) : null;
+    Conflicts found = withConflicts && !lost ? conflicts(receipts, snapshot) : null;
     return ApiResponse.object(
         json -> {
           json.writeNumberField("epoch", snapshot.epoch());
           json.writeBooleanField("lost", lost);
           if (found != null) {
-            json.writeNumberField("conflicts", found.conflicts());
-            json.writeStringField("example", found.conflicts() == 0 ? null : found.example());
+            json.writeNumberField("conflicts", found.count);
+            json.writeStringField("example", found.count == 0 ? null : found.example());
           }
         });
   }
@@ -96,48 +100,48 @@ public final class ReceiptEndpoint implements AutoCloseable {
   }
 
   /** Those that the mentions have lost; or if there are none, those that they have newly won. */
-  private Found conflicts(List<Lineage.Token> receipts, Manifest snapshot) {
+  private Conflicts conflicts(List<Lineage.Token> receipts, Manifest snapshot) {
     LongList fingerprints = new LongArrayList();
     for (Lineage.Token receipt : receipts) {
       for (int i = 1; i < receipt.values().limit(); i++) {
         fingerprints.add(receipt.values().get(i) & Long.MAX_VALUE);
       }
     }
-    Found lost = find(fingerprints, /* asWinner= */ false, snapshot);
-    if (lost.conflicts() > 0) {
-      return lost;
+    Found lost = find(fingerprints, Role.LEFT_OUT, snapshot);
+    if (!lost.losers().isEmpty()) {
+      return new Conflicts(lost.losers().size(), lost.example());
     }
-    Found won = find(fingerprints, /* asWinner= */ true, snapshot);
-    if (won.conflicts() == 0) {
-      return won;
+    Found won = find(fingerprints, Role.WINNER, snapshot);
+    if (won.losers().isEmpty()) {
+      return new Conflicts(0, "");
     }
     Lineage.Token first =
         receipts.stream().min(Comparator.comparingLong(it -> it.lineage().epoch())).orElseThrow();
     Optional<Manifest> before = epochs.retained(first.lineage().epoch()).join();
     if (before.isEmpty()) {
-      return counts(snapshot) == first.values().get(0) ? Found.NONE : won;
+      return new Conflicts(
+          counts(snapshot) == first.values().get(0) ? 0 : won.losers().size(), won.example());
     }
-    long old = find(fingerprints, /* asWinner= */ true, before.get()).conflicts();
-    return new Found(Math.max(0, won.conflicts() - old), won.example());
+    long old = find(won.losers(), Role.LOSER, before.get()).losers().size();
+    return new Conflicts(Math.max(0, won.losers().size() - old), won.example());
   }
 
-  private Found find(LongList fingerprints, boolean asWinner, Manifest snapshot) {
+  private Found find(LongList fingerprints, Role role, Manifest snapshot) {
     if (snapshot.resolution().conflicts() == 0) {
       return Found.NONE;
     }
     SnapshotReader reader =
         new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ true));
-    Found found = Found.NONE;
+    List<Found> found = new ArrayList<>();
     for (int from = 0; from < fingerprints.size(); from += LOOKUPS_AT_ONCE) {
       LongList some =
           fingerprints.subList(from, Math.min(fingerprints.size(), from + LOOKUPS_AT_ONCE));
-      found =
-          found.plus(
-              ConflictsOfBodiesQuery.find(some, asWinner, reader.shards())
-                  .orTimeout(TIMEOUT_SECONDS, SECONDS)
-                  .join());
+      found.add(
+          ConflictsOfBodiesQuery.find(some, role, reader.shards())
+              .orTimeout(TIMEOUT_SECONDS, SECONDS)
+              .join());
     }
-    return found;
+    return Found.sum(found);
   }
 
   @Override
