@@ -40,3 +40,5 @@ def test_an_existing_client_tells_namesakes_apart_by_a_property(service: Service
     assert manifest.json()["versions"] == ["0.2"]
     assert {"name", "identifierSpace", "schemaSpace"} <= manifest.json().keys()
     assert manifest.json()["view"]["url"].startswith(service.url)
+    behind_tls = requests.get(endpoint, headers={"X-Forwarded-Proto": "https"})
+    assert behind_tls.json()["view"]["url"].startswith("https://")

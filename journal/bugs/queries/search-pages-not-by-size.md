@@ -6,8 +6,8 @@
 
 **Cause.** Pages were cut by the number of matching mentions, and then each was sorted by size.
 
-**Fix.** `ResultOrder` sorts all the results of one score, and the cursor holds a position among them. **Still open:** more than 300 results of one score keep the order of the posting lists. See [the options](../../one-reader-for-each-value.md#the-order-of-pages).
+**Fix.** `ResultOrder` sorts all the results of one score, and the cursor holds a position among them. **Still open:** more than 5,000 results of one score keep the order of the posting lists. See [the options](../../one-reader-for-each-value.md#the-order-of-pages).
 
-**Test.** The case `search-pages-not-by-size`, and `SearchPagesTest`. `many-results-not-by-size` shows what is open.
+**Test.** The case `search-pages-not-by-size`, and `SearchPagesTest`. The bound was 300 at first, which `many-results-not-by-size` showed. `thousands-of-results-not-by-size` shows what is open.
 
-**Cost.** A page reads up to 300 more profiles than it shows. The time was not measured.
+**Cost.** A page reads up to 5,000 more profiles than it shows. The time was not measured.

@@ -103,6 +103,13 @@ final class PostingMerge {
     return sizes;
   }
 
+  /** Whether the size of one list shows that more entities than this have the score. */
+  boolean isKnownToExceed(int entities, int score) {
+    return terms.isEmpty()
+        && sizes.entrySet().stream()
+            .anyMatch(list -> list.getKey().score == score && list.getValue() > entities);
+  }
+
   boolean isExhausted() {
     return waiting.isEmpty() && open.isEmpty() && batch + 1 >= batches.size();
   }

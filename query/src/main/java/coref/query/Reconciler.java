@@ -5,20 +5,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import coref.model.features.AttributeKeys;
 import coref.model.mentions.Mention;
 import coref.query.MentionScorer.EntityScore;
-import coref.query.index.AttributeTerms;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Finds the entity that a row of somebody's table is about. The row is scored as a mention would
@@ -30,11 +27,6 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
 
   /** The most combinations of its values that a row is scored in. */
   private static final int MAX_COMBINATIONS = 32;
-
-  /** So many of a row's values are looked up, and so many holders of each are scored. */
-  private static final int MAX_SOUGHT_VALUES = 64;
-
-  private static final int MAX_HOLDERS = 5;
 
   private static final BinaryOperator<EntityScore> BETTER =
       BinaryOperator.maxBy(Comparator.comparingLong(EntityScore::gain));
@@ -60,41 +52,33 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   /** Entities of a like name or with one of its values, and any other that the row would join. */
   private CompletableFuture<List<EntityScore>> entityScores(
       ReconciliationRow row, Mention.Type type) {
-    List<SearchRequest> searches =
-        searchesByValue(type, row.attrs, row.name.isBlank() ? MAX_CANDIDATES : MAX_HOLDERS);
-    if (!row.name.isBlank()) {
-      searches.add(
-          new SearchRequest(row.name, type, Map.of(), MAX_CANDIDATES, /* similar= */ true));
+    if (row.name.isBlank()) {
+      return find(RowSearches.byValue(type, row.attrs, MAX_CANDIDATES))
+          .thenCompose(holders -> bestScores(row, type, holders));
     }
-    return CompletableFutures.all(searches.stream().map(reader::search).toList())
-        .thenApply(all -> all.stream().flatMap(List::stream).map(hit -> hit.entity().id()).toList())
-        .thenCompose(named -> bestScores(row, type, named));
+    return find(List.of(
+            new SearchRequest(row.name, type, Map.of(), MAX_CANDIDATES, /* similar= */ true)))
+        .thenCompose(
+            named -> {
+              List<SearchRequest> searches =
+                  RowSearches.byValue(type, row.attrs, RowSearches.MAX_HOLDERS);
+              if (named.size() == MAX_CANDIDATES) {
+                searches.addAll(RowSearches.amongNamesakes(row.name, type, row.attrs));
+              }
+              return find(searches)
+                  .thenApply(holders -> Stream.concat(holders.stream(), named.stream()).toList());
+            })
+        .thenCompose(found -> bestScores(row, type, found));
   }
 
-  /**
-   * A search for each value that can find an entity alone. If there are too many, the keys take
-   * turns, so that a long list of addresses does not displace the one phone number.
-   */
-  public static List<SearchRequest> searchesByValue(
-      Mention.Type type, Map<String, List<String>> attrs, int limit) {
-    Queue<Iterator<Map<String, String>>> keys = new ArrayDeque<>();
-    attrs.forEach(
-        (key, values) ->
-            keys.add(
-                AttributeTerms.partsOf(key, String.join(";", values)).stream()
-                    .distinct()
-                    .map(part -> Map.of(key, part))
-                    .filter(SearchRequest::canFindAlone)
-                    .iterator()));
-    List<SearchRequest> searches = new ArrayList<>();
-    while (!keys.isEmpty() && searches.size() < MAX_SOUGHT_VALUES) {
-      Iterator<Map<String, String>> values = keys.remove();
-      if (values.hasNext()) {
-        searches.add(new SearchRequest(null, type, values.next(), limit));
-        keys.add(values);
-      }
-    }
-    return searches;
+  private CompletableFuture<List<String>> find(List<SearchRequest> searches) {
+    Set<String> layouts = scorer.model().dateLayouts();
+    return CompletableFutures.all(
+            searches.stream()
+                .map(search -> reader.search(search.withDateLayouts(layouts)))
+                .toList())
+        .thenApply(
+            all -> all.stream().flatMap(List::stream).map(hit -> hit.entity().id()).toList());
   }
 
   /** Each entity by the reading that fits it best. One after another, to take little memory. */

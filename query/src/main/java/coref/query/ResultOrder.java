@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * in the order of the posting lists, which is by the number of matching mentions.
  */
 final class ResultOrder {
-  static final int MAX_SORTED = 300;
+  static final int MAX_SORTED = 5000;
 
   private static final Comparator<EntityPreview> LARGEST_FIRST =
       Comparator.comparingLong(EntityPreview::size).reversed().thenComparing(EntityPreview::id);
@@ -87,7 +87,7 @@ final class ResultOrder {
 
   private CompletableFuture<Void> readLastTie() {
     Tie last = tieAt(end() - 1);
-    return beganEarlier(last)
+    return beganEarlier(last) || merge.isKnownToExceed(MAX_SORTED, scoreAt(last.from))
         ? completedFuture(null)
         : merge.find(last.from + MAX_SORTED + 1, scoreAt(last.from));
   }

@@ -64,7 +64,7 @@ public record SearchCursor(
 
   /** Reads what {@link #format} wrote. A text with other numbers fits no request. */
   public static SearchCursor parse(String text) {
-    if (!text.matches("(\\d{1,4}\\.){2}(\\d{1,18}\\.){2}[01]\\.(\\d{1,3}\\.){2}[\\w-]+")) {
+    if (!text.matches("(\\d{1,4}\\.){2}(\\d{1,18}\\.){2}[01]\\.(\\d{1,4}\\.){2}[\\w-]+")) {
       throw PageCursor.refused();
     }
     String[] parts = text.split("\\.", PARTS);

@@ -178,7 +178,7 @@ final class SearchPagesTest {
     List<String> addresses = IntStream.range(1, 200).mapToObj(i -> i + " Mill St").toList();
     Map<String, List<String>> row =
         new TreeMap<>(Map.of("address", addresses, "phone", List.of("496 0123, 496 0124")));
-    assertThat(Reconciler.searchesByValue(PERSON, row, 5))
+    assertThat(RowSearches.byValue(PERSON, row, 5))
         .extracting(SearchRequest::attrs)
         .contains(Map.of("phone", "496 0123"), Map.of("phone", "496 0124"));
   }

@@ -13,7 +13,6 @@ import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.query.screening.Screener;
-import coref.server.gateway.analysis.MatchEndpoint;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -57,7 +56,7 @@ public final class MatchCommand implements Callable<Integer> {
       names = "--limit",
       paramLabel = "N",
       description = "The most matches of a row. By default 5.")
-  int limit = MatchEndpoint.DEFAULT_MATCHES;
+  int limit = Screener.DEFAULT_MATCHES;
 
   private MatchWriter writer;
 

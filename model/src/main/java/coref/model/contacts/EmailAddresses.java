@@ -11,12 +11,16 @@ public final class EmailAddresses {
 
   /** The end of an address, and what separates it from the next. */
   private static final Pattern END =
-      Pattern.compile("(@[^\\s,/|&@]++(?: " + REMARK + ")?)[\\s,/|&]++(?:(?:or|and) )?");
+      Pattern.compile(
+          "(@[^\\s,/|&<#@]++(?: "
+              + REMARK
+              + "| \\[[^\\[\\]@]*+]| - [^,/|@]++(?=[,/|]))?)[\\s,/|&<#]++(?:(?:or|and) )?");
 
   /**
    * All but the address in "Ann Lee &lt;ann@example.org&gt;" or "mailto:ann@example.org (work)".
    */
-  private static final Pattern LABEL = Pattern.compile("^[^@]*[<:]|" + REMARK);
+  private static final Pattern LABEL =
+      Pattern.compile("^[^@]*(?:[<:]|[(\\[](?=[^\\s()\\[\\]@]++@))|" + REMARK);
 
   /** Not any word in front is a label: "ann lee@example.org" is not lee@example.org. */
   private static final Pattern WORDS_BEFORE =

@@ -25,7 +25,7 @@ public record PhoneNumber(String written, String digits) {
 
   /** Digits and the punctuation between them. A letter or a plus sign ends them. */
   private static final Pattern RUN =
-      Pattern.compile("\\(?[+＋]?[ (]{0,2}\\p{Nd}[^\\p{L}+＋#:;|&\\n]{0,400}");
+      Pattern.compile("\\(?[+＋]?[ (]{0,2}\\p{Nd}[^\\p{L}+＋#:;|&\\n\\t]{0,400}");
 
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+");
   private static final Pattern GROUP = Pattern.compile("\\p{Nd}+");
@@ -38,7 +38,7 @@ public record PhoneNumber(String written, String digits) {
               + "|(?<= )\\d\\d?(?::\\d\\d|(?:-\\d\\d?)?[ap]m\\b)"
               + "|(?<= )(?:24(?:/7|h| ?hours?| ?hrs?)|1st|2nd|3rd|\\dth)\\b"
               + "|(?<=[ (])\\d\\d?\\.[03]0 ?- ?\\d\\d?\\.[03]0(?!\\.?\\d)"
-              + "|(?<=\\p{L}\\.? ?)\\d(?= - )"
+              + "|(?<=\\p{L}\\.? ?)\\d(?= - )|(?<=\\p{L}{3})\\d(?= )|(?<![^ ])(?<!\\( )\\d\\)(?= \\(?[+0])"
               + "|(?<=\\d{6})[.,]00?(?!\\.?\\d)"
               + "|(?<=\\p{L} )"
               + "(?:(?:19|20)\\d\\d-[01]\\d-[0-3]\\d|\\d\\d?[./]\\d\\d?[./](?:19|20)\\d\\d)(?!\\d)");
@@ -63,7 +63,7 @@ public record PhoneNumber(String written, String digits) {
 
   /** The prefixes for calls abroad of Australia, North America, Japan and Russia. */
   private static final Pattern EXIT_PREFIX =
-      Pattern.compile("^(?:0011(?=\\d{10})|(?:011|010|810)(?=\\d{11}))");
+      Pattern.compile("^(?:0011(?=\\d{10})|011(?=[2-9]\\d{9})|(?:011|010|810)(?=\\d{11}))");
 
   /** An area's code before a slash, or enough digits for a number before a list's next item. */
   private static final Pattern NEXT_NUMBER =
@@ -72,14 +72,17 @@ public record PhoneNumber(String written, String digits) {
   /** The numbers in a text, in their order. */
   public static List<PhoneNumber> allIn(String text) {
     boolean plain =
-        !text.endsWith(")") && text.chars().allMatch(c -> "0123456789 -+()".indexOf(c) >= 0);
+        !text.endsWith(")")
+            && !text.startsWith(")", 1)
+            && text.chars().allMatch(c -> "0123456789 -+()".indexOf(c) >= 0);
     if (!plain && SCIENTIFIC.matcher(text).matches()) {
       BigDecimal number = new BigDecimal(text.replace(',', '.'));
       boolean rounded = number.scale() < 0;
       return rounded ? List.of() : allIn(number.toBigInteger().toString());
     }
     List<PhoneNumber> numbers = new ArrayList<>(1);
-    Matcher run = RUN.matcher(plain ? text : OTHER_DIGITS.matcher(text).replaceAll(";"));
+    Matcher run =
+        RUN.matcher(plain ? text : OTHER_DIGITS.matcher(Phonewords.dialled(text)).replaceAll(";"));
     while (run.find()) {
       split(run.group(), numbers);
     }

@@ -3,6 +3,7 @@ package coref.model.contacts;
 import coref.model.text.WordList;
 import coref.model.text.WordNormalizer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -14,16 +15,18 @@ public final class StreetAddresses {
 
   private static final Set<String> DIRECTIONS = Set.of("north", "south", "east", "west");
 
-  /** Each letter of "n" or "nw", also beside digits. */
-  private static final Pattern DIRECTION_LETTER =
-      Pattern.compile(
-          "(?<!\\p{L})[nsew](?=[nsew]?(?!\\p{L}))|(?<=(?<!\\p{L})[nsew])[nsew](?!\\p{L})");
+  /** One letter, or two that can only be initials, as in "NE", "US" or "JS". Also beside digits. */
+  private static final Pattern INITIALS =
+      Pattern.compile("(?<!\\p{L})(?!st|ln|sq)(?:[nsew]{1,2}|us|[b-z&&[^eiou]]{2})(?!\\p{L})");
 
-  /** The dot in "U.S", and what marks the thousands in the number of a house or a box. */
-  private static final Pattern WITHIN_WORD =
-      Pattern.compile(
-          "(?i)\\.(?<=\\b\\p{L}\\.)(?=\\p{L}\\b)"
-              + "|(?:,(?<=^\\d,)|[, ](?<=box \\d[, ]))(?=\\d{3}\\b(?! \\d+\\b))");
+  private static final Pattern DIRECTION_LETTER = Pattern.compile("[nsew]");
+
+  /** Three or more initials are one word, as "U.S.A." is. */
+  private static final Pattern ACRONYM = Pattern.compile("\\b(?:\\p{L}\\. ?){2,5}\\p{L}\\b");
+
+  /** What marks the thousands in the number of a house or a box. */
+  private static final Pattern THOUSANDS =
+      Pattern.compile("(?i)(?:,(?<=^\\d,)|[, ](?<=box \\d[, ]))(?=\\d{3}\\b(?! \\d+\\b))");
 
   /** The number of a flat or the like, which begins no postcode. */
   private static final Pattern UNIT_NUMBER =
@@ -32,6 +35,26 @@ public final class StreetAddresses {
   /** Of the street words other than directions. */
   private static final Map<String, String> ABBREVIATIONS = new LinkedHashMap<>();
 
+  /** The street words that end a street's name. */
+  private static final Set<String> STREET_TYPES =
+      Set.of(
+          "street",
+          "road",
+          "avenue",
+          "lane",
+          "drive",
+          "court",
+          "place",
+          "boulevard",
+          "way",
+          "close",
+          "crescent",
+          "terrace",
+          "square",
+          "highway",
+          "parkway");
+
+  private static final int MAX_STREET_NAME_WORDS = 3;
   private static final int MIN_POSTCODE_DIGITS = 5;
   private static final Set<String> ORDINAL_ENDINGS = Set.of("st", "nd", "rd", "th");
 
@@ -51,13 +74,18 @@ public final class StreetAddresses {
     StringBuilder joined = new StringBuilder(address.length());
     String previous = "";
     String beforePrevious = "";
-    for (String word :
-        WordNormalizer.of(WITHIN_WORD.matcher(address).replaceAll(""), Integer.MAX_VALUE)) {
+    String text = ACRONYM.matcher(address).replaceAll(it -> it.group().replaceAll("[. ]", ""));
+    List<String> words =
+        WordNormalizer.of(THOUSANDS.matcher(text).replaceAll(""), Integer.MAX_VALUE);
+    for (int at = 0; at < words.size(); at++) {
+      String word = words.get(at);
       boolean afterUnit =
           leadingDigits(word) > 0 && UNIT_NUMBER.matcher(beforePrevious + " " + previous).find();
-      joined.append(afterUnit || areTwoNumbers(previous, word) ? "-" : "");
+      boolean apart =
+          afterUnit || areTwoNumbers(previous, word, words.subList(at + 1, words.size()));
+      joined.append(apart ? "-" : "");
       String abbreviated = ABBREVIATIONS.getOrDefault(WORDS.get(word), word);
-      joined.append(DIRECTION_LETTER.matcher(abbreviated).replaceAll(it -> WORDS.get(it.group())));
+      joined.append(INITIALS.matcher(abbreviated).replaceAll(it -> withDirections(it.group())));
       beforePrevious = previous;
       previous = word;
     }
@@ -68,8 +96,16 @@ public final class StreetAddresses {
     return form;
   }
 
-  /** As in "Flat 1, 23" and "12 5th", and unlike the postcodes "114 55" and "LS1 4AP". */
-  private static boolean areTwoNumbers(String first, String second) {
+  /** Initials are read as if they stood alone, so that "S.V.", "S V" and "SV" are equal. */
+  private static String withDirections(String initials) {
+    return DIRECTION_LETTER.matcher(initials).replaceAll(letter -> WORDS.get(letter.group()));
+  }
+
+  /**
+   * As in "Flat 1, 23", "12 5th" and "101-23 Mill Rd", and unlike the postcodes "114 55" and "LS1
+   * 4AP".
+   */
+  private static boolean areTwoNumbers(String first, String second, List<String> rest) {
     int after = leadingDigits(second);
     int before = after == 0 ? 0 : leadingDigits(new StringBuilder(first).reverse().toString());
     if (before == 0) {
@@ -78,7 +114,19 @@ public final class StreetAddresses {
     if (second.length() == after + 2) {
       return before == first.length() && ORDINAL_ENDINGS.contains(second.substring(after));
     }
-    return before == 1 || after == 1 || before + after < MIN_POSTCODE_DIGITS;
+    return before == 1
+        || after == 1
+        || before + after < MIN_POSTCODE_DIGITS
+        || (before == first.length() && beginsWithStreet(rest));
+  }
+
+  /** As "Mill Rd" does, and "St Ives" does not. */
+  private static boolean beginsWithStreet(List<String> words) {
+    return words.stream()
+        .skip(1)
+        .limit(MAX_STREET_NAME_WORDS)
+        .map(word -> WORDS.getOrDefault(word, word))
+        .anyMatch(STREET_TYPES::contains);
   }
 
   private static int leadingDigits(String word) {

@@ -30,6 +30,8 @@ final class AttributeParts {
           "org",
           Set.of("name"));
 
+  private static final Pattern SHORT_YEAR = Pattern.compile("^\\d\\d(?=-)");
+
   /** The list [1971, 4, 9] as text. */
   private static final Pattern DATE_AS_LIST = Pattern.compile("\\d{4}(; \\d\\d?){1,2}");
 
@@ -54,7 +56,7 @@ final class AttributeParts {
       if (isDateAsList(attr.getKey(), attr.getValue())) {
         joined = joined == attrs ? new TreeMap<>(attrs) : joined;
         joined.put(attr.getKey(), attr.getValue().replace("; ", "-"));
-      } else if (holdsValue(part) && !has(joined, part.whole)) {
+      } else if (holdsValue(part) && isFree(joined, part.whole)) {
         joined = joined == attrs ? new TreeMap<>(attrs) : joined;
         joined.put(
             part.whole,
@@ -78,9 +80,12 @@ final class AttributeParts {
                 .contains(part.name));
   }
 
-  private static boolean has(Map<String, String> attrs, String key) {
+  /** A fax leaves room for a telephone, but one birth date leaves none for another. */
+  private static boolean isFree(Map<String, String> attrs, String key) {
     String identity = AttributeKeys.identity(key);
-    return attrs.keySet().stream().map(AttributeKeys::identity).anyMatch(identity::equals);
+    return AttributeValue.CONTACT_KEYS.contains(identity)
+        ? !attrs.containsKey(key)
+        : attrs.keySet().stream().map(AttributeKeys::identity).noneMatch(identity::equals);
   }
 
   private static String takeDate(Map<String, String> attrs, String whole) {
@@ -93,7 +98,10 @@ final class AttributeParts {
     DATE_PARTS.stream()
         .takeWhile(keys::containsKey)
         .forEach(name -> date.add(attrs.remove(keys.get(name))));
-    return date.toString();
+    // A year of two digits in front would pass for the day.
+    return SHORT_YEAR
+        .matcher(date.toString())
+        .replaceFirst(year -> DateParser.withCentury(year.group()));
   }
 
   private static Part partOf(String key) {

@@ -25,11 +25,12 @@ import java.util.regex.Pattern;
  */
 public final class AttributeValue {
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
-  private static final Set<String> CONTACT_KEYS = Set.of("phone", "email", "address");
+  static final Set<String> CONTACT_KEYS = Set.of("phone", "email", "address");
 
   // These begin forms that are not those of a whole value.
   private static final String LOCAL_PART = "LOCAL";
   private static final String ENDING = "ENDING";
+  private static final String IF_DATE = "IFDATE";
 
   /** In "Co-op" it is no legal form. */
   private static final Pattern CO_AS_PREFIX =
@@ -145,7 +146,10 @@ public final class AttributeValue {
   public String exactForm() {
     String form = normalForm();
     if (key.equals("email")) {
-      return EmailAddresses.withoutLabel(text).replace(">", "").strip().toLowerCase(Locale.ROOT);
+      return EmailAddresses.withoutLabel(text)
+          .replaceAll("[>)\\]#]", "")
+          .strip()
+          .toLowerCase(Locale.ROOT);
     }
     if (identifier || AttributeKeys.isWellKnown(key) || (isDate() && form.equals(date.usual()))) {
       return form;
@@ -179,6 +183,11 @@ public final class AttributeValue {
         forms.add(date.usual().substring(0, 4));
       }
     }
+    DateValue possibleDate = identifier ? null : DateValue.ofAmbiguous(key, text);
+    if (possibleDate != null) {
+      // Only what is plainly a date seeks these, so no other reference finds the value.
+      possibleDate.indexedForms().forEach(form -> forms.add(IF_DATE + form));
+    }
     if (date == null || !DateValue.isDateKey(key) || normalForm().equals(letters)) {
       forms.add(letters);
     }
@@ -195,6 +204,9 @@ public final class AttributeValue {
   public Set<String> soughtForms(Set<String> dateLayouts) {
     if (date != null && date.usual() != null && !saysMoreThanItsYear()) {
       Set<String> forms = date.soughtForms(key, dateLayouts);
+      if (!DateValue.isDateKey(key)) {
+        List.copyOf(forms).forEach(form -> forms.add(IF_DATE + form));
+      }
       // It may be a code that is stored without its punctuation. 1/11/1971 has too few digits.
       if (!DateValue.isDateKey(key) && letters.length() % 2 == 0) {
         forms.add(letters);

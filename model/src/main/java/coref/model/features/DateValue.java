@@ -39,6 +39,7 @@ record DateValue(Map<String, String> readings, boolean eitherCentury) {
       Pattern.compile("(?<!man|candi|vali|consoli|liqui|accommo|up)date|update(?:$|d)");
 
   private static final Pattern BIRTH_KEY = Pattern.compile("birth|born|dob");
+  private static final Pattern WORD = Pattern.compile("\\p{L}{3}");
   private static final Pattern SHORT_NUMBER = Pattern.compile("\\d{5,6}");
 
   /** What is a date under any key, unlike a reference such as "MD-2019-04" or "3/2018". */
@@ -60,15 +61,31 @@ record DateValue(Map<String, String> readings, boolean eitherCentury) {
           """,
           Pattern.CASE_INSENSITIVE | Pattern.COMMENTS);
 
+  /** What may as well be a reference, unless its key suggests a date. */
+  private static final Pattern AMBIGUOUS =
+      Pattern.compile("(?:19|20)\\d{6}|\\d\\d?([-.])\\d\\d?\\1\\d\\d");
+
+  /** The day that a value such as 20180924 or 24-09-18 may stand for, or null. */
+  static DateValue ofAmbiguous(String key, String value) {
+    boolean possible =
+        !isDateKey(key) && !AttributeKeys.isWellKnown(key) && AMBIGUOUS.matcher(value).matches();
+    return possible ? read(key, value, /* expected= */ false) : null;
+  }
+
   /** Null if the value is no date. Under a key such as filing_date, nearly any layout is one. */
   static DateValue of(String key, String value) {
     if (!WordNormalizer.hasDigit(value)) {
       return null;
     }
-    boolean expected = isDateKey(key);
-    if (!expected && (AttributeKeys.isWellKnown(key) || !isPlain(value))) {
-      return null;
-    }
+    // Under registered_at, "5 Pitt St, NSW 2000" is a place.
+    boolean expected =
+        namesDate(key) || (isDateKey(key) && (isPlain(value) || !WORD.matcher(value).find()));
+    return expected || (!AttributeKeys.isWellKnown(key) && isPlain(value))
+        ? read(key, value, expected)
+        : null;
+  }
+
+  private static DateValue read(String key, String value, boolean expected) {
     boolean ofBirth = BIRTH_KEY.matcher(key).find();
     Map<String, String> readings = new LinkedHashMap<>();
     boolean eitherCentury = false;
@@ -101,8 +118,11 @@ record DateValue(Map<String, String> readings, boolean eitherCentury) {
   }
 
   static boolean isDateKey(String key) {
-    return (key.contains("date") && DATE_KEY.matcher(key).find())
-        || DATE_KEY_ENDINGS.stream().anyMatch(key::endsWith);
+    return namesDate(key) || DATE_KEY_ENDINGS.stream().anyMatch(key::endsWith);
+  }
+
+  private static boolean namesDate(String key) {
+    return key.contains("date") && DATE_KEY.matcher(key).find();
   }
 
   /** Whether the text is a date and nothing else. */

@@ -26,8 +26,8 @@ public final class IdentifierParser {
 
   private static final Pattern HIDDEN =
       Pattern.compile(
-          "[*•●＊]+|#{2,}|(?<![A-Za-z])[Xx]{2,}(?:[ .-][Xx]+)+|(?<![A-Za-z])[Xx]{3,}+"
-              + "|\\.{3,}|…+|_{2,}|(?i:^end(?:ing|s) (?:in |with )?)");
+          "[*•●＊]+|[#?×_]{2,}|(?<![A-Za-z])[Xx]{2,}(?:[ .-][Xx]+)+|(?<![A-Za-z])[Xx]{3,}+"
+              + "|[Xx]{3,}+(?=[ -]?\\d)|\\.{3,}|…+|(?i:^(?:[a-z]+ )?end(?:ing|s) (?:in |with )?)");
   private static final Pattern WHOLE_FLOAT = Pattern.compile("(\\d+(?=[.,]00?$)|\\d{4,})[.,]0+");
   private static final Pattern SCIENTIFIC =
       Pattern.compile("\\d(?:[.,]\\d+[Ee]\\+?|[Ee]\\+)\\d{1,2}");
@@ -68,7 +68,10 @@ public final class IdentifierParser {
         return false;
       }
     }
-    return !text.contains("__") && !text.regionMatches(true, 0, "end", 0, 3);
+    return !text.contains("__")
+        && !text.contains("??")
+        && !text.regionMatches(true, 0, "end", 0, 3)
+        && !text.regionMatches(true, text.indexOf(' ') + 1, "end", 0, 3);
   }
 
   private static String readDecorated(String written) {
@@ -99,8 +102,16 @@ public final class IdentifierParser {
    * that a hundred thousand entities have.
    */
   private static boolean isPlaceholder(String code) {
-    return code.length() >= 8
-        && ("1234567890".startsWith(code) || code.regionMatches(0, code, 1, code.length() - 1));
+    return code.length() >= 8 && isTrivial(code);
+  }
+
+  /** Whether strangers may well have the code too, as they have a mask, 1 or 9999. */
+  public static boolean isEasilyShared(String code) {
+    return isMasked(code) || isTrivial(code);
+  }
+
+  private static boolean isTrivial(String code) {
+    return "1234567890".startsWith(code) || code.regionMatches(0, code, 1, code.length() - 1);
   }
 
   static String withoutLeadingZeros(String code) {

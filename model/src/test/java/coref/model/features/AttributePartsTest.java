@@ -20,6 +20,7 @@ final class AttributePartsTest {
         "'birth_date':{'$date':'1971-04-09'} | {birth_date=1971-04-09}",
         "'born':[1971,4,9] | {born=1971-4-9}",
         "'attrs':{'dob_year':'1971','dob':'1971-04-09'} | {dob=1971-04-09, dob_year=1971}",
+        "'attrs':{'dob_year':'09','dob_month':'4','dob_day':'7'} | {dob=2009-4-7}",
         "'identifier':{'type':'lei','value':'X1'} | {identifier=X1, identifier_type=lei}",
         "'mobile':{'number':'123'},'employer':{'name':'Acme'} | {employer=Acme, mobile=123}",
         "'spouse':{'dob_year':1971},'company_number':7 | {company_number=7, spouse_dob_year=1971}"

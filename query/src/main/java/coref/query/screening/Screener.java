@@ -1,6 +1,5 @@
 package coref.query.screening;
 
-import coref.model.features.AttributeKeys;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import coref.model.tuning.Odds;
@@ -8,7 +7,7 @@ import coref.query.CompletableFutures;
 import coref.query.MatchProbability;
 import coref.query.MentionScorer;
 import coref.query.MentionScorer.EntityScore;
-import coref.query.Reconciler;
+import coref.query.RowSearches;
 import coref.query.SearchRequest;
 import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.SearchHit;
@@ -34,13 +33,10 @@ import java.util.function.ToIntFunction;
 public record Screener(SnapshotReader reader, MentionScorer scorer, Executor executor) {
   public static final int MAX_MATCHES = 20;
 
+  public static final int DEFAULT_MATCHES = 5;
+
   /** So many more are scored than are asked for, since rivals lower a match's confidence. */
   private static final int EXTRA_CANDIDATES = 5;
-
-  private static final int MAX_HOLDERS = 5;
-  private static final int MAX_NARROWING_KEYS = 4;
-  private static final List<String> NARROWING_FIRST =
-      List.of("birth_date", "postcode", "org", "city");
 
   /** Names that are so alike differ by a typo or a minor word at most. */
   private static final int NEAR_SCORE = 80;
@@ -64,7 +60,8 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
   public CompletableFuture<List<Match>> matches(Mention row, int limit) {
     AliasFinder aliases = new AliasFinder(reader.shards(), scorer, row.type(), executor);
     List<WeightedName> readings = aliases.readingsOf(row.name());
-    int most = limit + EXTRA_CANDIDATES;
+    // Asking for fewer must not change which comes first.
+    int most = Math.max(limit, DEFAULT_MATCHES) + EXTRA_CANDIDATES;
     return aliases
         .find(readings, most)
         .thenCompose(
@@ -92,23 +89,12 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
     MentionAttributes.of(row)
         .forEach((key, value) -> attrs.put(key, AttributeTerms.partsOf(key, value)));
     attrs.values().removeIf(List::isEmpty);
-    List<SearchRequest> searches = Reconciler.searchesByValue(row.type(), attrs, MAX_HOLDERS);
+    List<SearchRequest> searches = RowSearches.byValue(row.type(), attrs, RowSearches.MAX_HOLDERS);
     long near = named.values().stream().filter(score -> score >= NEAR_SCORE).count();
     if (near == 0) {
-      searches.add(new SearchRequest(row.name(), row.type(), Map.of(), MAX_HOLDERS));
+      searches.add(new SearchRequest(row.name(), row.type(), Map.of(), RowSearches.MAX_HOLDERS));
     } else if (near == most) {
-      attrs.keySet().stream()
-          .sorted(
-              Comparator.comparing(key -> !NARROWING_FIRST.contains(AttributeKeys.identity(key))))
-          .limit(MAX_NARROWING_KEYS)
-          .forEach(
-              key ->
-                  searches.add(
-                      new SearchRequest(
-                          row.name(),
-                          row.type(),
-                          Map.of(key, attrs.get(key).get(0)),
-                          MAX_HOLDERS)));
+      searches.addAll(RowSearches.amongNamesakes(row.name(), row.type(), attrs));
     }
     return searches;
   }

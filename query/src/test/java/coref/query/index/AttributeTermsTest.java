@@ -66,6 +66,23 @@ final class AttributeTermsTest {
           case_no      | 3/2018                     | 3-2018               | 2018
           case_no      | 12/2019                    | 12 2019              | 2019/12
           start        | 24/09/18                   | 2018                 | 2024
+          address      | 101-23 Mill Rd             | 101 23 MILL ROAD     | 10-123 Mill Rd
+          address      | Acme, 101-23 W 45th Ave    | Acme 101/23 West 45th Av | Acme, 10-123 W 45th Ave
+          address      | 7 Mill Rd, 190 000 St Ives | 7 Mill Rd 190000 St Ives | 7 Mill Rd 190001 St Ives
+          phone        | 1-800-555-CARS             | +1 800 555 2277      | 1-800-555-BOAT
+          phone        | (888) 555 cars (sales)     | 888.555.CARS         | (888) 555 boat
+          phone        | 212-555-TAXI               | 555 8294             | 212-555-CABS
+          phone        | 212-555-0147-FAX           | 212 555 0147         | 212 555 0329
+          phone        | 234 567 home               | 234567               | 234 567 4663
+          start        | 20180924                   | 2018-09              | 201809
+          start        | 24-09-18                   | 24 Sep 2018          | 09-24-18
+          start        | 24.09.18                   | 2018-09-24           | 2018-09-25
+          address      | 120 U. S. Highway 9        | 120 US Hwy 9         | 120 U.K. Highway 9
+          address      | 12 SV Road, U. S. A.       | 12 S V Rd USA        | 12 KV Road, USA
+          address      | 12 N A St                  | 12 North A Street    | 12 S A St
+          phone        | Tel1 0113 496 0123         | +44 113 496 0123     | 0114 496 0123
+          phone        | 1) 0113 496 0123           | +44 113 496 0123     | 0114 496 0123
+          educated_at  | Oxford 2000                | oxford, 2000         | Leeds 2000
           org          | Co-op Bank Ltd             | Coop Bank            | OP Bank
           """)
   void aValueIsFoundByAnotherSpellingAndNotByAnotherValue(

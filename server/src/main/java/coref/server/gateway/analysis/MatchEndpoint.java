@@ -36,7 +36,6 @@ public record MatchEndpoint(
     QueryEndpoints queries,
     ScoringExecutor scoring) {
   public static final int MAX_ROWS = 1000;
-  public static final int DEFAULT_MATCHES = 5;
 
   /** So many rows of a request are screened at once. Each waits its turn behind other requests. */
   private static final int CONCURRENT_ROWS = 4;
@@ -45,7 +44,7 @@ public record MatchEndpoint(
   private static final long MATCH_BYTES = 300;
 
   public CompletableFuture<ApiResponse> post(ApiRequest request) {
-    int limit = request.limit(DEFAULT_MATCHES, Screener.MAX_MATCHES);
+    int limit = request.limit(Screener.DEFAULT_MATCHES, Screener.MAX_MATCHES);
     return uploads
         .receiveSmall(request, ApiConstants.MAX_MATCH_BYTES)
         .thenApplyAsync(body -> parse(body, request.memory()), scoring.executor())

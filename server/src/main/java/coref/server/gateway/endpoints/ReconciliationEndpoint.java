@@ -77,7 +77,10 @@ public record ReconciliationEndpoint(
   }
 
   private static ApiResponse manifest(ApiRequest request) {
-    String origin = request.http().scheme() + "://" + request.http().getHeader("Host");
+    // Behind a proxy that ends TLS, the links have to lead to the proxy.
+    boolean secure =
+        request.http().isSSL() || "https".equals(request.http().getHeader("X-Forwarded-Proto"));
+    String origin = (secure ? "https" : "http") + "://" + request.http().getHeader("Host");
     Map<String, Object> manifest = new LinkedHashMap<>();
     manifest.put("versions", List.of("0.2"));
     manifest.put("name", "coref");
