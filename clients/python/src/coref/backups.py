@@ -10,6 +10,7 @@ from datetime import datetime, timedelta
 from .errors import BackupFailed
 from .reading import Reader
 from .records import Json, Snapshot, parse
+from .waiting import Deadline
 
 _POLL_SECONDS = 0.25
 _MOST_FAILURES = 20
@@ -54,7 +55,7 @@ class Backups(Reader):
         """
         body = {"to": _address(to), "every_seconds": _seconds(every), "keep_seconds": _seconds(keep), "check": check}
         asked = self._transport.send("POST", "/v1/backups", body=json.dumps(body).encode()).confirm("request")
-        began = time.monotonic()
+        deadline = Deadline(timeout)
         while True:
             listing = self._get("/v1/backups")
             target = next((it for it in listing["targets"] if it["target"] == asked["target"]), None)
@@ -64,7 +65,8 @@ class Backups(Reader):
                 if target["error"]:
                     raise BackupFailed(target["error"])
                 return _backup(target["newest"])
-            _pause(began, timeout)
+            deadline.watch(f"The backup's progress stands at {target and target.get('progress')}.")
+            _pause(deadline)
 
     def backups(self) -> list[BackupTarget]:
         return [
@@ -96,12 +98,13 @@ class Backups(Reader):
         """
         body = {"from": _address(target), "time": at and at.isoformat(), "keep_shared_tokens": keep_shared_tokens}
         asked = self._transport.send("POST", "/v1/backups/restore", body=json.dumps(body).encode()).confirm("state")
-        began = time.monotonic()
+        deadline = Deadline(timeout)
         while (state := self._get("/v1/restore"))["state"] == "restoring":
             epochs = self._get("/v1/status/epochs")["epochs"]
             if epochs["failures"] >= _MOST_FAILURES:
                 raise BackupFailed(f"The restore keeps failing, and the service keeps trying: {epochs['error']}")
-            _pause(began, timeout)
+            deadline.watch_epochs(epochs)
+            _pause(deadline)
         if state["state"] != "restored" or state["export"] != asked.get("export"):
             raise BackupFailed(state.get("detail", "The restore was aborted, or other mentions came first."))
         logging.getLogger("coref").warning(
@@ -130,7 +133,7 @@ def _backup(newest: Json) -> Backup:
     return parse(Backup, newest | {"taken_at": datetime.fromisoformat(newest["taken_at"])})
 
 
-def _pause(began: float, timeout: float | None) -> None:
-    if timeout is not None and time.monotonic() - began > timeout:
+def _pause(deadline: Deadline) -> None:
+    if deadline.has_passed():
         raise TimeoutError("The service has not finished yet, and goes on.")
     time.sleep(_POLL_SECONDS)
