@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.store.ThreadPools;
 import coref.store.snapshot.Manifest;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ public final class ShardPreloader implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(ThreadPools.background("shard-preloader"));
   private volatile boolean caughtUp;
+  private volatile boolean hasFailed;
 
   /** The last argument says which of so many shards to keep, or null while that is not known. */
   public ShardPreloader(
@@ -46,6 +48,21 @@ public final class ShardPreloader implements AutoCloseable {
     if (kept != null) {
       CompletableFuture<Void> loading = server.load(snapshot.get(), kept);
       var unused = loading.whenComplete((loaded, failure) -> ended(failure));
+      if (hasFailed && !caughtUp) {
+        catchUpWithoutLostFiles(snapshot.get(), kept);
+      }
+    }
+  }
+
+  /** No other node can serve such a shard either, and the rest has to stay within reach. */
+  private void catchUpWithoutLostFiles(Manifest snapshot, Collection<Integer> kept) {
+    try {
+      var unused =
+          server
+              .load(snapshot, server.withoutLostFiles(snapshot, kept))
+              .thenRun(() -> caughtUp = true);
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Could not read the list of lost files: {}", e.toString());
     }
   }
 
@@ -53,11 +70,12 @@ public final class ShardPreloader implements AutoCloseable {
     if (failure == null) {
       caughtUp = true;
     } else {
+      hasFailed = true;
       LOG.warn("Could not load this node's shards, and will try again: {}", failure.toString());
     }
   }
 
-  /** Whether the shards have been loaded once. */
+  /** Whether the shards have been loaded once, but for those with a lost file. */
   public boolean hasCaughtUp() {
     return caughtUp;
   }

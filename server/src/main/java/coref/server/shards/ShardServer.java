@@ -16,6 +16,7 @@ import coref.store.snapshot.Segment;
 import coref.store.snapshot.SegmentStacks;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -152,6 +153,18 @@ public final class ShardServer implements AutoCloseable {
         shards.stream()
             .map(shard -> load(snapshot.stacks().name(shard), () -> snapshot.stacks().stack(shard)))
             .toArray(CompletableFuture[]::new));
+  }
+
+  /** Those of these shards that have no file which is listed as lost. May block. */
+  List<Integer> withoutLostFiles(Manifest snapshot, Collection<Integer> shards) throws IOException {
+    Set<Long> lost = pointer.progress().dataLoss().blobs();
+    List<Integer> whole = new ArrayList<>();
+    for (int shard : shards) {
+      if (snapshot.stacks().stack(shard).stream().map(Segment::blob).noneMatch(lost::contains)) {
+        whole.add(shard);
+      }
+    }
+    return whole;
   }
 
   private CompletableFuture<Void> load(long name, Callable<List<Segment>> stack) {
