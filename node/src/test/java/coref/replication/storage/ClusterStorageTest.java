@@ -21,6 +21,7 @@ import coref.replication.audit.AuditArchives;
 import coref.replication.audit.AuditRecordFolders;
 import coref.replication.audit.RecentAuditRecords;
 import coref.replication.bookkeeper.LedgerClient;
+import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.bookkeeper.naming.LedgerZnodes;
 import coref.replication.log.PositionForwarder;
@@ -50,6 +51,7 @@ import coref.store.snapshot.PurgeTracker;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.Socket;
@@ -63,11 +65,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -79,6 +83,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -604,26 +609,56 @@ class ClusterStorageTest extends StorageContract {
     AuditRecordFolders folders =
         new AuditRecordFolders(curator, "/once-test", AuditRecordFolders.RECORDS_PER_FOLDER);
     List<Long> appended = new CopyOnWriteArrayList<>();
+    repeatWhileBreaking(
+        curator.getZookeeperClient().getZooKeeper(),
+        () -> {
+          long first = folders.append(List.of(new byte[1], new byte[1]), List.of()).number();
+          return appended.addAll(List.of(first, first + 1));
+        });
+
+    assertThat(folders.numbers(0)).isEqualTo(appended);
+  }
+
+  @Test
+  void anErasureIsCountedThoughItsConnectionBreaks() throws Exception {
+    try (LedgerClient ledgers = LedgerClient.connect(fixture.node(0))) {
+      ZooKeeperPurgeTracker tracker = new ZooKeeperPurgeTracker(() -> ledgers);
+      long before = tracker.erasureRequests();
+      Field session = RenewingZooKeeper.class.getDeclaredField("session");
+      session.setAccessible(true);
+      int calls =
+          repeatWhileBreaking(
+              (ZooKeeper) session.get(ledgers.zooKeeper()),
+              () -> {
+                tracker.countErasureRequest();
+                return null;
+              });
+
+      assertThat(tracker.erasureRequests()).isGreaterThanOrEqualTo(before + calls);
+    }
+  }
+
+  /** Breaks the session's connection again and again. No call may fail. Returns their number. */
+  private static int repeatWhileBreaking(ZooKeeper session, Callable<?> call) throws Exception {
+    AtomicInteger calls = new AtomicInteger();
     AtomicBoolean over = new AtomicBoolean();
-    FutureTask<Void> writer =
+    FutureTask<Void> caller =
         new FutureTask<>(
             () -> {
-              while (!over.get()) {
-                long first = folders.append(List.of(new byte[1], new byte[1]), List.of()).number();
-                appended.addAll(List.of(first, first + 1));
+              for (; !over.get(); calls.incrementAndGet()) {
+                call.call();
               }
               return null;
             });
-    new Thread(writer).start();
-    for (int breaks = 0; breaks < 12; breaks++) {
-      int before = appended.size();
-      StorageTestCluster.await("appends", () -> writer.isDone() || appended.size() > before + 4);
-      curator.getZookeeperClient().getZooKeeper().getTestable().closeSocket();
+    new Thread(caller).start();
+    for (int breaks = 0; breaks < 12 && !caller.isDone(); breaks++) {
+      int before = calls.get();
+      StorageTestCluster.await("calls", () -> caller.isDone() || calls.get() > before + 2);
+      session.getTestable().closeSocket();
     }
     over.set(true);
-    writer.get();
-
-    assertThat(folders.numbers(0)).isEqualTo(appended);
+    caller.get();
+    return calls.get();
   }
 
   private static List<byte[]> auditTrail(AccessStore store) throws IOException {

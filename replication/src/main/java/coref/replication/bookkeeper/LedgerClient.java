@@ -291,7 +291,15 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   void commitOnThreeDisks(Op write) throws IOException {
-    disks.commit(zooKeeper, write);
+    try {
+      disks.commit(zooKeeper, write);
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof KeeperException.NodeExistsException)) {
+        throw e;
+      }
+      // The session has repeated a request whose reply was lost, and has met its own witness.
+      commitOnThreeDisks(write);
+    }
   }
 
   /**
