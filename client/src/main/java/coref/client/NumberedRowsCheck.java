@@ -3,9 +3,11 @@ package coref.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.inference.batch.InputFile;
+import coref.model.corrections.EarlierReading;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.Source;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -95,7 +97,12 @@ public final class NumberedRowsCheck {
 
   /** A table's own revisions do not show that its rows have kept their lines, but the names do. */
   private static boolean isVersionOf(Mention held, Mention row) {
-    return held.revision() == row.revision() ? held.equals(row) : held.name().equals(row.name());
+    if (held.revision() != row.revision()) {
+      return held.name().equals(row.name());
+    }
+    return Source.spellingsOf(held).contains(row)
+        || Source.spellingsOf(row).stream()
+            .anyMatch(spelling -> EarlierReading.explains(held, spelling));
   }
 
   private static Mention parse(byte[] line) {
