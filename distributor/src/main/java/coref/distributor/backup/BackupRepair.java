@@ -1,5 +1,12 @@
 package coref.distributor.backup;
 
+import java.util.Comparator;
+import java.util.Objects;
+import coref.store.backup.BackupPoint.PublishedCut;
+import coref.store.log.IngestLog;
+import coref.store.backup.TargetState;
+import coref.store.backup.BackupState;
+import coref.store.snapshot.EpochPointer;
 import static java.util.stream.Collectors.toSet;
 
 import coref.distributor.backup.OwnBackups.SavedPiece;
@@ -129,8 +136,7 @@ public final class BackupRepair {
   }
 
   /**
-   * Stores the backups' mentions that the snapshot has taken from the log since that epoch, and
-   * maybe earlier ones. Returns their streams, as {@link ReplayedLog} reads them.
+   * Stores the mentions that the snapshot has taken from the log since that epoch, and maybe earlier ones, as far as the backups have them or the log is held for them. Returns their streams, as {@link ReplayedLog} reads them.
    *
    * @param cut of the log as it is now. A stream that it lacks was trimmed, and so was taken whole
    */
@@ -151,7 +157,7 @@ public final class BackupRepair {
                 piece.first(),
                 end,
                 environment.segments(),
-                ReplayedLog.markingEpochs(piece, saved.point(), entries::add));
+                ReplayedLog.markingEpochs(piece, saved.point().epochs(), entries::add));
             return entries;
           };
       if (piece.first() < end) {
@@ -159,7 +165,38 @@ public final class BackupRepair {
         streams.putAll(ReplayedLog.store(entries, environment, published.epoch() + 1));
       }
     }
+    streams.putAll(storeHeldLog());
     return new Cut(streams);
+  }
+
+  private Map<Long, Cut.StreamPosition> storeHeldLog() throws IOException {
+    EpochPointer pointer = environment.storage().pointer();
+    PublishedCut since =
+        BackupState.read(pointer.requests()).targets().stream()
+            .map(TargetState::heldLog)
+            .filter(Objects::nonNull)
+            .min(Comparator.comparingLong(PublishedCut::epoch))
+            .orElse(PublishedCut.of(published));
+    List<PublishedCut> cuts = new ArrayList<>();
+    for (long epoch = Math.max(since.epoch() + 1, pointer.oldest()); epoch < published.epoch(); epoch++) {
+      try {
+        pointer.at(epoch).map(PublishedCut::of).ifPresent(cuts::add);
+      } catch (IOException e) {
+        LOG.debug("The mentions of epoch {} count among those of the next", epoch, e);
+      }
+    }
+    cuts.add(PublishedCut.of(published));
+    IngestLog own = environment.storage().log();
+    Set<Long> stored = own.streams();
+    Map<Long, Cut.StreamPosition> streams = new TreeMap<>();
+    for (LogPiece piece : LogPiece.between(0, since.cut(), published.cut())) {
+      if (stored.contains(piece.stream())) {
+        List<LogEntry> entries = new ArrayList<>();
+        own.readSurvivors(piece.stream(), piece.first(), piece.end(), loss.awaitedNodes(), ReplayedLog.markingEpochs(piece, cuts, entries::add));
+        streams.putAll(ReplayedLog.store(entries, environment, published.epoch() + 1));
+      }
+    }
+    return streams;
   }
 
   /** Stores those of the segments that a backup has. */

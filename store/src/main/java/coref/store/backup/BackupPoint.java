@@ -29,25 +29,20 @@ public record BackupPoint(
   /**
    * When a snapshot was published, in milliseconds since 1970, what it covered, and which tuning it
    * wanted.
+   *
+   * @param lastSalvage its epoch, or 0
    */
   public record PublishedCut(
       long epoch,
       long publishedAt,
       Cut cut,
-      @JsonInclude(JsonInclude.Include.NON_NULL) String tuning) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) String tuning,
+ @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastSalvage) {
     public static PublishedCut of(Manifest snapshot) {
+      var salvage = snapshot.provenance().salvage();
       return new PublishedCut(
-          snapshot.epoch(), snapshot.publishedAt(), snapshot.cut(), snapshot.provenance().tuning());
+          snapshot.epoch(), snapshot.publishedAt(), snapshot.cut(), snapshot.provenance().tuning(), salvage == null ? 0 : salvage.epoch());
     }
-  }
-
-  /** The first epoch that is known to have taken an entry of the log, or else the next one. */
-  long epochOf(long stream, long entry) {
-    return epochs.stream()
-        .filter(it -> it.cut.of(stream).entries() > entry)
-        .findFirst()
-        .map(PublishedCut::epoch)
-        .orElse(name.epoch() + 1);
   }
 
   public PublishedCut ownEpoch() {

@@ -46,6 +46,10 @@ record BackupTimeline(Backup backup, BackupCatalog catalog, PointName newest) {
     } else if (!isKnownToBeLast(last, time)) {
       throw gap(reached.publishedAt(), newest.takenAt());
     }
+    if (reached.lastSalvage() > all.get(base).epoch()) {
+      // The log does not tell what a salvage has given up.
+      throw gap(firstSnapshotFrom(all.get(base)), firstSnapshotFrom(all.get(base + 1)));
+    }
     return new RestorePlan(backup.address(), all.get(base), log, newest, time, reached);
   }
 

@@ -1,5 +1,6 @@
 package coref.store.backup;
 
+import coref.store.backup.BackupPoint.PublishedCut;
 import coref.model.mentions.Mention;
 import coref.store.BlobStore;
 import coref.store.log.Cut;
@@ -77,14 +78,22 @@ public final class ReplayedLog {
   }
 
   /** Takes a piece's entries from its start, and hands each on after one that names its epoch. */
-  public static Consumer<LogEntry> markingEpochs(
-      LogPiece piece, BackupPoint point, Consumer<LogEntry> out) {
+  public static Consumer<LogEntry> markingEpochs(LogPiece piece, List<PublishedCut> cuts, Consumer<LogEntry> out) {
     long[] next = {piece.first()};
     return entry -> {
       out.accept(
-          new LogEntry(Math.toIntExact(point.epochOf(piece.stream(), next[0]++)), new byte[0]));
+          new LogEntry(Math.toIntExact(epochOf(cuts, piece.stream(), next[0]++)), new byte[0]));
       out.accept(entry);
     };
+  }
+
+  /** The first epoch that is known to have taken an entry of the log, or else the next one. */
+  private static long epochOf(List<PublishedCut> cuts, long stream, long entry) {
+    return cuts.stream()
+        .filter(it -> it.cut().of(stream).entries() > entry)
+        .findFirst()
+        .map(PublishedCut::epoch)
+        .orElse(cuts.get(cuts.size() - 1).epoch() + 1);
   }
 
   private static boolean isMark(LogEntry entry) {
@@ -112,9 +121,7 @@ public final class ReplayedLog {
                 piece.first(),
                 piece.end(),
                 environment.segments(),
-                markingEpochs(
-                    piece,
-                    point,
+                markingEpochs(piece, point.epochs(),
                     entry -> {
                       if (entry.hasMentions() || isMark(entry)) {
                         stored.accept(mentionsIn(entry));
