@@ -54,7 +54,8 @@ public final class ExportClient {
       JsonNode snapshot = held.figures();
       Optional<ExportFolder.Header> earlier = earlier();
       if (earlier.isPresent()) {
-        requireNoStepBack(earlier.get(), epoch.equals("latest") ? snapshot : client.latest());
+        requireOutsideGaps(earlier.get(), epoch.equals("latest") ? snapshot : client.latest());
+        requireNoLessThan(earlier.get().claim(), snapshot);
         requireNoOtherSlice(earlier.get(), snapshot.path("epoch").asLong(), part, parts);
       }
       download(held, part, parts, replacement.staging());
@@ -79,15 +80,18 @@ public final class ExportClient {
   }
 
   /** A timer may run this while a new service waits to be restored from that very folder. */
-  private void requireNoStepBack(ExportFolder.Header header, JsonNode snapshot) {
-    SnapshotClaim earlier = header.claim();
+  private void requireNoLessThan(SnapshotClaim earlier, JsonNode snapshot) {
     long epoch = snapshot.path("epoch").asLong();
     long mentions = snapshot.path("mentions").asLong();
     if (epoch < earlier.epoch() && mentions < earlier.mentions()) {
       throw refusal(
-          "epoch %d with %d mentions, and this service is only at epoch %d with %d"
+          "epoch %d with %d mentions, and this export is only at epoch %d with %d"
               .formatted(earlier.epoch(), earlier.mentions(), epoch, mentions));
     }
+  }
+
+  private void requireOutsideGaps(ExportFolder.Header header, JsonNode snapshot) {
+ SnapshotClaim earlier = header.claim();
     boolean isOwn = header.history().equals(snapshot.path("history").asText());
     for (JsonNode gap : snapshot.path("gaps")) {
       if (earlier.mentions() > 0
