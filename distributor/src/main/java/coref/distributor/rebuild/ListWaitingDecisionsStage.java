@@ -43,7 +43,7 @@ record ListWaitingDecisionsStage(Set<String> ids, boolean mentionsAreLost) imple
     for (String id : new TreeSet<>(ids)) {
       Decision decision = Decision.withId(id).orElseThrow();
       DecisionState state = states.get(id);
-      // One on entities is deleted if it binds nothing, and one on mentions only by an erasure.
+      // One on entities is deleted if some of its mentions are erased, and the others lost.
       boolean ended = state == null ? decision.isOnEntities() : state.isOrphaned();
       counters.add(ENDED, ended ? 1 : 0);
       if (decision.isOnEntities() && (ended || (mentionsAreLost && state.isActive()))) {

@@ -153,7 +153,12 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
               ? outcomes.update(before, resolver.against(decision))
               : before.withOutcome(resolver.isInForce(decision), resolver.against(decision));
       if (decision.isOnEntities() && after.extent().mentions() == 0) {
-        writer.delete(one.key, before); // All of its mentions are erased.
+        if (before.extent().erased()) {
+          writer.delete(one.key, before);
+        } else {
+          // A salvage has given up its mentions while it waited in the log.
+          writer.replace(one.key, before, before.orphaned());
+        }
       } else if (!after.equals(before)) {
         writer.replace(one.key, before, after);
       }
