@@ -91,7 +91,7 @@ public final class ExportClient {
   }
 
   private void requireOutsideGaps(ExportFolder.Header header, JsonNode snapshot) {
- SnapshotClaim earlier = header.claim();
+    SnapshotClaim earlier = header.claim();
     boolean isOwn = header.history().equals(snapshot.path("history").asText());
     for (JsonNode gap : snapshot.path("gaps")) {
       if (earlier.mentions() > 0

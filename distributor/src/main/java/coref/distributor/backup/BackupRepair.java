@@ -1,22 +1,20 @@
 package coref.distributor.backup;
 
-import java.util.Comparator;
-import java.util.Objects;
-import coref.store.backup.BackupPoint.PublishedCut;
-import coref.store.log.IngestLog;
-import coref.store.backup.TargetState;
-import coref.store.backup.BackupState;
-import coref.store.snapshot.EpochPointer;
 import static java.util.stream.Collectors.toSet;
 
 import coref.distributor.backup.OwnBackups.SavedPiece;
 import coref.store.backup.Backup;
+import coref.store.backup.BackupPoint.PublishedCut;
+import coref.store.backup.BackupState;
 import coref.store.backup.DownloadStage;
 import coref.store.backup.LogPiece;
 import coref.store.backup.ReplayedLog;
+import coref.store.backup.TargetState;
 import coref.store.log.Cut;
+import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.worker.BlobModelStore;
@@ -25,9 +23,11 @@ import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -136,7 +136,9 @@ public final class BackupRepair {
   }
 
   /**
-   * Stores the mentions that the snapshot has taken from the log since that epoch, and maybe earlier ones, as far as the backups have them or the log is held for them. Returns their streams, as {@link ReplayedLog} reads them.
+   * Stores the mentions that the snapshot has taken from the log since that epoch, and maybe
+   * earlier ones, as far as the backups have them or the log is held for them. Returns their
+   * streams, as {@link ReplayedLog} reads them.
    *
    * @param cut of the log as it is now. A stream that it lacks was trimmed, and so was taken whole
    */
@@ -178,7 +180,9 @@ public final class BackupRepair {
             .min(Comparator.comparingLong(PublishedCut::epoch))
             .orElse(PublishedCut.of(published));
     List<PublishedCut> cuts = new ArrayList<>();
-    for (long epoch = Math.max(since.epoch() + 1, pointer.oldest()); epoch < published.epoch(); epoch++) {
+    for (long epoch = Math.max(since.epoch() + 1, pointer.oldest());
+        epoch < published.epoch();
+        epoch++) {
       try {
         pointer.at(epoch).map(PublishedCut::of).ifPresent(cuts::add);
       } catch (IOException e) {
@@ -192,7 +196,12 @@ public final class BackupRepair {
     for (LogPiece piece : LogPiece.between(0, since.cut(), published.cut())) {
       if (stored.contains(piece.stream())) {
         List<LogEntry> entries = new ArrayList<>();
-        own.readSurvivors(piece.stream(), piece.first(), piece.end(), loss.awaitedNodes(), ReplayedLog.markingEpochs(piece, cuts, entries::add));
+        own.readSurvivors(
+            piece.stream(),
+            piece.first(),
+            piece.end(),
+            loss.awaitedNodes(),
+            ReplayedLog.markingEpochs(piece, cuts, entries::add));
         streams.putAll(ReplayedLog.store(entries, environment, published.epoch() + 1));
       }
     }

@@ -37,11 +37,15 @@ public record BackupPoint(
       long publishedAt,
       Cut cut,
       @JsonInclude(JsonInclude.Include.NON_NULL) String tuning,
- @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastSalvage) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastSalvage) {
     public static PublishedCut of(Manifest snapshot) {
       var salvage = snapshot.provenance().salvage();
       return new PublishedCut(
-          snapshot.epoch(), snapshot.publishedAt(), snapshot.cut(), snapshot.provenance().tuning(), salvage == null ? 0 : salvage.epoch());
+          snapshot.epoch(),
+          snapshot.publishedAt(),
+          snapshot.cut(),
+          snapshot.provenance().tuning(),
+          salvage == null ? 0 : salvage.epoch());
     }
   }
 

@@ -1,8 +1,8 @@
 package coref.store.backup;
 
-import coref.store.backup.BackupPoint.PublishedCut;
 import coref.model.mentions.Mention;
 import coref.store.BlobStore;
+import coref.store.backup.BackupPoint.PublishedCut;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import coref.store.lsm.SegmentCache;
@@ -78,7 +78,8 @@ public final class ReplayedLog {
   }
 
   /** Takes a piece's entries from its start, and hands each on after one that names its epoch. */
-  public static Consumer<LogEntry> markingEpochs(LogPiece piece, List<PublishedCut> cuts, Consumer<LogEntry> out) {
+  public static Consumer<LogEntry> markingEpochs(
+      LogPiece piece, List<PublishedCut> cuts, Consumer<LogEntry> out) {
     long[] next = {piece.first()};
     return entry -> {
       out.accept(
@@ -121,7 +122,9 @@ public final class ReplayedLog {
                 piece.first(),
                 piece.end(),
                 environment.segments(),
-                markingEpochs(piece, point.epochs(),
+                markingEpochs(
+                    piece,
+                    point.epochs(),
                     entry -> {
                       if (entry.hasMentions() || isMark(entry)) {
                         stored.accept(mentionsIn(entry));
