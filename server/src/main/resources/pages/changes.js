@@ -8,7 +8,14 @@ import { badge, card, code, empty, entityLink, field, heading, notice, pager, ta
 const PAGE = 20;
 const PARTS_SHOWN = 3;
 const DAY_MILLIS = 86_400_000;
-const TONES = { created: "good", merged: "accent", split: "warning", erased: "danger", mention_erased: "danger" };
+const TONES = {
+  created: "good",
+  merged: "accent",
+  split: "warning",
+  erased: "danger",
+  mention_erased: "danger",
+  redirected: "accent",
+};
 const TIME = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
 
 /** `from` and `to` are epochs or times. */
@@ -64,6 +71,7 @@ function summary({ to, totals }, since, end) {
 }
 
 function nothingWas(kind = "created, merged or split") {
+  if (kind === "redirected") return "No retired id was redirected";
   return kind === "mention_erased" ? "No mention was erased" : `No entity was ${kind}`;
 }
 

@@ -39,9 +39,15 @@ public final class ChangeFeed {
   /** A page ends with the change that brings its shares to this many. */
   static final int MAX_PAGE_SHARES = 10 * ChangeHistory.MAX_SHARES;
 
-  /** A cursor has 32 bits for {@code from}, these for the kinds, and the rest for the history. */
+  /**
+   * A cursor has these bits for {@code from}, one for the sixth kind, {@link #KIND_BITS} for the
+   * first kinds, and the rest for the history. Cursors never expire, so no bit may move.
+   */
+  private static final int FROM_BITS = 31;
+
   private static final int KIND_BITS = 5;
 
+  private static final int KIND_MASK = (1 << KIND_BITS) - 1;
   private static final int HISTORY_MASK = (1 << (31 - KIND_BITS)) - 1;
 
   private final int history;
@@ -76,8 +82,8 @@ public final class ChangeFeed {
   public static ChangeFeed after(PageCursor cursor) {
     // The sign tells it from an entity's id, and the kinds from the other listings.
     long listing = ~cursor.listing();
-    long from = listing & 0xFFFF_FFFFL;
-    long kinds = (listing >> 32) & ((1 << KIND_BITS) - 1);
+    long from = listing & ((1L << FROM_BITS) - 1);
+    long kinds = ((listing >> 32) & KIND_MASK) | ((listing >> FROM_BITS) & 1) << KIND_BITS;
     int history = (int) (listing >> (32 + KIND_BITS));
     if (listing < 0 || kinds == 0 || from > cursor.epoch()) {
       throw PageCursor.refused();
@@ -93,7 +99,9 @@ public final class ChangeFeed {
   private PageCursor cursorAt(FeedPosition place) {
     long position =
         (place.list << ChangeHistory.ROW_BITS | place.row) * ChangeHistory.ROW_CHANGES + place.skip;
-    return new PageCursor(to, ~((long) (history << KIND_BITS | kinds) << 32 | from), position);
+    long upper = history << KIND_BITS | (kinds & KIND_MASK);
+    long sixthKind = kinds >> KIND_BITS;
+    return new PageCursor(to, ~(upper << 32 | sixthKind << FROM_BITS | from), position);
   }
 
   public long from() {

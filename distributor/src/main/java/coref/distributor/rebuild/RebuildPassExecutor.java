@@ -7,6 +7,7 @@ import coref.distributor.disk.DiskBudget;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.schema.ResolutionState;
+import coref.inference.stages.ids.FormerIdUpgrade;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
@@ -71,6 +72,15 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
   /** Later passes see only these segments. */
   void retain(Predicate<Segment> wanted) throws IOException {
     deleteReplaced(stacks.stream().map(stack -> stack.stream().filter(wanted).toList()).toList());
+  }
+
+  /** For a record that has none yet. */
+  void addFormerIds(ResolutionState resolution) {
+    run(
+        pipeline -> {
+          FormerIdUpgrade.run(pipeline, resolution.generation());
+          return null;
+        });
   }
 
   /** Writes the record anew in the present layout, unless that would fill the disks. */

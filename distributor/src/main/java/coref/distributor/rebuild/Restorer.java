@@ -11,6 +11,7 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.fitting.NewSourceDetector;
+import coref.inference.stages.ids.FormerIdRecovery;
 import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.inference.stages.refit.CorpusSize;
@@ -111,6 +112,9 @@ final class Restorer {
     lastTicket = orders.lastTicket();
     for (ExportFile kind : ExportFile.values()) {
       load(kind);
+    }
+    if (slices.stream().allMatch(it -> it.chunksOf(ExportFile.FORMER_IDS.label()).isEmpty())) {
+      passes.addFormerIds(ResolutionState.EMPTY);
     }
     ResolutionState restored;
     try {
@@ -236,6 +240,10 @@ final class Restorer {
       }
       case CONFLICTS -> bodies.conflicts(staged);
       case SUPERSEDED -> bodies.superseded(staged);
+      case FORMER_IDS -> {
+        workers.run(new RowImporter.SendRowsStage(kind, staged));
+        FormerIdRecovery.importSent(workers);
+      }
       case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE, BINDINGS -> {
         workers.run(new RowImporter.SendRowsStage(kind, staged));
         return workers.run(new RowImporter.StoreRowsStage());

@@ -17,6 +17,7 @@ import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.stages.ids.FormerIdRecovery;
 import coref.store.export.ExportFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,7 @@ final class RowImporter {
               .string(id)
               .longs(in.longs());
         }
+        case FORMER_IDS -> FormerIdRecovery.send(in.string(), in.bytes(), exchange);
         case REDIRECTS ->
             exchange.send(MessageChannels.IMPORTED_REDIRECTS, in.fixed64()).fixed64(in.fixed64());
         case DECISIONS ->

@@ -137,8 +137,18 @@ public final class SnapshotRebuilder {
       return rebuildMakingRoom(published, blob -> false);
     }
     RebuildPassExecutor passes = new RebuildPassExecutor(environment, workers, settings, published);
-    passes.rewriteRecord();
+    upgradeRecord(passes, published.provenance().format(), published.resolution());
     return passes.result(published.resolution(), published.provenance().upgraded());
+  }
+
+  private static void upgradeRecord(
+      RebuildPassExecutor passes, FormatVersions format, ResolutionState resolution)
+      throws IOException {
+    if (!format.hasFormerIds()) {
+      passes.addFormerIds(resolution);
+    }
+    // A salvage reads an older segment less well: it may lack landmarks, and it has no salt.
+    passes.rewriteRecord();
   }
 
   private Manifest restore(Manifest empty, RestoreStaging.StagingState staged) throws IOException {
@@ -237,8 +247,7 @@ public final class SnapshotRebuilder {
         new DerivedTableRebuild(passes.models(), settings, passes, wanted)
             .run(base.resolution(), model);
     if (base.provenance().format().outdated().contains(TableFamily.RECORD)) {
-      // A salvage reads an older segment less well: it may lack landmarks, and it has no salt.
-      passes.rewriteRecord();
+      upgradeRecord(passes, base.provenance().format(), rebuilt);
     }
     return passes.result(rebuilt, base.provenance().upgraded());
   }

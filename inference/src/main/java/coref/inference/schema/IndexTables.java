@@ -73,9 +73,12 @@ public final class IndexTables {
   /** Epoch to its time and its running totals of changes. */
   public static final Table EPOCH_SUMMARIES = new Table(60, "epoch summaries", Kind.PACKED);
 
+  /** A bucket of retired ids and an epoch to where those that it redirected had led before. */
+  public static final Table REDIRECT_LOG = new Table(53, "redirect log", Kind.PACKED);
+
   /** Those that tell of the past. They cannot be made again, so they belong to the record. */
   public static final List<Table> OF_THE_PAST =
-      List.of(HISTORY, MENTION_LOG, ENTITY_LOG, EPOCH_SUMMARIES);
+      List.of(HISTORY, MENTION_LOG, ENTITY_LOG, EPOCH_SUMMARIES, REDIRECT_LOG);
 
   private IndexTables() {}
 }

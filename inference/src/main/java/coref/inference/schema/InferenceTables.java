@@ -25,7 +25,9 @@ public record InferenceTables(
   /** Each body that lost to another with the same id and revision. */
   public static final Table CONFLICTS = new Table(2, "conflicts", Kind.TEXT);
 
-  /** Retired entity id to its successor, which may be retired in turn. */
+  /**
+   * Retired entity id to its successor. Without {@link #ID_SHARES}, that may be retired in turn.
+   */
   public static final Table REDIRECTS = new Table(3, "redirects", Kind.PACKED);
 
   /**
@@ -107,18 +109,21 @@ public record InferenceTables(
   /** The numbers of the decisions on entities that this epoch has still to check, under a hash. */
   public static final Table BINDINGS_TO_CHECK = new Table(55, "bindings to check", Kind.PACKED);
 
+  /** Records before format 7 have rows under this id and name, which an upgrade deletes. */
+  public static final Table OBSOLETE = new Table(56, "obstructed", Kind.PACKED);
+
+  /** Handle to the mention's {@link FormerId}s. */
+  public static final Table FORMER_IDS = new Table(61, "former ids", Kind.PACKED);
+
   /**
-   * Handle to the ids of the entities in which the mention was merged, for a sample of those that
-   * revocations have freed. A snapshot has only those of ids that another "same" still holds.
-   * During an epoch that revokes a "same", the decision store's first key has a row without ids.
-   * Older records have other rows under its id, which a rebuild deletes.
-   *
-   * <p>It keeps the name that their files have, since a shard refuses two names for one id.
+   * The sums of those. Retired id to the entities that have its mentions, and how many each has.
+   * Live id to how many of its mentions it has absorbed in merges.
    */
-  public static final Table UNMERGED = new Table(56, "obstructed", Kind.PACKED);
+  public static final Table ID_SHARES = new Table(62, "id shares", Kind.PACKED);
 
   /** They belong to the record, though their ids lie among those of the query index. */
-  public static final List<Table> OF_BINDINGS = List.of(BINDINGS, BINDINGS_TO_CHECK, UNMERGED);
+  public static final List<Table> FURTHER_OF_RECORD =
+      List.of(BINDINGS, BINDINGS_TO_CHECK, OBSOLETE, FORMER_IDS, ID_SHARES);
 
   private static final List<InferenceTables> GENERATIONS = List.of(declare(0), declare(1));
 

@@ -27,7 +27,7 @@ public record EpochSummary(long epoch, long publishedAt, List<Long> totals)
    * The mentions of the snapshot, and then the kinds of the feed of entities. Rows have this order.
    */
   public static final List<String> TOTALS =
-      List.of("mentions", "created", "merged", "split", "erased", "mention_erased");
+      List.of("mentions", "created", "merged", "split", "erased", "mention_erased", "redirected");
 
   public static EpochSummary of(Manifest snapshot) {
     List<Long> totals = new ArrayList<>();
@@ -59,8 +59,8 @@ public record EpochSummary(long epoch, long publishedAt, List<Long> totals)
   public static EpochSummary fromRow(long epoch, byte[] row) {
     ByteReader in = new ByteReader(row);
     EpochSummary summary = new EpochSummary(epoch, in.varint(), new ArrayList<>());
-    while (in.hasMore()) {
-      summary.totals.add(in.varint());
+    while (summary.totals.size() < TOTALS.size()) {
+      summary.totals.add(in.hasMore() ? in.varint() : 0); // Older rows lack the later kinds.
     }
     return summary;
   }

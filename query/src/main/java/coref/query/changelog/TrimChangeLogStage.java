@@ -23,7 +23,11 @@ public record TrimChangeLogStage(EpochSummary previous, long expired) implements
   private static final int MAX_DELETED_ROWS = 1 << 15;
 
   private static final List<BucketLog> LOGS =
-      List.of(MentionLog.ROWS, EntityLog.ROWS, new BucketLog(IndexTables.EPOCH_SUMMARIES));
+      List.of(
+          MentionLog.ROWS,
+          EntityLog.ROWS,
+          RedirectLog.ROWS,
+          new BucketLog(IndexTables.EPOCH_SUMMARIES));
 
   /** For a pass of the epoch that is built on this snapshot. It needs no exchange of its own. */
   public static TrimChangeLogStage after(Manifest base) {

@@ -52,7 +52,27 @@ public record Watchlist(SnapshotReader reader, long from) {
    */
   public record Result(List<Change> changed, List<Long> unknown) {}
 
-  private record Logged(long id, long entity, List<Move> moves, boolean truncated) {}
+  /**
+   * The entity that an id stood for at the first epoch.
+   *
+   * @param redirected whether an id on the way there has been redirected since
+   */
+  private record Origin(long id, Activity.Answer activity, boolean redirected) {}
+
+  /** The mentions that joined or left an entity. */
+  record Logged(long entity, List<Move> moves, boolean truncated) {
+    boolean isEmpty() {
+      return moves.isEmpty() && !truncated;
+    }
+
+    Optional<Change> asChange(long id, Optional<EntityPreview> now) {
+      List<Move> gained = moves.stream().filter(move -> move.entity() == entity).toList();
+      List<Move> lost = moves.stream().filter(move -> move.was() == entity).toList();
+      return isEmpty()
+          ? Optional.empty()
+          : Optional.of(new Change(id, now.orElse(null), gained, lost, truncated));
+    }
+  }
 
   private record Sample(long id, EntityPreview entity, List<MentionIdQuery> mentions) {}
 
@@ -60,16 +80,18 @@ public record Watchlist(SnapshotReader reader, long from) {
     return reader
         .shards()
         .queryAll(ids.stream().map(id -> new Activity(id, span())).toList())
-        .thenCompose(first -> forEach(first, it -> follow(it, new HashSet<>())))
+        .thenCompose(
+            first ->
+                forEach(first, it -> follow(new Origin(it.entity(), it, false), new HashSet<>())))
         .thenCompose(
             found -> {
               List<Long> unknown =
-                  IntStream.range(0, ids.size())
+                  found.stream()
                       .filter(
-                          i -> isQuiet(found.get(i)) && found.get(i).successor() == EntityIds.NONE)
-                      .mapToObj(ids::get)
+                          it -> isQuiet(it.activity) && it.activity.successor() == EntityIds.NONE)
+                      .map(Origin::id)
                       .toList();
-              return (from == 0 ? everything(ids) : changes(ids, found))
+              return (from == 0 ? everything(ids) : changes(found))
                   .thenApply(
                       all -> new Result(all.stream().flatMap(Optional::stream).toList(), unknown));
             });
@@ -81,7 +103,7 @@ public record Watchlist(SnapshotReader reader, long from) {
         entities, BATCH, batch -> CompletableFutures.all(batch.stream().map(read).toList()));
   }
 
-  private NetChanges.Span span() {
+  NetChanges.Span span() {
     return new NetChanges.Span(from, reader.shards().epoch(), reader.shards().epoch());
   }
 
@@ -89,23 +111,37 @@ public record Watchlist(SnapshotReader reader, long from) {
     return found.prefixes().values().isEmpty();
   }
 
-  /** An id that was retired before the first epoch stands for the entity that it leads to. */
-  private CompletableFuture<Activity.Answer> follow(Activity.Answer found, Set<Long> passed) {
+  /** An id that was retired before the first epoch stands for the entity that it led to then. */
+  private CompletableFuture<Origin> follow(Origin origin, Set<Long> passed) {
+    Activity.Answer found = origin.activity;
     passed.add(found.entity());
+    boolean redirected = origin.redirected || found.redirected();
     return !isQuiet(found)
             || found.successor() == EntityIds.NONE
             || passed.contains(found.successor())
-        ? completedFuture(found)
+        ? completedFuture(origin)
         : reader
             .shards()
             .query(new Activity(found.successor(), span()))
-            .thenCompose(next -> follow(next, passed));
+            .thenCompose(next -> follow(new Origin(origin.id, next, redirected), passed));
   }
 
-  private CompletableFuture<List<Optional<Change>>> changes(
-      List<Long> ids, List<Activity.Answer> found) {
-    int share =
-        share(found.stream().mapToInt(it -> it.prefixes().values().size()).sorted().toArray());
+  private CompletableFuture<List<Optional<Change>>> changes(List<Origin> origins) {
+    int share = share(origins.stream().mapToInt(Watchlist::need).sorted().toArray());
+    return logged(origins.stream().map(Origin::activity).toList(), share)
+        .thenCompose(
+            logs ->
+                forEach(
+                    IntStream.range(0, origins.size()).boxed().toList(),
+                    i -> change(origins.get(i), logs.get(i), share)));
+  }
+
+  private static int need(Origin origin) {
+    return origin.redirected ? EntityLog.MAX_MENTIONS : origin.activity.prefixes().values().size();
+  }
+
+  /** Looks at up to {@code share} mentions of each entity. */
+  private CompletableFuture<List<Logged>> logged(List<Activity.Answer> found, int share) {
     List<Moves> questions =
         found.stream()
             .flatMap(
@@ -119,9 +155,9 @@ public record Watchlist(SnapshotReader reader, long from) {
     return reader
         .shards()
         .queryAll(questions)
-        .thenCompose(
+        .thenApply(
             answers -> {
-              List<Logged> changes = new ArrayList<>();
+              List<Logged> logs = new ArrayList<>();
               int first = 0;
               for (Activity.Answer entity : found) {
                 int logged = entity.prefixes().values().size();
@@ -129,10 +165,10 @@ public record Watchlist(SnapshotReader reader, long from) {
                 List<Move> moves =
                     answers.subList(first, end).stream().flatMap(List::stream).toList();
                 boolean truncated = logged > share || entity.prefixes().truncated();
-                changes.add(new Logged(ids.get(changes.size()), entity.entity(), moves, truncated));
+                logs.add(new Logged(entity.entity(), moves, truncated));
                 first = end;
               }
-              return forEach(changes, it -> change(it.id, it.entity, it.moves, it.truncated));
+              return logs;
             });
   }
 
@@ -148,16 +184,30 @@ public record Watchlist(SnapshotReader reader, long from) {
     return EntityLog.MAX_MENTIONS;
   }
 
-  private CompletableFuture<Optional<Change>> change(
-      long id, long entity, List<Move> moves, boolean truncated) {
-    if (moves.isEmpty() && !truncated) {
-      return completedFuture(Optional.empty());
+  private CompletableFuture<Optional<Change>> change(Origin origin, Logged log, int share) {
+    if (!origin.redirected) {
+      return log.isEmpty()
+          ? completedFuture(Optional.empty())
+          : preview(log.entity).thenApply(now -> log.asChange(origin.id, now));
     }
-    List<Move> gained = moves.stream().filter(move -> move.entity() == entity).toList();
-    List<Move> lost = moves.stream().filter(move -> move.was() == entity).toList();
-    return reader
-        .preview(EntityIds.format(entity))
-        .thenApply(now -> Optional.of(new Change(id, now.orElse(null), gained, lost, truncated)));
+    return preview(origin.id)
+        .thenCompose(
+            now ->
+                preview(log.entity)
+                    .thenCompose(
+                        heir ->
+                            idOf(now) == idOf(heir)
+                                ? completedFuture(log.asChange(origin.id, now))
+                                : new RedirectedChange(this, share)
+                                    .read(origin.id, log, heir, now)));
+  }
+
+  private CompletableFuture<Optional<EntityPreview>> preview(long id) {
+    return reader.preview(EntityIds.format(id));
+  }
+
+  static long idOf(Optional<EntityPreview> entity) {
+    return entity.map(it -> EntityIds.parse(it.id())).orElse(EntityIds.NONE);
   }
 
   /** Since the empty epoch, each entity has gained all that it has. */
@@ -173,8 +223,7 @@ public record Watchlist(SnapshotReader reader, long from) {
   }
 
   private CompletableFuture<Optional<Sample>> sample(long id, int most) {
-    return reader
-        .preview(EntityIds.format(id))
+    return preview(id)
         .thenCompose(
             found ->
                 found.isEmpty()

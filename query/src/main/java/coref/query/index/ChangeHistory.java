@@ -7,10 +7,13 @@ import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.ids.RetiredIds;
+import coref.query.changelog.RedirectLog;
 import coref.query.index.EntityChange.Kind;
 import coref.store.changelog.ChangeLogState;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -29,9 +32,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Records the entities that an epoch created, merged, split and erased, at their home shard. It is
- * written by the query index's stages, and takes about seven bytes an entity, so it is kept for
- * good.
+ * Records the entities that an epoch created, merged, split and erased, and the retired ids that it
+ * redirected, at their home shard. It is written by the query index's stages, and takes about seven
+ * bytes an entity, so it is kept for good.
  *
  * <p>A row is a run of {@link EntityChange}s of one kind. Its key is the shard's first, plus the
  * epoch, the kind and the row's number. The rows of {@link MentionErasures} lie above those of
@@ -51,11 +54,15 @@ public final class ChangeHistory {
   /** Above an epoch's 28 bits, the two of an entity's kinds and the row's, and within a bucket. */
   private static final long MENTION_ROWS = 1L << 46;
 
+  /** Above those, the rows of redirected ids. */
+  private static final long REDIRECT_ROWS = MENTION_ROWS + MENTION_ROWS / 4;
+
   /** Above those, the rows of the {@link ChangeDirectory}. */
   static final long DIRECTORY_ROWS = MENTION_ROWS + MENTION_ROWS / 2;
 
   private final Shard shard;
   private final MentionFlows flows = new MentionFlows();
+  private final RetiredIds retiredIds;
   private final long epoch;
   private final Map<Kind, List<EntityChange>> changes = new EnumMap<>(Kind.class);
 
@@ -122,7 +129,9 @@ public final class ChangeHistory {
     }
   }
 
-  /** Shows the visitor all changes of entities that lie on the shard, the oldest first. */
+  /**
+   * Shows the visitor the shard's changes of entities, the oldest first, and then its redirects.
+   */
   private static void forEachChange(Shard shard, Consumer<EntityChange> visitor) {
     long first = shard.sharding().firstKey(shard.index());
     shard.scan(
@@ -132,11 +141,22 @@ public final class ChangeHistory {
         (key, row) -> {
           long epochAndKind = (key - first) >> ROW_BITS;
           Kind kind = EntityChange.KINDS.get((int) (epochAndKind & 3));
-          for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
-            visitor.accept(EntityChange.readFrom(epochAndKind >> 2, kind, in));
-          }
-          return true;
+          return visitRow(epochAndKind >> 2, kind, row, visitor);
         });
+    shard.scan(
+        IndexTables.HISTORY,
+        first + REDIRECT_ROWS,
+        first + DIRECTORY_ROWS - 1,
+        (key, row) ->
+            visitRow((key - first - REDIRECT_ROWS) >> ROW_BITS, Kind.REDIRECTED, row, visitor));
+  }
+
+  private static boolean visitRow(
+      long epoch, Kind kind, byte[] row, Consumer<EntityChange> visitor) {
+    for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
+      visitor.accept(EntityChange.readFrom(epoch, kind, in));
+    }
+    return true;
   }
 
   /** How many mentions went from which entity to which. */
@@ -164,10 +184,14 @@ public final class ChangeHistory {
                       exchange.send(MessageChannels.MENTION_FLOWS, from).key(to).varint(mentions)));
     }
 
-    private List<EntityChange.Destination> from(long entity) {
+    /** The largest share first, and of equal ones that of the preferred entity. */
+    private List<EntityChange.Destination> from(long entity, long preferred) {
       return bySource.get(entity).long2LongEntrySet().stream()
           .map(flow -> new EntityChange.Destination(flow.getLongKey(), flow.getLongValue()))
-          .sorted(Comparator.comparingLong(share -> -share.mentions()))
+          .sorted(
+              Comparator.comparingLong(EntityChange.Destination::mentions)
+                  .reversed()
+                  .thenComparing(share -> share.entity() != preferred))
           .toList();
     }
   }
@@ -177,13 +201,27 @@ public final class ChangeHistory {
     this.epoch = epoch;
     exchange.forEach(
         MessageChannels.MENTION_FLOWS, (from, in) -> flows.add(from, in.key(), in.varint()));
+    RedirectLog log = new RedirectLog(shard, epoch);
+    retiredIds = new RetiredIds(shard, exchange, redirect -> recordRedirect(redirect, log));
+    log.flush();
+  }
+
+  private void recordRedirect(RetiredIds.Redirect redirect, RedirectLog log) {
+    log.add(redirect.id(), redirect.previous());
+    List<EntityChange.Destination> into =
+        redirect.mentions() == 0
+            ? List.of()
+            : List.of(new EntityChange.Destination(redirect.successor(), redirect.mentions()));
+    add(new EntityChange(epoch, Kind.REDIRECTED, redirect.id(), redirect.mentions(), into));
   }
 
   public static long keyOf(Sharding sharding, int shard, long epoch, Kind kind, int row) {
     long list =
-        kind == Kind.MENTION_ERASED
-            ? MENTION_ROWS + (epoch << ROW_BITS)
-            : (epoch << 2 | kind.code()) << ROW_BITS;
+        switch (kind) {
+          case MENTION_ERASED -> MENTION_ROWS + (epoch << ROW_BITS);
+          case REDIRECTED -> REDIRECT_ROWS + (epoch << ROW_BITS);
+          default -> (epoch << 2 | kind.code()) << ROW_BITS;
+        };
     return sharding.firstKey(shard) + list + row;
   }
 
@@ -192,7 +230,8 @@ public final class ChangeHistory {
     if (before == 0) {
       add(new EntityChange(epoch, Kind.CREATED, entity, now, List.of()));
     } else if (flows.bySource.containsKey(entity)) {
-      List<EntityChange.Destination> into = flows.from(entity);
+      List<EntityChange.Destination> into =
+          flows.from(entity, now == 0 ? retiredIds.retire(entity) : EntityIds.NONE);
       for (int from = 0; from < into.size(); from += MAX_SHARES) {
         List<EntityChange.Destination> some =
             into.subList(from, Math.min(into.size(), from + MAX_SHARES));

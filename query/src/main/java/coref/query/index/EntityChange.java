@@ -10,7 +10,7 @@ import java.util.Locale;
 /**
  * What one epoch did to an entity.
  *
- * @param mentions how many it was created with, or how many left it
+ * @param mentions how many it was created with, how many left it, or how many its new successor has
  * @param into where those that left went, the largest share first
  * @param mention the id of the one that was erased, or null for the other kinds
  */
@@ -30,7 +30,9 @@ public record EntityChange(
     /** All of its mentions were erased. The id is retired, and leads nowhere. */
     ERASED,
     /** One of its mentions was erased. It may live on. */
-    MENTION_ERASED;
+    MENTION_ERASED,
+    /** The id was retired earlier. It now leads to another entity, or nowhere. */
+    REDIRECTED;
 
     /** The word used in the API. */
     public String label() {
@@ -61,7 +63,8 @@ public record EntityChange(
     long entity = EntityIds.reverseBits(in.varint());
     long mentions = in.varint();
     List<Destination> into = new ArrayList<>(0);
-    for (long left = kind == Kind.MERGED || kind == Kind.SPLIT ? mentions : 0; left > 0; ) {
+    boolean hasShares = kind == Kind.MERGED || kind == Kind.SPLIT || kind == Kind.REDIRECTED;
+    for (long left = hasShares ? mentions : 0; left > 0; ) {
       Destination share = new Destination(EntityIds.reverseBits(in.varint()), in.varint());
       into.add(share);
       left -= share.mentions;

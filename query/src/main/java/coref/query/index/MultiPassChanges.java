@@ -68,8 +68,14 @@ final class MultiPassChanges {
             }
             return true;
           });
-      shard.clear(IndexTables.PREVIOUS_ENTITIES);
       flows.send(exchange);
+    }
+  }
+
+  record ForgetOriginsStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.clear(IndexTables.PREVIOUS_ENTITIES);
     }
   }
 

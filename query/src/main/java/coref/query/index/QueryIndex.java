@@ -8,6 +8,7 @@ import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.ResolutionState;
+import coref.inference.stages.ids.RetiredIds;
 import coref.model.mentions.Mention;
 import coref.query.changelog.EntityLog;
 import coref.query.changelog.LogMentionsStage;
@@ -61,6 +62,10 @@ public final class QueryIndex {
     } else if (pass != PassPosition.REBUILD) {
       emit = emit.then(new LogMentionsStage(resolution.generation(), epoch, onlyPass));
     }
+    Stage reportDepartures = new RetiredIds.ReportDeparturesStage(resolution.generation());
+    if (onlyPass) {
+      emit = emit.then(reportDepartures);
+    }
     long behind = run(workers, emit, totals).get(BEHIND);
     PassPosition position = behind > 0 ? PassPosition.EARLIER : pass;
     Stage update =
@@ -70,24 +75,28 @@ public final class QueryIndex {
     if (position == PassPosition.EARLIER || position == PassPosition.LAST) {
       update = update.then(new MultiPassChanges.RecordOriginsStage());
     }
-    if (position == PassPosition.LAST) {
-      update = update.then(new MultiPassChanges.SendMentionFlowsStage(resolution));
-      last = last.then(new MultiPassChanges.WriteHistoryStage(epoch));
-    }
-    if (!ChangeDirectory.isKept(workers.sharding())
-        || position == PassPosition.EARLIER
-        || position == PassPosition.REBUILD) {
+    if (position == PassPosition.EARLIER || position == PassPosition.REBUILD) {
       run(workers, update, totals);
       workers.defer(last);
-    } else if (position == PassPosition.ONLY) {
-      run(workers, update.then(new ChangeDirectory.ReportListsStage(epoch)), totals);
-      workers.defer(last.then(new ChangeDirectory.WriteDirectoryStage(epoch)));
-    } else {
-      // After several passes, only the last stage writes the history.
-      run(workers, update, totals);
-      run(workers, last.then(new ChangeDirectory.ReportListsStage(epoch)), totals);
-      workers.defer(new ChangeDirectory.WriteDirectoryStage(epoch));
+      return behind;
     }
+    Stage history = update;
+    Stage afterHistory = new RetiredIds.NoteFormerIdsStage(resolution.generation());
+    if (position == PassPosition.ONLY) {
+      afterHistory = last.then(afterHistory);
+    } else {
+      // After several passes, the history takes an exchange of its own.
+      Stage flows = new MultiPassChanges.SendMentionFlowsStage(resolution);
+      run(workers, update.then(flows).then(reportDepartures), totals);
+      history = last.then(new MultiPassChanges.WriteHistoryStage(epoch));
+      afterHistory = afterHistory.then(new MultiPassChanges.ForgetOriginsStage());
+    }
+    if (ChangeDirectory.isKept(workers.sharding())) {
+      history = history.then(new ChangeDirectory.ReportListsStage(epoch));
+      afterHistory = afterHistory.then(new ChangeDirectory.WriteDirectoryStage(epoch));
+    }
+    run(workers, history, totals);
+    workers.defer(afterHistory);
     return behind;
   }
 

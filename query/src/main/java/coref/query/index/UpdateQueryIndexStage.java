@@ -23,7 +23,8 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
   }
 
   private void updateProfiles(Shard shard, Exchange exchange, Counters counters) {
-    ChangeHistory history = new ChangeHistory(shard, exchange, epoch);
+    ChangeHistory history =
+        pass == PassPosition.ONLY ? new ChangeHistory(shard, exchange, epoch) : null;
     exchange.forEachKey(
         MessageChannels.PROFILE_DELTAS,
         ProfileDelta::readFrom,
@@ -31,12 +32,14 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
           EntityProfile profile = new EntityProfile(shard, entity);
           long oldSize = profile.size();
           profile.update(shard, contributions, exchange);
-          if (pass == PassPosition.ONLY) {
+          if (history != null) {
             history.record(entity, oldSize, profile.size());
           } else if (pass != PassPosition.REBUILD) {
             MultiPassChanges.noteSize(shard, entity, oldSize);
           }
         });
-    history.save(counters);
+    if (history != null) {
+      history.save(counters);
+    }
   }
 }

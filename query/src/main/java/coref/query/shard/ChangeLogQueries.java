@@ -17,6 +17,7 @@ import coref.query.changelog.EntityLog;
 import coref.query.changelog.EpochSummary;
 import coref.query.changelog.NetChange;
 import coref.query.changelog.NetChanges;
+import coref.query.changelog.RedirectLog;
 import coref.query.index.EntityProfile;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
@@ -130,7 +131,7 @@ public final class ChangeLogQueries {
     }
   }
 
-  /** A mention whose entity differs between two snapshots. Either may be {@link EntityIds#NONE}. */
+  /** A mention's entities in two snapshots. Either may be {@link EntityIds#NONE}. */
   public record Move(String mention, long was, long entity) {}
 
   /** The mentions under one of the {@link EntityLog}'s prefixes that joined or left the entity. */
@@ -179,15 +180,48 @@ public final class ChangeLogQueries {
     }
   }
 
+  /** Where the mention with this handle was at the span's first epoch, and where it is. */
+  public record MoveOfMention(long key, NetChanges.Span span) implements ShardQuery<Move> {
+    @Override
+    public Kind kind() {
+      return Kind.MOVE_OF_MENTION;
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+      span.writeTo(out.key(key));
+    }
+
+    static MoveOfMention readFrom(ByteReader in) {
+      return new MoveOfMention(in.key(), NetChanges.Span.readFrom(in));
+    }
+
+    @Override
+    public void answer(ShardLookup shard, ByteWriter out) {
+      long entity = shard.assignment(key).entity();
+      Iterator<NetChange> change =
+          NetChanges.of(shard, new KeyRange(key, key), KeyRange.ALL, span, 1).iterator();
+      out.string(shard.idAt(key));
+      out.fixed64(change.hasNext() ? change.next().was() : entity).fixed64(entity);
+    }
+
+    @Override
+    public Move readAnswer(ByteReader in) {
+      return new Move(in.string(), in.fixed64(), in.fixed64());
+    }
+  }
+
   /** What the {@link EntityLog} has on an entity. */
   public record Activity(long key, NetChanges.Span span) implements ShardQuery<Activity.Answer> {
     /**
-     * The entity's entries, and what its id leads to.
+     * The entity's entries, and what its id led to at the span's first epoch.
      *
      * @param successor the entity itself if it lives, and {@link EntityIds#NONE} if its id is
-     *     unknown or leads nowhere
+     *     unknown or led nowhere
+     * @param redirected whether it has another successor now
      */
-    public record Answer(long entity, long successor, EntityLog.Prefixes prefixes) {}
+    public record Answer(
+        long entity, long successor, boolean redirected, EntityLog.Prefixes prefixes) {}
 
     @Override
     public Kind kind() {
@@ -206,10 +240,11 @@ public final class ChangeLogQueries {
     @Override
     public void answer(ShardLookup shard, ByteWriter out) {
       if (new EntityProfile(shard.rows(), key).size() > 0) {
-        out.fixed64(key);
+        out.fixed64(key).varint(0);
       } else {
-        long successor = shard.successor(key);
+        long successor = RedirectLog.successorAtStart(shard, key, span);
         out.fixed64(successor == key ? EntityIds.NONE : successor);
+        out.varint(successor == shard.successor(key) ? 0 : 1);
       }
       EntityLog.Prefixes prefixes = EntityLog.read(shard.rows(), key, span.from(), span.to());
       out.varint(prefixes.values().size());
@@ -220,10 +255,14 @@ public final class ChangeLogQueries {
     @Override
     public Answer readAnswer(ByteReader in) {
       long successor = in.fixed64();
+      boolean redirected = in.count() == 1;
       int[] prefixes = new int[in.count()];
       Arrays.setAll(prefixes, i -> in.fixed32());
       return new Answer(
-          key, successor, new EntityLog.Prefixes(IntList.of(prefixes), in.count() == 1));
+          key,
+          successor,
+          redirected,
+          new EntityLog.Prefixes(IntList.of(prefixes), in.count() == 1));
     }
   }
 

@@ -7,6 +7,7 @@ import coref.dataflow.Table;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.FormerId;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ShardLookup;
@@ -16,6 +17,7 @@ import coref.query.results.LineChunk;
 import coref.store.compression.WireCompression;
 import coref.store.export.BindingLine;
 import coref.store.export.ExportFile;
+import coref.store.export.FormerIdsLine;
 import java.io.ByteArrayOutputStream;
 
 /** The start of a slice, on one shard, as the lines of one kind of an export's files. */
@@ -93,6 +95,7 @@ public record ExportLinesQuery(
       case QUARANTINE -> InferenceTables.QUARANTINE;
       case ERASURES -> InferenceTables.ERASED;
       case BINDINGS -> InferenceTables.BINDINGS;
+      case FORMER_IDS -> InferenceTables.FORMER_IDS;
       case DECISIONS -> throw new IllegalArgumentException("decisions are not divided by key");
     };
   }
@@ -101,6 +104,7 @@ public record ExportLinesQuery(
     return switch (file) {
       case ASSIGNMENTS -> columns(ShardLookup.idOf(row), shard.assignment(key).entity());
       case BINDINGS -> new BindingLine(shard.idAt(key), new ByteReader(row).longs()).toBytes();
+      case FORMER_IDS -> new FormerIdsLine(shard.idAt(key), FormerId.fromRow(row)).toBytes();
       case REDIRECTS -> columns(EntityIds.format(key), shard.successor(key));
       case QUARANTINE ->
           JsonNodeFactory.instance

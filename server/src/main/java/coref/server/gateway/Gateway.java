@@ -188,6 +188,8 @@ public final class Gateway implements AutoCloseable {
             Route.get(
                 "/v1/snapshots/{epoch}/quarantine", READ, snapshots.lines(ExportFile.QUARANTINE)),
             Route.get("/v1/snapshots/{epoch}/bindings", READ, snapshots.lines(ExportFile.BINDINGS)),
+            Route.get(
+                "/v1/snapshots/{epoch}/former_ids", READ, snapshots.lines(ExportFile.FORMER_IDS)),
             Route.get("/v1/snapshots/{epoch}/erasures", READ, snapshots.lines(ExportFile.ERASURES)),
             Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),

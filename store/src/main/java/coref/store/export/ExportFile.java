@@ -25,7 +25,12 @@ public enum ExportFile {
   /**
    * A mention's id, a tab, and its ends of decisions on entities, in hexadecimal and with commas.
    */
-  BINDINGS("tsv");
+  BINDINGS("tsv"),
+  /**
+   * A mention's id, a tab, and with commas each id that was retired while it named the mention,
+   * followed by {@code >} and the entity that the mention went to.
+   */
+  FORMER_IDS("tsv");
 
   /** The kinds that every export has. They share one digest, and each later kind has its own. */
   public static final List<ExportFile> FIRST = List.of(MENTIONS, ASSIGNMENTS, DECISIONS);

@@ -5,6 +5,7 @@ import com.github.luben.zstd.Zstd;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.FormerId;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
@@ -15,6 +16,7 @@ import coref.store.export.BindingLine;
 import coref.store.export.DecisionJson;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
+import coref.store.export.FormerIdsLine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
@@ -123,6 +125,10 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
       case BINDINGS -> {
         BindingLine bound = BindingLine.parse(line.bytes());
         out.string(bound.mention()).longs(bound.ends());
+      }
+      case FORMER_IDS -> {
+        FormerIdsLine former = FormerIdsLine.parse(line.bytes());
+        out.string(former.mention()).bytes(FormerId.toRow(former.ids()));
       }
       case REDIRECTS -> {
         String[] columns = columns(line);

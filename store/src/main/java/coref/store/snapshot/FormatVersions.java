@@ -23,7 +23,7 @@ import java.util.List;
 public record FormatVersions(
     int record, int tables, int model, long words, int generations, int directory)
     implements Serializable {
-  private static final int RECORD = 6;
+  private static final int RECORD = 7;
 
   // When a derived table changes, set its family's number to one above the higher of these two.
   private static final int GENERATIONS = 6;
@@ -65,6 +65,11 @@ public record FormatVersions(
    */
   public boolean isSearchable() {
     return generations == CURRENT.generations && isCurrent(TableFamily.DIRECTORY);
+  }
+
+  /** Whether the record says which mentions the retired ids named. */
+  public boolean hasFormerIds() {
+    return record >= 7;
   }
 
   private boolean isCurrent(TableFamily family) {

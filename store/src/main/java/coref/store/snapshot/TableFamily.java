@@ -27,7 +27,7 @@ public enum TableFamily {
 
   private static final int FIRST_OF_DIRECTORY = 32;
   private static final long FURTHER_OF_RECORD =
-      Stream.concat(IndexTables.OF_THE_PAST.stream(), InferenceTables.OF_BINDINGS.stream())
+      Stream.concat(IndexTables.OF_THE_PAST.stream(), InferenceTables.FURTHER_OF_RECORD.stream())
           .mapToLong(table -> 1L << table.id())
           .sum();
   private static final List<TableFamily> ALL = List.of(values());

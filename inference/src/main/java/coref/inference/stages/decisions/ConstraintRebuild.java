@@ -29,7 +29,6 @@ final class ConstraintRebuild {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.clear(InferenceTables.DECISIONS_BY_MENTION);
       shard.clear(InferenceTables.CONTRADICTED_DECISIONS);
-      shard.clear(InferenceTables.UNMERGED);
       DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
       shard.scan(
           InferenceTables.DECISION_STATES,

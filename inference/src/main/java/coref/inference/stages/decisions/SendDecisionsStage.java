@@ -52,9 +52,6 @@ public record SendDecisionsStage() implements Stage {
             Arrays.stream(bindings).forEach(end -> ErasedBindings.report(end, exchange));
             shard.delete(InferenceTables.BINDINGS, handle);
           }
-          if (shard.get(InferenceTables.UNMERGED, handle) != null && lookup.isErased(handle)) {
-            shard.delete(InferenceTables.UNMERGED, handle);
-          }
           return true;
         });
   }

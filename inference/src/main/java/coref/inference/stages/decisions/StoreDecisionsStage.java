@@ -42,15 +42,6 @@ record StoreDecisionsStage() implements Stage {
       }
     }
     writer.finish();
-    if (events.stream()
-        .anyMatch(one -> one.revokes() && one.decision().kind() == Decision.Kind.SAME)) {
-      // Has the ids of revoked merges follow their mentions at the end of the epoch.
-      shard.put(
-          InferenceTables.UNMERGED,
-          DecisionStore.FIRST_KEY,
-          new ByteWriter().longs(new long[0]).toBytes());
-    }
-
     ErasedBindings.apply(shard, exchange, counters);
     DecisionBatch batch = new DecisionBatch(writer.store());
     if (counters.get(DecisionStages.REBOUND) > 0) {

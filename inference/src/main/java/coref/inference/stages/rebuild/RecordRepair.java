@@ -12,6 +12,7 @@ import coref.dataflow.codec.Hashes;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
+import coref.inference.schema.FormerId;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.MessageChannels;
@@ -22,6 +23,7 @@ import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.bindings.BindingStages;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.ids.FormerIdRecovery;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -46,8 +48,8 @@ import java.util.TreeMap;
  * so assignments are taken from those rows where they survive. Failing that a mention keeps its
  * last surviving assignment, and is listed for it, and the search takes it out again if it is
  * somebody else's. If there is none, or that entity's row shows it to be out of date, the mention
- * gets a new entity. The caller must have dropped the entities and pages of any shard that has lost
- * some of them.
+ * gets a new entity. Mentions whose last surviving id has been retired get a new one together. The
+ * caller must have dropped the entities and pages of any shard that has lost some of them.
  *
  * @param damaged the shards that have lost segments of their record
  */
@@ -70,12 +72,14 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
       ErasureRepair erasures,
       List<DecisionEvent> decisions,
       Map<String, Boolean> requested) {
+    FormerIdRecovery.markRetired(workers);
     Counters lost =
         workers.run(new RequestPagesStage(this).then(new PromoteOlderBodiesStage(this)));
     lost.add(workers.run(new SendMembersStage(this)));
     lost.add(workers.run(new RepairAssignmentsStage(this, erasures)));
     lost.add(workers.run(new CheckEntitiesStage(this)));
     lost.add(workers.run(new EvictMentionsStage(this)));
+    FormerIdRecovery.recount(workers, resolution.generation());
     lost.add(DecisionStages.repeat(workers, decisions, requested));
     lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
     lost.add(BindingStages.repair(workers));
@@ -95,10 +99,17 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
   }
 
   /** The id has 47 random bits, since it cannot be checked against the ids that were lost. */
+  private long newId(long neighbour) {
+    return Sharding.colocatedKey(neighbour, Hashes.of(neighbour, resolution.epoch()));
+  }
+
   private void assignNewEntity(long handle, Shard shard, LossList lost) {
-    long entity = Sharding.colocatedKey(handle, Hashes.of(handle, resolution.epoch()));
+    searchAgain(newId(handle), shard);
+    assignNewEntity(handle, newId(handle), shard, lost);
+  }
+
+  private void assignNewEntity(long handle, long entity, Shard shard, LossList lost) {
     shard.put(tables().assignments(), handle, new Assignment(entity, EntityIds.NONE).toRow());
-    searchAgain(entity, shard);
     lost.add(
         "new-entity",
         ShardLookup.idOf(shard.get(InferenceTables.MENTIONS, handle)),
@@ -106,9 +117,9 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
   }
 
   /**
-   * Only for entities that the repair has made or revived, or that may have been given back a
-   * mention which had left them. The others stay as they are, also those that have lost the
-   * mentions which held them together, since those may be sent again.
+   * Only for entities that the repair has made, or that may have been given back a mention which
+   * had left them. The others stay as they are, also those that have lost the mentions which held
+   * them together, since those may be sent again.
    */
   private static void searchAgain(long entity, Shard home) {
     home.put(InferenceTables.UNSETTLED, entity, new byte[0]);
@@ -311,10 +322,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
                 members.add(member);
               }
             }
-            if (shard.get(InferenceTables.REDIRECTS, entity) != null) {
-              shard.delete(InferenceTables.REDIRECTS, entity);
-              searchAgain(entity, shard);
-            }
+            long id = idFor(members, entity, shard);
             members.sort(
                 Comparator.comparing(MemberReport::damaged)
                     .thenComparing(MemberReport::unconfirmed)
@@ -325,8 +333,8 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
                 continue;
               }
               if (member.unconfirmed) {
-                searchAgain(entity, shard);
-                exchange.send(MessageChannels.REPAIR_VERDICTS, member.handle).varint(0);
+                searchAgain(id, shard);
+                exchange.send(MessageChannels.REPAIR_VERDICTS, member.handle).varint(0).key(id);
               }
               if (member.quarantined && members.size() > 1) {
                 exchange.send(MessageChannels.REPAIR_NOT_ALONE, member.handle);
@@ -340,6 +348,19 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
       counts.forEach((entity, mentions) -> lost.add("entity", EntityIds.format(entity), mentions));
       counters.add(LISTED_MENTIONS, counts.values().longStream().sum());
       lost.addTo(counters);
+    }
+
+    /** A redirect outweighs assignments that may be out of date, but none that is confirmed. */
+    private long idFor(List<MemberReport> members, long entity, Shard home) {
+      if (home.get(InferenceTables.REDIRECTS, entity) == null) {
+        return entity;
+      }
+      if (members.stream().allMatch(MemberReport::unconfirmed)) {
+        return repair.newId(entity);
+      }
+      home.delete(InferenceTables.REDIRECTS, entity);
+      searchAgain(entity, home);
+      return entity;
     }
 
     /** Whether its row survives, and names no page, which might be lost. */
@@ -367,11 +388,18 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
             boolean evicted = in.varint() == 1;
             if (evicted) {
               repair.assignNewEntity(handle, shard, lost);
+              return;
+            }
+            long stored = lookup.assignment(handle).entity();
+            long id = in.key();
+            if (id != stored) {
+              new FormerId(stored, id).addTo(shard, handle);
+              repair.assignNewEntity(handle, id, shard, lost);
             } else if (inDoubt[0]++ < most) {
               lost.add(
                   "maybe-moved",
                   ShardLookup.idOf(shard.get(InferenceTables.MENTIONS, handle)),
-                  EntityIds.format(lookup.assignment(handle).entity()));
+                  EntityIds.format(id));
             }
           });
       if (inDoubt[0] > most) {

@@ -116,7 +116,7 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
     throw new BadInputException(
         "\"kind\" has \""
             + label
-            + "\"; expected \"created\", \"merged\", \"split\", \"erased\" or \"mention_erased\"");
+            + "\"; expected \"created\", \"merged\", \"split\", \"erased\", \"mention_erased\" or \"redirected\"");
   }
 
   private static void write(

@@ -1,0 +1,128 @@
+package coref.inference.stages.ids;
+
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.FormerId;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+
+/** Makes what {@link RetiredIds} needs from the mentions' former ids, in a restore or a salvage. */
+public final class FormerIdRecovery {
+  private FormerIdRecovery() {}
+
+  /** Sends a line of an export to its mention. {@link #importSent} must follow. */
+  public static void send(String mention, byte[] row, Exchange exchange) {
+    exchange
+        .send(MessageChannels.DEPARTURES, ShardLookup.keyOf(mention))
+        .string(mention)
+        .bytes(row);
+  }
+
+  /** The export's assignments and redirects have to be stored already. */
+  public static void importSent(Workers workers) {
+    workers.run(new ImportFormerIdsStage());
+    workers.run(new StoreSharesStage(/* redirects= */ false));
+  }
+
+  /** Before the repair of a record: an id is retired if any mention still says so. */
+  public static void markRetired(Workers workers) {
+    workers.run(new SendFormerIdsStage());
+    workers.run(new MarkRetiredStage());
+  }
+
+  /**
+   * Counts all shares anew, and redirects by them. An id that no mention has keeps its redirect.
+   */
+  public static void recount(Workers workers, int generation) {
+    workers.run(new CountFormerIdsStage(generation));
+    workers.run(new StoreSharesStage(/* redirects= */ true));
+  }
+
+  private record ImportFormerIdsStage() implements Stage.MailDriven {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
+      IdShareUpdates updates = new IdShareUpdates(exchange);
+      exchange.forEach(
+          MessageChannels.DEPARTURES,
+          (key, in) -> {
+            long handle = lookup.handleOf(in.string());
+            Assignment assignment = lookup.assignment(handle);
+            if (assignment != null && FormerId.of(shard, handle).isEmpty()) {
+              byte[] row = in.bytes();
+              shard.put(InferenceTables.FORMER_IDS, handle, row);
+              updates.count(FormerId.fromRow(row), assignment.entity(), 1);
+            }
+          });
+      updates.flush();
+    }
+  }
+
+  private record SendFormerIdsStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.scan(
+          InferenceTables.FORMER_IDS,
+          (handle, row) -> {
+            List<FormerId> former = FormerId.fromRow(row);
+            former.forEach(one -> exchange.send(MessageChannels.DEPARTURES, one.id()));
+            return true;
+          });
+    }
+  }
+
+  private record MarkRetiredStage() implements Stage.MailDriven {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.forEach(
+          MessageChannels.DEPARTURES,
+          (id, in) -> {
+            if (shard.get(InferenceTables.REDIRECTS, id) == null) {
+              ShardLookup.redirect(id, id, shard);
+            }
+          });
+    }
+  }
+
+  private record CountFormerIdsStage(int generation) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      IdShareUpdates updates = new IdShareUpdates(exchange);
+      LongList lost = new LongArrayList();
+      shard.clear(InferenceTables.ID_SHARES);
+      shard.scan(
+          InferenceTables.FORMER_IDS,
+          (handle, row) -> {
+            Assignment assignment = lookup.assignment(handle);
+            if (assignment == null) {
+              lost.add(handle);
+            } else {
+              updates.count(FormerId.fromRow(row), assignment.entity(), 1);
+            }
+            return true;
+          });
+      updates.flush();
+      lost.forEach((long handle) -> shard.delete(InferenceTables.FORMER_IDS, handle));
+    }
+  }
+
+  private record StoreSharesStage(boolean redirects) implements Stage.MailDriven {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      if (redirects) {
+        RetiredIds.follow(shard, exchange, redirect -> {});
+      } else {
+        IdShareUpdates.apply(shard, exchange, (id, shares) -> {});
+      }
+    }
+  }
+}
