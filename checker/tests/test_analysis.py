@@ -297,29 +297,34 @@ class Successors(AnalysisTest):
         for epoch, answered in [(1, "e9"), (2, "e2"), (2, "e8"), (3, "e9")]:
             self.assertTrue(self.noticed(epoch, answered))
 
-    def revoke(self, status):
-        """The merge of e8 is revoked after epoch 3. A part of e9 has become e4, and in epoch 4 one of e1 becomes e5."""
-        self.record.exchange("revoke", "revoke-entities", status, binding={"kind": "same", "entities": ["e8", "e9"]})
+    def redirect(self, *targets):
+        """A part of e9 has become e4. In epoch 4 one of e1 becomes e5, and e8 is redirected."""
         splits = [
             {"epoch": epoch, "entity": entity, "into": [{"entity": part, "mentions": 1}]}
             for epoch, entity, part in [(3, "e9", "e4"), (4, "e1", "e5"), (4, "e6", "e7")]
         ]
+        into = [{"entity": target, "mentions": 1} for target in targets]
+        splits.append({"epoch": 4, "kind": "redirected", "entity": "e8", "into": into})
         for op, changes in [("merges", []), ("splits", splits)]:
             feed = {"from": 2, "to": 9, "changes": changes, "next": None}
             self.record.read(f"more {op}", op, 9, listing=f"more {op}", body=feed)
+        return list(successors.redirects_lead_where_mentions_went(self.record.history()))
 
-    def test_a_revocation_leads_an_id_only_where_its_mentions_can_be(self):
-        self.revoke(200)
+    def test_an_id_leads_only_where_it_was_redirected(self):
+        self.assertFalse(self.redirect("e5"))
         self.assertFalse(self.noticed(9, "e5"))
-        for epoch, answered in [(3, "e4"), (9, "e7"), (9, "e8"), (9, "e9")]:
+        for epoch, answered in [(3, "e4"), (3, "e5"), (9, "e1"), (9, "e7"), (9, "e8"), (9, "e9")]:
             self.assertTrue(self.noticed(epoch, answered))
 
-    def test_a_refused_revocation_leads_no_id_elsewhere(self):
-        self.revoke(409)
-        self.assertTrue(self.noticed(9, "e5"))
+    def test_a_redirect_to_where_no_mention_can_be(self):
+        self.assertIn(successors.redirects_lead_where_mentions_went, analysis.CHECKS)
+        self.assertTrue(self.redirect("e7"))
 
-    def test_a_revocation_excuses_no_unknown_id(self):
-        self.revoke(200)
+    def test_a_redirect_to_nowhere_without_an_erasure(self):
+        self.assertTrue(self.redirect())
+
+    def test_a_redirect_excuses_no_unknown_id(self):
+        self.redirect("e5")
         self.assertFalse(successors.leads_to_an_erased_entity(self.record.history())({"id": "e8", "epoch": 9}))
 
 

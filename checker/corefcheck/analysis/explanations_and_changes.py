@@ -37,7 +37,8 @@ def changes_are_those_of_the_assignments(history):
             feeds[pages[0]["body"]["to"]].append(pages)
     for (_, before), (stream, after) in history.consecutive_partitions():
         for pages in feeds[stream.epoch]:
-            told = collections.Counter(_told(change) for change in whole_changes(pages))
+            moves = (change for change in whole_changes(pages) if change["kind"] != "redirected")  # See `successors`.
+            told = collections.Counter(map(_told, moves))
             shown = collections.Counter(_shown(before, after))
             if told != shown:
                 detail = f"told, and not so: {list(told - shown)[:3]}; so, and not told: {list(shown - told)[:3]}"

@@ -1,11 +1,10 @@
-"""A retired id leads to the entity that took most of its mentions, and on from there if that is retired too.
+"""A retired id leads to the entity that took most of its mentions, until the feed of changes redirects it.
 
-Once its merge is revoked, it may also lead to any entity that its mentions can have reached, by the feed of changes.
+A redirect may lead only to an entity that the id's mentions can have reached, by the same feed.
 """
 
 import collections
-import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from .explanations_and_changes import whole_changes
 from .history import REFUSED, History, Violation
@@ -30,6 +29,30 @@ def retired_ids_are_never_used_again(history):
                 yield Violation("entity-ids", f"{entity}, retired in {retired[entity]}, is in epoch {epoch}", event)
 
 
+def redirects_lead_where_mentions_went(history: History) -> Iterator[Violation]:
+    read, moves = _feed(history)[0], collections.defaultdict(list)
+    for change in _listed(history, "merges", "splits"):
+        if change.get("kind") != "redirected":
+            moves[change["entity"]] += [(change["epoch"], share["entity"]) for share in change["into"]]
+    for page in history.answers("splits"):
+        for change in page["body"]["changes"]:
+            if change.get("kind") == "redirected" and change["epoch"] in read and change["entity"] in moves:
+                targets = {share["entity"] for share in change["into"]}
+                if not (targets <= _reached(moves, change["entity"], change["epoch"]) if targets else history.erasures):
+                    yield Violation("entity-ids", f"its mentions cannot have gone there: {change}", page)
+
+
+def _reached(moves: dict[str, list[tuple[int, str]]], entity: str, until: int) -> set[str]:
+    arrived, waiting = {entity: 0}, [entity]
+    while waiting:
+        source = waiting.pop()
+        for epoch, target in moves.get(source, ()):
+            if arrived[source] < epoch < arrived.get(target, until + 1):
+                arrived[target] = epoch
+                waiting.append(target)
+    return arrived.keys() - {entity}
+
+
 def leads_to_an_erased_entity(history):
     """A test of a request for an entity. A run that got stuck may not have read the feed up to its epoch."""
     read, successors = _allowed_successors(history)
@@ -45,25 +68,15 @@ def leads_to_an_erased_entity(history):
 def _allowed_successors(history: History) -> tuple[set[int], Callable[[str, int], set]]:
     """The epochs read, and where an id may lead in an epoch."""
     read, merges = _feed(history)
-    moves = [change for pages in history.listings("merges", "splits") for change in whole_changes(pages)]
-    moves.sort(key=lambda change: change["epoch"])
-    revoked_at: dict[str, float] = {}
-    for request in history.requests("revoke-entities"):
-        if request["status"] not in REFUSED and request["binding"]["kind"] == "same":
-            for entity in request["binding"]["entities"]:
-                revoked_at.setdefault(entity, request["start"])
+    for change in _listed(history, "splits"):
+        if change.get("kind") == "redirected":
+            merges[change["entity"]][change["epoch"]] = [share["entity"] for share in change["into"]] or [ERASED]
+    return read, lambda entity, epoch: _successors(merges, entity, 0, epoch)
 
-    def successors(entity: str, epoch: int) -> set:
-        allowed = _successors(merges, entity, 0, epoch)
-        if entity in allowed or history.first_seen[epoch] < revoked_at.get(entity, math.inf):
-            return allowed
-        reached = {entity}
-        for move in moves:
-            if move["epoch"] <= epoch and move["entity"] in reached:
-                reached.update(share["entity"] for share in move["into"])
-        return {last for holder in reached for last in _successors(merges, holder, 0, epoch)}
 
-    return read, successors
+def _listed(history: History, *listings: str) -> list[dict]:
+    changes = [change for pages in history.listings(*listings) for change in whole_changes(pages)]
+    return sorted(changes, key=lambda change: change["epoch"])
 
 
 def _feed(history):
@@ -81,10 +94,10 @@ def _feed(history):
 
 def _successors(merges, entity, after, until):
     """Several, where shares were equal."""
-    retired = min((epoch for epoch in merges.get(entity, ()) if after < epoch <= until), default=None)
+    retired = max((epoch for epoch in merges.get(entity, ()) if after < epoch <= until), default=None)
     if retired is None:
         return {entity}
     return {last for target in merges[entity][retired] for last in _successors(merges, target, retired, until)}
 
 
-CHECKS = [retired_ids_lead_to_most_of_their_mentions, retired_ids_are_never_used_again]
+CHECKS = [retired_ids_lead_to_most_of_their_mentions, redirects_lead_where_mentions_went, retired_ids_are_never_used_again]

@@ -69,12 +69,12 @@ class Readers:
         self.changes(rng, epoch)
 
     def follow_merges(self, rng):
-        """Reads which ids were split or retired since the last call. Whether it has come to the newest epoch."""
+        """Reads which ids were split, retired or redirected since the last call. Whether it is at the newest epoch."""
         span = {"from": self.merges_read_to, "to": self.newest, "kind": self.retiring_kinds}
         if span["from"] >= span["to"]:
             return True
         url = rng.choice(self._urls)
-        if not self.pages(rng, url, "splits", "/v1/changes", 1000, 1000, span | {"kind": "split"}):
+        if not self.pages(rng, url, "splits", "/v1/changes", 1000, 1000, span | {"kind": "split,redirected"}):
             return False
         pages = self.pages(rng, url, "merges", "/v1/changes", 1000, 1000, span)
         if pages:

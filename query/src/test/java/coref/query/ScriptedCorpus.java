@@ -76,6 +76,12 @@ public final class ScriptedCorpus implements AutoCloseable {
     changes.put(mention.id(), change);
   }
 
+  /** Erases a mention that this pass has not changed. */
+  void erase(String id) {
+    Assignment before = new Assignment(entityOf.remove(id), EntityIds.NONE);
+    changes.put(id, new MentionChange(before, mentions.remove(id)));
+  }
+
   void redirect(long retired, long successor) {
     writes.add(
         new Write(
@@ -108,13 +114,20 @@ public final class ScriptedCorpus implements AutoCloseable {
     changes.forEach(
         (id, change) -> {
           long handle = ShardLookup.keyOf(id);
+          writes.add(new Write(InferenceTables.CHANGES, handle, change.toRow()));
+          if (!mentions.containsKey(id)) {
+            writes.add(
+                new Write(InferenceTables.ERASED, handle, new ByteWriter().string(id).toBytes()));
+            writes.add(new Write(InferenceTables.MENTIONS, handle, null));
+            writes.add(new Write(TABLES.assignments(), handle, null));
+            return;
+          }
           writes.add(new Write(InferenceTables.MENTIONS, handle, rowOf(mentions.get(id))));
           writes.add(
               new Write(
                   TABLES.assignments(),
                   handle,
                   new Assignment(entityOf.get(id), EntityIds.NONE).toRow()));
-          writes.add(new Write(InferenceTables.CHANGES, handle, change.toRow()));
         });
     workers.run((shard, exchange, counters) -> apply(shard));
     writes.clear();
@@ -162,7 +175,12 @@ public final class ScriptedCorpus implements AutoCloseable {
   private void apply(Shard shard) {
     shard.clear(TABLES.entities());
     for (Write write : writes) {
-      if (shard.sharding().shardOf(write.key) == shard.index()) {
+      if (shard.sharding().shardOf(write.key) != shard.index()) {
+        continue;
+      }
+      if (write.row == null) {
+        shard.delete(write.table, write.key);
+      } else {
         shard.put(write.table, write.key, write.row);
       }
     }

@@ -4,10 +4,13 @@ import static java.util.stream.Collectors.toSet;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
+import coref.dataflow.Table;
 import coref.distributor.backup.BackupRepair;
 import coref.distributor.backup.OwnBackups;
 import coref.distributor.backup.ReplayedMentions;
 import coref.inference.context.InferenceSettings;
+import coref.inference.schema.IndexTables;
+import coref.inference.schema.InferenceTables;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStore;
@@ -73,6 +76,7 @@ final class RecordSalvager {
 
     boolean allEntitiesSurvive = true;
     Map<Integer, List<Segment>> damaged = new TreeMap<>();
+    Map<Integer, Table> liveIds = new TreeMap<>();
     List<List<Segment>> stacks = new ArrayList<>();
     for (List<Segment> stack : published.segments()) {
       // With one of its segments lost, a family may give rows that are out of date.
@@ -84,9 +88,17 @@ final class RecordSalvager {
       allEntitiesSurvive &= broken.stream().noneMatch(TableFamily::isGeneration);
       if (broken.contains(TableFamily.RECORD)) {
         damaged.put(stacks.size(), Segment.recordOf(stack));
+        if (broken.stream().noneMatch(TableFamily::isGeneration)) {
+          liveIds.put(
+              stacks.size(), InferenceTables.of(published.resolution().generation()).entities());
+        } else if (!broken.contains(TableFamily.DIRECTORY) && hasDirectory(stack)) {
+          liveIds.put(stacks.size(), IndexTables.PROFILES);
+        }
       }
       // An earlier attempt may have taken the directory's room. In the first format it has history.
-      boolean keepsDirectory = published.provenance().format().equals(FormatVersions.FIRST);
+      boolean keepsDirectory =
+          IndexTables.PROFILES.equals(liveIds.get(stacks.size()))
+              || published.provenance().format().equals(FormatVersions.FIRST);
       stacks.add(
           stack.stream()
               .filter(it -> !broken.contains(it.family()))
@@ -108,7 +120,8 @@ final class RecordSalvager {
 
     RebuildPassExecutor passes =
         new RebuildPassExecutor(environment, workers, settings, published.withSegments(whole));
-    RecordRepair repair = new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()));
+    RecordRepair repair =
+        new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()), liveIds);
     admit(savedMentions, published.sharding(), repair.damaged(), passes);
     Set<String> requested = new TreeSet<>(orders.requestedErasures());
     requested.removeAll(orders.erasures());
@@ -137,9 +150,19 @@ final class RecordSalvager {
 
   /** A backup's copy is preferred, since an older snapshot may expire meanwhile. */
   private boolean isIntact(Segment segment) throws IOException {
-    if (fromBackups.has(segment)) {
-      return true;
+    return fromBackups.has(segment) || isStoredIntact(segment);
+  }
+
+  private boolean hasDirectory(List<Segment> stack) throws IOException {
+    for (Segment segment : stack) {
+      if (segment.family() == TableFamily.DIRECTORY && !isStoredIntact(segment)) {
+        return false;
+      }
     }
+    return true;
+  }
+
+  private boolean isStoredIntact(Segment segment) throws IOException {
     if (!environment.storage().blobs().hasAll(List.of(List.of(segment)))) {
       return false;
     }

@@ -7,6 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multiset;
 import coref.client.backup.ExportClient;
 import coref.client.backup.RestoreClient;
 import coref.inference.stages.decisions.DecisionEvent;
@@ -319,7 +324,9 @@ class AnalystEndpointsTest {
       }
     }
     List<JsonNode> changes = all("/v1/changes?from=0&limit=9", "changes");
+    checkRedirects(changes, last);
     assertThat(changes)
+        .filteredOn(change -> !isRedirect(change))
         .flatMap(AnalystEndpointsTest::forEachMention)
         .containsExactlyInAnyOrderElementsOf(expected);
     assertThat(changes).map(change -> change.path("epoch").asLong()).isSorted();
@@ -328,8 +335,40 @@ class AnalystEndpointsTest {
             changes.stream()
                 .filter(
                     change ->
-                        !change.path("into").isEmpty() && change.path("epoch").asLong() < last)
+                        !change.path("into").isEmpty()
+                            && !isRedirect(change)
+                            && change.path("epoch").asLong() < last)
                 .toList());
+  }
+
+  private static boolean isRedirect(JsonNode change) {
+    return change.path("kind").asText().equals("redirected");
+  }
+
+  /** By the feed, each retired id always leads to most of the mentions that it last named. */
+  private void checkRedirects(List<JsonNode> changes, long last) throws Exception {
+    Map<String, String> successors = new HashMap<>();
+    Multimap<String, String> lastNamed = ArrayListMultimap.create();
+    for (long epoch = 1; epoch <= last; epoch++) {
+      Map<String, String> after = assignments(epoch);
+      Maps.filterValues(assignments(epoch - 1), entity -> !after.containsValue(entity))
+          .forEach((mention, entity) -> lastNamed.put(entity, mention));
+      for (JsonNode change : changes) {
+        String entity = change.path("entity").asText();
+        if (change.path("epoch").asLong() == epoch && lastNamed.containsKey(entity)) {
+          successors.put(entity, change.at("/into/0/entity").asText());
+        }
+      }
+      for (String id : lastNamed.keySet()) {
+        Multiset<String> shares =
+            HashMultiset.create(lastNamed.get(id).stream().map(after::get).toList());
+        assertThat(shares).allMatch(it -> shares.count(it) <= shares.count(successors.get(id)));
+      }
+    }
+    for (String id : lastNamed.keySet()) {
+      assertThat(fixture.client().get("/v1/entities/" + id).path("id").asText())
+          .isEqualTo(successors.get(id));
+    }
   }
 
   private static List<String> forEachMention(JsonNode change) {

@@ -332,6 +332,7 @@ class ClientTest {
             "decisions-00000.ndjson",
             "redirects-00000.tsv",
             "bindings-00000.tsv",
+            "former_ids-00000.tsv",
             "conflicts-00000.ndjson",
             "superseded-00000.ndjson",
             "erasures-00000.ndjson",

@@ -52,8 +52,10 @@ import java.util.TreeMap;
  * caller must have dropped the entities and pages of any shard that has lost some of them.
  *
  * @param damaged the shards that have lost segments of their record
+ * @param liveIds for those of them that have one left, a table with a row for each live entity
  */
-public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
+public record RecordRepair(
+    ResolutionState resolution, Set<Integer> damaged, Map<Integer, Table> liveIds)
     implements Serializable {
   /** Counts the lost mentions whose entities are listed. */
   public static final String LISTED_MENTIONS = "listed_mentions";
@@ -350,16 +352,22 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
       lost.addTo(counters);
     }
 
-    /** A redirect outweighs assignments that may be out of date, but none that is confirmed. */
+    /** A retirement outweighs assignments that may be out of date, but none that is confirmed. */
     private long idFor(List<MemberReport> members, long entity, Shard home) {
-      if (home.get(InferenceTables.REDIRECTS, entity) == null) {
-        return entity;
-      }
+      boolean redirected = home.get(InferenceTables.REDIRECTS, entity) != null;
       if (members.stream().allMatch(MemberReport::unconfirmed)) {
+        Table live = repair.liveIds.get(home.index());
+        boolean retired = redirected || (live != null && home.get(live, entity) == null);
+        if (!retired || members.isEmpty()) {
+          return entity;
+        }
+        ShardLookup.redirect(entity, repair.newId(entity), home);
         return repair.newId(entity);
       }
-      home.delete(InferenceTables.REDIRECTS, entity);
-      searchAgain(entity, home);
+      if (redirected) {
+        home.delete(InferenceTables.REDIRECTS, entity);
+        searchAgain(entity, home);
+      }
       return entity;
     }
 

@@ -55,7 +55,7 @@ final class RecordRepairTest {
             }
           });
 
-      new RecordRepair(ResolutionState.EMPTY, Set.of(damagedShard))
+      new RecordRepair(ResolutionState.EMPTY, Set.of(damagedShard), Map.of())
           .run(workers, NO_ERASURES, List.of(), Map.of());
 
       workers.run(
@@ -112,7 +112,7 @@ final class RecordRepairTest {
             }
           });
       Counters lost =
-          new RecordRepair(ResolutionState.EMPTY, Set.of(0))
+          new RecordRepair(ResolutionState.EMPTY, Set.of(0), Map.of())
               .run(workers, NO_ERASURES, List.of(), Map.of());
       List<String> list = new ArrayList<>();
       for (byte[] part : lost.payloads()) {
@@ -137,7 +137,7 @@ final class RecordRepairTest {
             assertThat(SubEntityExpander.marked(shard)).hasSize(1);
           });
 
-      new RecordRepair(ResolutionState.EMPTY, Set.of(0))
+      new RecordRepair(ResolutionState.EMPTY, Set.of(0), Map.of())
           .run(workers, NO_ERASURES, List.of(), Map.of());
 
       workers.run(
