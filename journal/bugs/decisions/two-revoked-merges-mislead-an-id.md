@@ -10,4 +10,4 @@
 
 **Test.** `two-revoked-merges-mislead-an-id`.
 
-**Cost.** Up to four short stages in an epoch that revokes a `same`. A restore or a rebuild between the two revocations forgets the notes. Two other forms are open: `merge-undone-by-removal-misleads-an-id` and `erased-side-of-a-merge-misleads-an-id`.
+**Cost.** Up to four short stages in an epoch that revokes a `same`. A restore or a rebuild between the two revocations forgets the notes. [One rule](../../retired-ids.md) has since replaced this fix.

@@ -10,4 +10,4 @@
 
 **Test.** `unmerged-id-names-a-stranger`.
 
-**Cost.** Two short stages in such an epoch. The feed of changes does not list the new successor, so a salvage that recovers redirects from the feed gives the old one. Mentions that leave in any other way do not take the redirect along.
+**Cost.** Two short stages in such an epoch. The feed of changes does not list the new successor, so a salvage that recovers redirects from the feed gives the old one. Mentions that leave in any other way do not take the redirect along. [One rule](../../retired-ids.md) has since replaced this fix.

@@ -6,6 +6,8 @@
 
 **Cause.** `Watchlist` follows the newest redirects, and not those at `from`. A redirect never moved until revocations began to lead ids back to their mentions.
 
-**Fix.** None yet. Undoing that change would bring back the worse bug, an old id that opens another person.
+**Fix.** Each epoch logs where the ids that it redirects had led before, for the same 30 days as the changes of mentions. A watchlist starts from where the id led at `from`. If the id has parted from that entity, it compares the members of the two. The feed of changes has the new kind `redirected`.
 
-**Test.** `watchlist-misses-a-revoked-merge` and `watchlist-misses-a-corrected-merge`, which are expected to fail.
+**Test.** `watchlist-misses-a-revoked-merge`, `watchlist-misses-a-corrected-merge`, `RetiredIdsTest`, and the watchlists of `random-histories`.
+
+**Cost.** Up to 2,000 more reads for an id that has parted from its entity. Followers of the feed meet a new kind.

@@ -6,6 +6,14 @@
 
 **Cause.** `RecordRepair` deletes the redirect when it has only older assignments and rows.
 
-**Fix.** None yet. No attempt has been made.
+**Fix.** Mentions whose last surviving assignment names a retired id get a new entity together, and the retired id leads to them. An id counts as retired if its redirect, the feed of changes or any mention's former ids say so.
 
-**Test.** `salvage-revives-a-retired-id`, which is expected to fail.
+That still left 1 of 40, whose three records had all been in the lost segment. So an id also counts as retired if its home's entities, or else its home's query index, survive and lack it.
+
+**Test.** `salvage-revives-a-retired-id`.
+
+**Cost.** Four more stages in a salvage, which also checks the query index of a damaged shard that has lost its entities.
+
+## Given up
+
+If the home's entities and query index are lost as well as all three records, what is left is the same whether or not the id was retired. Its former mentions then keep it. The alternative is to rename every entity of that shard.
