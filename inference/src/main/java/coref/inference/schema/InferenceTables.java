@@ -109,8 +109,11 @@ public record InferenceTables(
   /** The numbers of the decisions on entities that this epoch has still to check, under a hash. */
   public static final Table BINDINGS_TO_CHECK = new Table(55, "bindings to check", Kind.PACKED);
 
-  /** Records before format 7 have rows under this id and name, which an upgrade deletes. */
-  public static final Table OBSOLETE = new Table(56, "obstructed", Kind.PACKED);
+  /**
+   * During an epoch: handle to the ids that named the mention before the merges that it revokes.
+   * Records before format 7 have other rows under this id and name, which an upgrade deletes.
+   */
+  public static final Table REVOKED_SIDES = new Table(56, "obstructed", Kind.PACKED);
 
   /** Handle to the mention's {@link FormerId}s. */
   public static final Table FORMER_IDS = new Table(61, "former ids", Kind.PACKED);
@@ -123,7 +126,7 @@ public record InferenceTables(
 
   /** They belong to the record, though their ids lie among those of the query index. */
   public static final List<Table> FURTHER_OF_RECORD =
-      List.of(BINDINGS, BINDINGS_TO_CHECK, OBSOLETE, FORMER_IDS, ID_SHARES);
+      List.of(BINDINGS, BINDINGS_TO_CHECK, REVOKED_SIDES, FORMER_IDS, ID_SHARES);
 
   private static final List<InferenceTables> GENERATIONS = List.of(declare(0), declare(1));
 

@@ -60,7 +60,7 @@ public final class FormerIdUpgrade {
   private record SendSidesStage() implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      shard.clear(InferenceTables.OBSOLETE);
+      shard.clear(InferenceTables.REVOKED_SIDES);
       shard.scan(
           InferenceTables.DECISION_STATES,
           (key, row) -> {

@@ -41,7 +41,7 @@ final class IdShareUpdates {
     add(entity, new IdShare(entity, 0, mentions));
   }
 
-  private void add(long id, IdShare change) {
+  void add(long id, IdShare change) {
     sums.merge(new Key(id, change.entity()), change, IdShare::plus);
     if (sums.size() == MAX_COMBINED) {
       flush();
