@@ -6,6 +6,10 @@
 
 **Cause.** A manifest gets its time before it is stored and published.
 
-**Fix.** None yet. It needs a time that is recorded after the publish.
+**Fix.** After each publish the distributor records the time, and the next epoch copies that into the epoch's summary. A time names an epoch only from then on. If the distributor dies in between, its successor records a later time, so a follower may get an epoch twice but never misses one.
 
-**Test.** `changes-since-a-time-skip-an-epoch`, which is expected to fail.
+A snapshot's own `published_at` still names it, since programs pass that back. So that one millisecond remains. Dating the manifest ahead and waiting was ruled out, since no margin covers a publish that stalls.
+
+**Test.** `changes-since-a-time-skip-an-epoch`, and `MentionChangesTest.aTimeAtWhichAnEpochWasStillBeingPublishedStandsForTheOneBefore`.
+
+**Cost.** Two reads and one write of ZooKeeper for each epoch, and a read for each request that names a time.

@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.store.changelog.Publication;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.FusingWorkers;
@@ -78,6 +79,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private final Cut cut;
   private final long refitRequests;
   private final Tuning tuning;
+  private final Publication publication;
   private final DraftSnapshot draft;
   private final AttemptInput input;
   private final AttemptDiskSpace disk;
@@ -104,6 +106,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     this.cut = cut;
     this.refitRequests = refitRequests;
     this.tuning = environment.storage().pointer().requests().tuningFor(base).orElse(null);
+    this.publication = environment.storage().pointer().progress().publication();
     this.draft =
         new DraftSnapshot(base, environment.storage().pointer().requests().retryRequests());
     this.input = new AttemptInput(shared, base, cut, draft, expectedCorpus);
@@ -298,7 +301,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
       FusingWorkers pipeline,
       EpochWorkers workers,
       Compactor.CompactionLimits limits) {
-    pipeline.defer(TrimChangeLogStage.after(base));
+    pipeline.defer(TrimChangeLogStage.after(base, publication));
     Counters written = write(pipeline, limits);
     draft.addPass(outcome, written, pipeline, workers.reports());
   }

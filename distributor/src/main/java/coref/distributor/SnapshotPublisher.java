@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /** The one way in which a built snapshot becomes the newest. */
 record SnapshotPublisher(
-    EpochPointer pointer, SnapshotLoader loader, Maintenance maintenance, Backoff backoff) {
+    EpochPointer pointer, SnapshotLoader loader, Maintenance maintenance, PublicationRecorder times, Backoff backoff) {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotPublisher.class);
 
   /** Waits before the next try. */
@@ -24,6 +24,7 @@ record SnapshotPublisher(
     maintenance.beforePublishing(next);
     LOG.info("epoch {}: publishing", next.epoch());
     commit(next);
+    times.record(next);
     LOG.info(
         "epoch {}: published; built in {} ms, with {} mentions in {} entities",
         next.epoch(),

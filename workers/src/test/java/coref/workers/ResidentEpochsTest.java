@@ -223,7 +223,7 @@ class ResidentEpochsTest {
   }
 
   private static byte[] withoutTime(long epoch, byte[] summary) {
-    return new EpochSummary(epoch, 0, EpochSummary.fromRow(epoch, summary).totals()).toRow();
+    return new EpochSummary(epoch, 0, 0, EpochSummary.fromRow(epoch, summary).totals()).toRow();
   }
 
   private static List<Table> tables(InferenceTables live) {

@@ -19,9 +19,10 @@ import java.util.Optional;
  * manifest, as a row on the first shard that the next epoch writes.
  *
  * @param publishedAt in milliseconds since 1970
+ * @param readableBy see {@link coref.store.changelog.Publication}
  * @param totals one for each of {@link #TOTALS}
  */
-public record EpochSummary(long epoch, long publishedAt, List<Long> totals)
+public record EpochSummary(long epoch, long publishedAt, long readableBy, List<Long> totals)
     implements Serializable {
   /**
    * The mentions of the snapshot, and then the kinds of the feed of entities. Rows have this order.
@@ -29,16 +30,21 @@ public record EpochSummary(long epoch, long publishedAt, List<Long> totals)
   public static final List<String> TOTALS =
       List.of("mentions", "created", "merged", "split", "erased", "mention_erased", "redirected");
 
-  public static EpochSummary of(Manifest snapshot) {
+  public static EpochSummary of(Manifest snapshot, long readableBy) {
     List<Long> totals = new ArrayList<>();
     TOTALS.forEach(name -> totals.add(snapshot.changeLog().totals().getOrDefault(name, 0L)));
     totals.set(0, snapshot.resolution().mentions());
     return new EpochSummary(
-        snapshot.provenance().epochOfRows(snapshot.epoch()), snapshot.publishedAt(), totals);
+        snapshot.provenance().epochOfRows(snapshot.epoch()), snapshot.publishedAt(), readableBy, totals);
   }
 
   public Instant time() {
     return Instant.ofEpochMilli(publishedAt);
+  }
+
+  /** Whether the time stands for this epoch or a later one. Its own date always names it. */
+  public boolean hadBegunBy(long time) {
+    return time >= readableBy || time == publishedAt;
   }
 
   /** By how much each total has grown since an earlier epoch. */
@@ -53,16 +59,15 @@ public record EpochSummary(long epoch, long publishedAt, List<Long> totals)
   public byte[] toRow() {
     ByteWriter out = new ByteWriter().varint(publishedAt);
     totals.forEach(out::varint);
-    return out.toBytes();
+    return out.varint(readableBy).toBytes();
   }
 
   public static EpochSummary fromRow(long epoch, byte[] row) {
     ByteReader in = new ByteReader(row);
-    EpochSummary summary = new EpochSummary(epoch, in.varint(), new ArrayList<>());
-    while (summary.totals.size() < TOTALS.size()) {
-      summary.totals.add(in.hasMore() ? in.varint() : 0); // Older rows lack the later kinds.
-    }
-    return summary;
+    long publishedAt = in.varint();
+    // Older rows end before the last total.
+    List<Long> totals = TOTALS.stream().map(name -> in.hasMore() ? in.varint() : 0).toList();
+    return new EpochSummary(epoch, publishedAt, in.hasMore() ? in.varint() : publishedAt, totals);
   }
 
   /** The first that is stored from this epoch on. */
@@ -81,7 +86,7 @@ public record EpochSummary(long epoch, long publishedAt, List<Long> totals)
     Optional<EpochSummary> best = firstFrom(rows, 0);
     for (long end = newestEpoch; best.isPresent() && best.get().epoch + 1 < end; ) {
       long middle = (best.get().epoch + end) / 2;
-      Optional<EpochSummary> probe = firstFrom(rows, middle).filter(it -> it.publishedAt <= time);
+      Optional<EpochSummary> probe = firstFrom(rows, middle).filter(it -> it.hadBegunBy(time));
       if (probe.isPresent()) {
         best = probe;
       } else {

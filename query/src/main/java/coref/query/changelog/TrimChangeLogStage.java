@@ -1,5 +1,6 @@
 package coref.query.changelog;
 
+import coref.store.changelog.Publication;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -30,13 +31,14 @@ public record TrimChangeLogStage(EpochSummary previous, long expired) implements
           new BucketLog(IndexTables.EPOCH_SUMMARIES));
 
   /** For a pass of the epoch that is built on this snapshot. It needs no exchange of its own. */
-  public static TrimChangeLogStage after(Manifest base) {
+  public static TrimChangeLogStage after(Manifest base, Publication publication) {
     Provenance provenance = base.provenance();
     boolean published =
         provenance.epochBefore(base.epoch() + 1) == base.epoch()
             || !provenance.inheritedEpochs().isEmpty();
+    long readableBy = publication.of(base.epoch(), base.publishedAt()).orElse(base.publishedAt());
     return new TrimChangeLogStage(
-        published ? EpochSummary.of(base) : null, base.changeLog().firstEpochToKeep());
+        published ? EpochSummary.of(base, readableBy) : null, base.changeLog().firstEpochToKeep());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package coref.query.changes;
 
+import coref.store.changelog.Publication;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.dataflow.KeyRange;
@@ -46,16 +47,19 @@ public record ChangeLogReader(Manifest snapshot, ShardClient client) {
         .thenApply(
             stored -> {
               SortedMap<Long, EpochSummary> known = new TreeMap<>();
-              known.put(snapshot.epoch(), EpochSummary.of(snapshot));
+              known.put(snapshot.epoch(), EpochSummary.of(snapshot, snapshot.publishedAt()));
               stored.forEach(found -> found.ifPresent(it -> known.put(it.epoch(), it)));
               return known;
             });
   }
 
   /** The epoch that was the newest at that time or, if that is not known, the oldest that is. */
-  public CompletableFuture<EpochSummary> nearest(Instant time) {
-    EpochSummary newest = EpochSummary.of(snapshot);
-    return newest.publishedAt() <= time.toEpochMilli()
+  public CompletableFuture<EpochSummary> nearest(Instant time, Publication publication) {
+    // Until its time is recorded, the epoch before it is the safe answer: that skips no change.
+    long readableBy =
+ publication.of(snapshot.epoch(), snapshot.publishedAt()).orElse(Long.MAX_VALUE);
+    EpochSummary newest = EpochSummary.of(snapshot, readableBy);
+    return newest.hadBegunBy(time.toEpochMilli())
         ? completedFuture(newest)
         : client
             .query(new ChangeLogQueries.SummaryAtTime(time.toEpochMilli(), snapshot.epoch()))

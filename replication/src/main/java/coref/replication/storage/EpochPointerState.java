@@ -18,6 +18,7 @@ record EpochPointerState(long epoch, long oldest, Set<Long> held, long staged, l
   static final String MANIFESTS = "/coref/manifests";
   static final String OUTLINES = "/coref/outlines";
   static final String ATTEMPTS = "/coref/attempts";
+  static final String PUBLICATION = "/coref/publication";
   static final String AGES = "/coref/epoch-ages";
   static final String IDLE_SEARCH = "/coref/idle-search";
   static final String RETRIES = "/coref/retries";

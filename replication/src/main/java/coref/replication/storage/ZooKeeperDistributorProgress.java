@@ -1,5 +1,6 @@
 package coref.replication.storage;
 
+import coref.store.changelog.Publication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.store.snapshot.DataLoss;
@@ -50,6 +51,16 @@ record ZooKeeperDistributorProgress(PointerZnodes znodes) implements Distributor
   @Override
   public void record(EpochAges ages) throws IOException, DeposedException {
     znodes.writeAsLeader(EpochPointerState.AGES, ages.toText().getBytes(UTF_8));
+  }
+
+  @Override
+  public Publication publication() throws IOException {
+    return znodes.read(EpochPointerState.PUBLICATION).map(Publication::fromBytes).orElse(Publication.NONE);
+  }
+
+  @Override
+  public void record(Publication publication) throws IOException, DeposedException {
+    znodes.writeAsLeader(EpochPointerState.PUBLICATION, publication.toBytes());
   }
 
   @Override

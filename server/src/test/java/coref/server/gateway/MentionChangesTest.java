@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import java.util.concurrent.FutureTask;
 import static coref.server.gateway.GatewayFixture.await;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -131,6 +132,29 @@ final class MentionChangesTest {
     }
     assertThat(service.get("/v1/changes/mentions?from=999").status()).isEqualTo(404);
     assertThat(service.get("/v1/changes/mentions?from=1&history=h1").status()).isEqualTo(410);
+  }
+
+  @Test
+  void aTimeAtWhichAnEpochWasStillBeingPublishedStandsForTheOneBefore() throws Exception {
+    Map<Instant, Long> newestAfter = new TreeMap<>();
+    for (int i = 0; i < 10; i++) {
+      long epoch = service.files.pointer().latest().epoch();
+      String mentions = newMentions(2);
+      FutureTask<Long> next = new FutureTask<>(() -> service.resolve(mentions));
+      Instant last = Instant.now();
+      new Thread(next).start();
+      for (Instant now = last;
+          !next.isDone() && service.files.pointer().latest().epoch() == epoch;
+          now = Instant.now()) {
+        last = now;
+      }
+      next.get();
+      assertThat(fromOf(last.toString())).isLessThanOrEqualTo((int) epoch);
+      newestAfter.put(last, epoch);
+    }
+    for (Map.Entry<Instant, Long> noted : newestAfter.entrySet()) {
+      assertThat((long) fromOf(noted.getKey().toString())).isLessThanOrEqualTo(noted.getValue());
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package coref.store.local;
 
+import coref.store.changelog.Publication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.store.DurableFiles;
@@ -22,6 +23,7 @@ final class LocalDistributorProgress implements DistributorProgress {
   private final Path folder;
   private volatile EpochAttempts attempts = EpochAttempts.NONE;
   private volatile IdleSearchProgress idleProgress = IdleSearchProgress.NONE;
+  private volatile Publication publication = Publication.NONE;
   private volatile DataLoss dataLoss = DataLoss.NONE;
 
   LocalDistributorProgress(Path folder) throws IOException {
@@ -32,6 +34,9 @@ final class LocalDistributorProgress implements DistributorProgress {
     }
     if (Files.exists(attemptsFile())) {
       attempts = EpochAttempts.fromBytes(Files.readAllBytes(attemptsFile()));
+    }
+    if (Files.exists(publicationFile())) {
+      publication = Publication.fromBytes(Files.readAllBytes(publicationFile()));
     }
     if (Files.exists(idleFile())) {
       idleProgress = IdleSearchProgress.fromBytes(Files.readAllBytes(idleFile()));
@@ -72,6 +77,17 @@ final class LocalDistributorProgress implements DistributorProgress {
   }
 
   @Override
+  public Publication publication() {
+    return publication;
+  }
+
+  @Override
+  public void record(Publication next) throws IOException {
+    publication = next;
+    Files.write(publicationFile(), next.toBytes());
+  }
+
+  @Override
   public DataLoss dataLoss() {
     return dataLoss;
   }
@@ -93,6 +109,10 @@ final class LocalDistributorProgress implements DistributorProgress {
 
   private Path lossFile() {
     return folder.resolve("lost");
+  }
+
+  private Path publicationFile() {
+    return folder.resolve("publication");
   }
 
   private Path agesFile() {

@@ -1,5 +1,6 @@
 package coref.store.snapshot;
 
+import coref.store.changelog.Publication;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import java.io.IOException;
 
@@ -34,6 +35,16 @@ public interface DistributorProgress {
    * @throws DeposedException unless the caller leads
    */
   void record(EpochAges ages) throws IOException, DeposedException;
+
+  /** It may lag, and may be of an older snapshot. */
+  Publication publication() throws IOException;
+
+  /**
+   * Replaces the record of the newest snapshot's time.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(Publication publication) throws IOException, DeposedException;
 
   /** What the distributor last found to be lost. It may lag, and may be of an older snapshot. */
   DataLoss dataLoss() throws IOException;

@@ -83,7 +83,7 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
     json.writeObjectField("totals", from == null || to == null ? null : to.totalsSince(from));
   }
 
-  private static CompletableFuture<ChangeFeed> feed(ApiRequest request, ChangeLogReader log) {
+  private CompletableFuture<ChangeFeed> feed(ApiRequest request, ChangeLogReader log) {
     Manifest newest = log.snapshot();
     long history = newest.provenance().history();
     PageCursor cursor = QueryEndpoints.cursor(request);
@@ -103,7 +103,7 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
         labels == null
             ? EntityChange.KINDS
             : Arrays.stream(labels.split(",", -1)).map(ChangeFeedEndpoint::kind).toList();
-    return EpochRange.of(from, EpochOrTime.end(request, newest), request.parameter("history"), log)
+    return EpochRange.of(from, EpochOrTime.end(request, newest), request.parameter("history"), log, epochs)
         .thenApply(range -> ChangeFeed.of(history, range.from(), range.to(), kinds));
   }
 

@@ -1,5 +1,6 @@
 package coref.server.gateway.changes;
 
+import coref.server.gateway.backend.SnapshotSelector;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.mentions.BadInputException;
@@ -52,11 +53,15 @@ record EpochOrTime(long epoch, Instant time) {
             .formatted(name, text));
   }
 
-  CompletableFuture<Long> epochIn(ChangeLogReader log) {
+  boolean isEarlierTimeThan(EpochOrTime other) {
+    return time != null && other.time != null && !time.isAfter(other.time);
+  }
+
+  CompletableFuture<Long> epochIn(ChangeLogReader log, SnapshotSelector epochs) {
     if (time == null) {
       return completedFuture(epoch);
     }
-    return log.nearest(time)
+    return epochs.publication().thenCompose(publication -> log.nearest(time, publication))
         .thenApply(
             nearest -> {
               Instant published = nearest.time();

@@ -55,7 +55,7 @@ public record MentionChangesEndpoint(
                         from,
                         EpochOrTime.end(request, newest),
                         request.parameter("history"),
-                        logOf(newest))
+                        logOf(newest), epochs)
                     .thenCompose(range -> chooseSnapshot(request, selection, range, newest))));
   }
 

@@ -1,5 +1,6 @@
 package coref.server.gateway.changes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -90,8 +91,11 @@ public record WatchEndpoint(
 
   private CompletableFuture<ApiResponse> answer(
       ApiRequest request, Asked asked, Manifest snapshot) {
-    ChangeLogReader log = new ChangeLogReader(snapshot, queries.reader(snapshot).shards());
-    return EpochRange.of(asked.from, new EpochOrTime(snapshot.epoch(), null), asked.history, log)
+    // Only a later snapshot knows by when an older one could be read.
+    return (asked.to == null || asked.from.time() == null ? completedFuture(snapshot) : epochs.latest())
+        .thenApply(dated -> new ChangeLogReader(dated, queries.reader(dated).shards()))
+        .thenCompose(
+            log -> EpochRange.of(asked.from, new EpochOrTime(snapshot.epoch(), null), asked.history, log, epochs))
         .thenCompose(
             range -> {
               range.requireLoggedIn(snapshot);
