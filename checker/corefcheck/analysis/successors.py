@@ -7,7 +7,7 @@ import collections
 from collections.abc import Callable, Iterator
 
 from .explanations_and_changes import whole_changes
-from .history import REFUSED, History, Violation
+from .history import History, Violation
 
 ERASED = None
 """The successor of an entity whose mentions were all erased."""
@@ -100,4 +100,8 @@ def _successors(merges, entity, after, until):
     return {last for target in merges[entity][retired] for last in _successors(merges, target, retired, until)}
 
 
-CHECKS = [retired_ids_lead_to_most_of_their_mentions, redirects_lead_where_mentions_went, retired_ids_are_never_used_again]
+CHECKS = [
+    retired_ids_lead_to_most_of_their_mentions,
+    redirects_lead_where_mentions_went,
+    retired_ids_are_never_used_again,
+]

@@ -1,6 +1,5 @@
 package coref.distributor;
 
-import coref.store.changelog.Publication;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.FusingWorkers;
@@ -34,6 +33,7 @@ import coref.model.tuning.Tuning;
 import coref.query.changelog.TrimChangeLogStage;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
+import coref.store.changelog.Publication;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;
 import coref.store.snapshot.IdleSearchProgress;

@@ -11,7 +11,11 @@ import org.slf4j.LoggerFactory;
 
 /** The one way in which a built snapshot becomes the newest. */
 record SnapshotPublisher(
-    EpochPointer pointer, SnapshotLoader loader, Maintenance maintenance, PublicationRecorder times, Backoff backoff) {
+    EpochPointer pointer,
+    SnapshotLoader loader,
+    Maintenance maintenance,
+    PublicationRecorder times,
+    Backoff backoff) {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotPublisher.class);
 
   /** Waits before the next try. */

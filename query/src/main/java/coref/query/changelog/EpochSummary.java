@@ -35,7 +35,10 @@ public record EpochSummary(long epoch, long publishedAt, long readableBy, List<L
     TOTALS.forEach(name -> totals.add(snapshot.changeLog().totals().getOrDefault(name, 0L)));
     totals.set(0, snapshot.resolution().mentions());
     return new EpochSummary(
-        snapshot.provenance().epochOfRows(snapshot.epoch()), snapshot.publishedAt(), readableBy, totals);
+        snapshot.provenance().epochOfRows(snapshot.epoch()),
+        snapshot.publishedAt(),
+        readableBy,
+        totals);
   }
 
   public Instant time() {

@@ -1,6 +1,5 @@
 package coref.query.changelog;
 
-import coref.store.changelog.Publication;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -9,6 +8,7 @@ import coref.inference.schema.BucketLog;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.MentionLog;
 import coref.store.changelog.ChangeLogState;
+import coref.store.changelog.Publication;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import java.util.List;

@@ -1,6 +1,5 @@
 package coref.query.changes;
 
-import coref.store.changelog.Publication;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.dataflow.KeyRange;
@@ -11,6 +10,7 @@ import coref.query.results.LineChunk;
 import coref.query.shard.ChangeLogQueries;
 import coref.query.shard.ChangeLogQueries.Stay;
 import coref.query.shard.ShardClient;
+import coref.store.changelog.Publication;
 import coref.store.snapshot.Manifest;
 import java.time.Instant;
 import java.util.List;
@@ -57,7 +57,7 @@ public record ChangeLogReader(Manifest snapshot, ShardClient client) {
   public CompletableFuture<EpochSummary> nearest(Instant time, Publication publication) {
     // Until its time is recorded, the epoch before it is the safe answer: that skips no change.
     long readableBy =
- publication.of(snapshot.epoch(), snapshot.publishedAt()).orElse(Long.MAX_VALUE);
+        publication.of(snapshot.epoch(), snapshot.publishedAt()).orElse(Long.MAX_VALUE);
     EpochSummary newest = EpochSummary.of(snapshot, readableBy);
     return newest.hadBegunBy(time.toEpochMilli())
         ? completedFuture(newest)

@@ -1,8 +1,8 @@
 package coref.replication.storage;
 
-import coref.store.changelog.Publication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.store.changelog.Publication;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.DistributorProgress;
 import coref.store.snapshot.EpochAges;
@@ -55,7 +55,10 @@ record ZooKeeperDistributorProgress(PointerZnodes znodes) implements Distributor
 
   @Override
   public Publication publication() throws IOException {
-    return znodes.read(EpochPointerState.PUBLICATION).map(Publication::fromBytes).orElse(Publication.NONE);
+    return znodes
+        .read(EpochPointerState.PUBLICATION)
+        .map(Publication::fromBytes)
+        .orElse(Publication.NONE);
   }
 
   @Override

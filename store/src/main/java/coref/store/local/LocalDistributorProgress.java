@@ -1,9 +1,9 @@
 package coref.store.local;
 
-import coref.store.changelog.Publication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.store.DurableFiles;
+import coref.store.changelog.Publication;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.DistributorProgress;
 import coref.store.snapshot.EpochAges;

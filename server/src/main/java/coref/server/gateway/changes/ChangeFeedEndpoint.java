@@ -103,7 +103,8 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
         labels == null
             ? EntityChange.KINDS
             : Arrays.stream(labels.split(",", -1)).map(ChangeFeedEndpoint::kind).toList();
-    return EpochRange.of(from, EpochOrTime.end(request, newest), request.parameter("history"), log, epochs)
+    return EpochRange.of(
+            from, EpochOrTime.end(request, newest), request.parameter("history"), log, epochs)
         .thenApply(range -> ChangeFeed.of(history, range.from(), range.to(), kinds));
   }
 

@@ -1,10 +1,10 @@
 package coref.server.gateway.changes;
 
-import coref.server.gateway.backend.SnapshotSelector;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.mentions.BadInputException;
 import coref.query.changes.ChangeLogReader;
+import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.Manifest;
@@ -61,7 +61,9 @@ record EpochOrTime(long epoch, Instant time) {
     if (time == null) {
       return completedFuture(epoch);
     }
-    return epochs.publication().thenCompose(publication -> log.nearest(time, publication))
+    return epochs
+        .publication()
+        .thenCompose(publication -> log.nearest(time, publication))
         .thenApply(
             nearest -> {
               Instant published = nearest.time();

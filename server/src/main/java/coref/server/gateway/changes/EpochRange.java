@@ -20,13 +20,19 @@ record EpochRange(long from, long to) {
    * @param history the one that the client has read from before, or null
    */
   static CompletableFuture<EpochRange> of(
-      EpochOrTime from, EpochOrTime to, String history, ChangeLogReader log, SnapshotSelector epochs) {
+      EpochOrTime from,
+      EpochOrTime to,
+      String history,
+      ChangeLogReader log,
+      SnapshotSelector epochs) {
     // A time does not say how far a follower of an earlier history has read.
     requireHistory(log.snapshot(), history, from.time() == null ? from.epoch() : Long.MAX_VALUE);
     // An epoch's own date names it, although the moments after that may still name the one before.
     boolean ordered = from.isEarlierTimeThan(to);
     return from.epochIn(log, epochs)
-        .thenCombine(to.epochIn(log, epochs), (first, last) -> new EpochRange(first, ordered ? Math.max(first, last) : last))
+        .thenCombine(
+            to.epochIn(log, epochs),
+            (first, last) -> new EpochRange(first, ordered ? Math.max(first, last) : last))
         .thenApply(range -> range.checked(log.snapshot()));
   }
 

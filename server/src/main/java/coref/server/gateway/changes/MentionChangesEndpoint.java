@@ -55,7 +55,8 @@ public record MentionChangesEndpoint(
                         from,
                         EpochOrTime.end(request, newest),
                         request.parameter("history"),
-                        logOf(newest), epochs)
+                        logOf(newest),
+                        epochs)
                     .thenCompose(range -> chooseSnapshot(request, selection, range, newest))));
   }
 

@@ -1,6 +1,7 @@
 package coref.server.gateway.changes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -92,10 +93,18 @@ public record WatchEndpoint(
   private CompletableFuture<ApiResponse> answer(
       ApiRequest request, Asked asked, Manifest snapshot) {
     // Only a later snapshot knows by when an older one could be read.
-    return (asked.to == null || asked.from.time() == null ? completedFuture(snapshot) : epochs.latest())
+    return (asked.to == null || asked.from.time() == null
+            ? completedFuture(snapshot)
+            : epochs.latest())
         .thenApply(dated -> new ChangeLogReader(dated, queries.reader(dated).shards()))
         .thenCompose(
-            log -> EpochRange.of(asked.from, new EpochOrTime(snapshot.epoch(), null), asked.history, log, epochs))
+            log ->
+                EpochRange.of(
+                    asked.from,
+                    new EpochOrTime(snapshot.epoch(), null),
+                    asked.history,
+                    log,
+                    epochs))
         .thenCompose(
             range -> {
               range.requireLoggedIn(snapshot);
