@@ -44,4 +44,4 @@ No pass fails, and nothing is left pending. What is in the entity stays. A retry
 ## Given up
 
 The decisions on the quarantined mentions are not in force until there is more memory. Enforcing them all was tried: that is the code before this fix, which ran out of memory at 17 times the row.
-An exact score needs the entity's distinct values, [paging the row lost](../accuracy/person-stops-growing.md), and a refit can shrink only mentions that share an identifier or a name. `cases/decisions/chain-beyond-the-heap` shows it on a real heap, and is expected to fail.
+An exact score needs the entity's distinct values, [paging the row lost](../accuracy/person-stops-growing.md), and a refit can shrink only mentions that share an identifier or a name. Such a decision is [now refused](chain-beyond-the-heap.md).

@@ -59,6 +59,7 @@ import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.SegmentStacks;
 import coref.store.snapshot.TableFamily;
+import coref.workers.executor.WorkerMain;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -255,6 +256,14 @@ public final class NodeServer implements Deployment {
   @Override
   public AccessStore access() {
     return storage.access();
+  }
+
+  @Override
+  public long chainBytes() {
+    return InferenceSettings.STANDARD
+        .withTaskBytes(WorkerMain.taskBytes(node))
+        .withWorkerHeapBytes(WorkerMain.workerHeapBytes(node))
+        .chainBytes();
   }
 
   @Override

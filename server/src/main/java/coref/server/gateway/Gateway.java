@@ -132,6 +132,7 @@ public final class Gateway implements AutoCloseable {
             deployment.admissionLog(),
             new AdmissionSnapshots(
                 epochs, queries, suggestions::isMadeBy, deployment.storage().log()),
+            deployment::chainBytes,
             System::nanoTime);
     decisions =
         new DecisionEndpoints(deployment, epochs, uploads, ingest, queries, audit, admission);

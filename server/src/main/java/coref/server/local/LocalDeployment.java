@@ -39,6 +39,11 @@ record LocalDeployment(
   }
 
   @Override
+  public long chainBytes() {
+    return LocalEpochs.chainBytes(storage.newest().sharding().shards());
+  }
+
+  @Override
   public Optional<String> notReadyReason() {
     return Optional.empty();
   }

@@ -105,6 +105,13 @@ final class LocalEpochs implements AutoCloseable {
   /**
    * All shards' tasks share a third of the heap. With many shards, few are at their limit at once.
    */
+  static long chainBytes(int shards) {
+    return InferenceSettings.STANDARD
+        .withTaskBytes(taskBytes(shards))
+        .withWorkerHeapBytes(spareHeapBytes())
+        .chainBytes();
+  }
+
   private static long taskBytes(int shards) {
     return Runtime.getRuntime().maxMemory() / 3 / Math.min(shards, 6);
   }

@@ -1,14 +1,17 @@
 package coref.server.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import coref.inference.schema.EntityIds;
 import coref.inference.stages.decisions.ChainSize;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
 import coref.model.Decision.Kind;
 import coref.query.SnapshotReader;
+import coref.query.shard.EntitySizeQueries;
 import coref.query.suggestions.SuggestionId;
 import coref.server.gateway.decisions.DecisionAdmission;
 import coref.server.gateway.http.GatewayLimits;
@@ -21,10 +24,12 @@ import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -41,10 +46,14 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
   private static final int HALF = ChainSize.MAX_DECISIONS / 2 + 1;
 
   @TempDir Path folder;
+  private volatile long chainBytes = Long.MAX_VALUE;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final SharedLog log = new SharedLog();
   private final AtomicLong nanos = new AtomicLong();
-  private final DecisionAdmission one = new DecisionAdmission(log, this, nanos::get);
-  private final DecisionAdmission other = new DecisionAdmission(log, this, nanos::get);
+  private final DecisionAdmission one =
+      new DecisionAdmission(log, this, () -> chainBytes, nanos::get);
+  private final DecisionAdmission other =
+      new DecisionAdmission(log, this, () -> chainBytes, nanos::get);
   private GatewayFixture fixture;
   private volatile boolean logIsPublished;
   private volatile boolean suggested = true;
@@ -95,7 +104,7 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
     nextEpoch();
     assertThat(admits(other, link(HALF), null).join()).isFalse();
     assertThat(admits(other, link(7), null).join()).as("a repeat").isTrue();
-    nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    endRequests();
     assertThat(admits(other, link(3 * HALF), null).join()).as("another chain").isTrue();
     nextEpoch();
     nextEpoch();
@@ -127,6 +136,48 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
   }
 
   @Test
+  void aChainStopsAtTheHeapAndIsRefusedOnlyOnceASnapshotShowsThat() throws Exception {
+    fixture.resolve(
+        IntStream.range(100, 160).mapToObj(DecisionAdmissionTest::withCodes).collect(joining()));
+    chainBytes = 10_000;
+    List<Integer> statuses = new ArrayList<>();
+    for (int next = 100; next < 159 && !statuses.contains(409); ) {
+      int status =
+          one.admit(new Entry(link(next), ticket), null, completedFuture(null))
+              .join()
+              .map(it -> it.toReply().status())
+              .orElse(200);
+      statuses.add(status);
+      if (status == 200) {
+        try (IngestLog.Appender appender = fixture.storage().log().appender()) {
+          appender.append(event(link(next++), false)).join();
+        }
+      } else {
+        nextEpoch();
+      }
+    }
+
+    assertThat(statuses).startsWith(200).endsWith(409);
+    var size = new EntitySizeQueries.SizeOf(EntityIds.parse(entityOf("100")));
+    assertThat(reader(fixture.files.newest()).shards().query(size).join().bytes())
+        .isBetween(chainBytes * 3 / 4, chainBytes);
+    assertThat(admits(other, new Decision(Kind.DIFFERENT, "100", "159"), null).join()).isTrue();
+  }
+
+  private static String withCodes(int id) {
+    String codes =
+        new SplittableRandom(id).longs(30).mapToObj(Long::toHexString).collect(joining(";"));
+    return "{\"id\":\"%d\",\"type\":\"person\",\"name\":\"%s\",\"attrs\":{\"codes\":\"%s\"}}\n"
+        .formatted(
+            id,
+            new SplittableRandom(id)
+                .ints(9, 'a', 'z')
+                .mapToObj(Character::toString)
+                .collect(joining()),
+            codes);
+  }
+
+  @Test
   void aSuggestionTakesOneAnswerUnlessThatIsNeverStored() throws Exception {
     SuggestionId suggestion = new SuggestionId(entityOf("0"), entityOf("1"));
     Decision merge = new Decision(Kind.SAME, entityOf("0"), entityOf("1"), 1);
@@ -137,7 +188,7 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
     assertThat(admits(other, different, suggestion).join()).as("a repeat").isTrue();
     logIsPublished = true;
     assertThat(admits(other, merge, suggestion).join()).as("while it may be stored").isFalse();
-    nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+    endRequests();
     suggested = false;
     assertThat(admits(other, merge, suggestion).join()).isFalse();
     suggested = true;
@@ -156,6 +207,11 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
     }
   }
 
+  private void endRequests() {
+    ended.complete(null);
+    nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+  }
+
   private static Decision link(int number) {
     return new Decision(Kind.SAME, "" + number, "" + (number + 1));
   }
@@ -169,9 +225,7 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
 
   private CompletableFuture<Boolean> admits(
       DecisionAdmission gateway, Decision decision, SuggestionId answers) {
-    return gateway
-        .admit(new Entry(decision, ticket), answers, completedFuture(null))
-        .thenApply(Optional::isEmpty);
+    return gateway.admit(new Entry(decision, ticket), answers, ended).thenApply(Optional::isEmpty);
   }
 
   private LogEntry event(Decision decision, boolean revokes) {

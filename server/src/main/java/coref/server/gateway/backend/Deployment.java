@@ -70,6 +70,11 @@ public interface Deployment {
   /** How many mentions this node's disk can see through an epoch, and still fit a rebuild. */
   long mentionCapacity();
 
+  /** The workers' {@link coref.inference.context.InferenceSettings#chainBytes}. */
+  default long chainBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Hears that there is new work: mentions, or a request for a refit. */
   void wake();
 

@@ -47,6 +47,14 @@ public final class DecisionAdmission implements AutoCloseable {
               + " a snapshot holds that, or give the mentions one identifier instead.")
           .formatted(ChainSize.MAX_DECISIONS);
 
+  private static final String ENTITY_TOO_LARGE =
+      "The mentions that \"same\" joins to these have more values than a worker's heap can hold in one"
+          + " entity. Add memory, and send it again.";
+
+  private static final String ROOM_UNKNOWN =
+      "Only the next snapshot will show whether this entity has room; send this again shortly."
+          + " Nothing was stored.";
+
   private static final String NOT_SUGGESTED =
       "This is no longer suggested. Somebody may have decided on it; look at it again.";
 
@@ -94,6 +102,7 @@ public final class DecisionAdmission implements AutoCloseable {
 
   private final AdmissionLog log;
   private final Snapshots snapshots;
+  private final LongSupplier chainBytes;
   private final LongSupplier nanos;
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
   private final BoundedThreadPool thread = new BoundedThreadPool("decision-admission", 1);
@@ -103,7 +112,9 @@ public final class DecisionAdmission implements AutoCloseable {
   /** Null if it has to be made anew from {@link #admitted}. */
   private WaitingDecisions waiting;
 
-  public DecisionAdmission(AdmissionLog log, Snapshots snapshots, LongSupplier nanos) {
+  public DecisionAdmission(
+      AdmissionLog log, Snapshots snapshots, LongSupplier chainBytes, LongSupplier nanos) {
+    this.chainBytes = chainBytes;
     this.log = log;
     this.snapshots = snapshots;
     this.nanos = nanos;
@@ -146,11 +157,12 @@ public final class DecisionAdmission implements AutoCloseable {
     Manifest snapshot = catchUp();
     Map<Decision, Absent> absent = waiting.lookUp(batch.stream().map(Request::entry).toList());
     List<Request> accepted = new ArrayList<>();
-    Map<Request, String> refused = new HashMap<>();
+    Map<Request, ProblemException> refused = new HashMap<>();
     for (Request request : batch) {
       Absent further = absent.get(request.entry.decision());
       try {
-        String reason = further == null ? null : reasonToRefuse(further, request.answers, snapshot);
+        ProblemException reason =
+            further == null ? null : reasonToRefuse(further, request.answers, snapshot);
         if (reason != null) {
           refused.put(request, reason);
           continue;
@@ -174,22 +186,31 @@ public final class DecisionAdmission implements AutoCloseable {
         (request, reason) ->
             request.objection.complete(
                 Optional.of(
-                    new ProblemException(409, reason + " Nothing was stored.")
+                    reason
                         .header(ApiConstants.EPOCH_HEADER, Long.toString(snapshot.epoch()))
                         .member("epoch", snapshot.epoch()))));
   }
 
   /** Null if there is none. */
-  private String reasonToRefuse(Absent further, SuggestionId answers, Manifest snapshot) {
+  private ProblemException reasonToRefuse(Absent further, SuggestionId answers, Manifest snapshot) {
     if (answers != null && !waiting.contains(further.decision())) {
       if (waiting.anyIsAbout(answers.entities())) {
-        return ANSWERED;
+        return conflict(ANSWERED);
       }
       if (!await(snapshots.suggests(snapshot, answers))) {
-        return NOT_SUGGESTED;
+        return conflict(NOT_SUGGESTED);
       }
     }
-    return waiting.hasRoomFor(further) ? null : CHAIN_TOO_LONG;
+    return switch (waiting.roomFor(further)) {
+      case ENOUGH -> null;
+      case TOO_MANY_DECISIONS -> conflict(CHAIN_TOO_LONG);
+      case TOO_MANY_BYTES -> conflict(ENTITY_TOO_LARGE);
+      case UNKNOWN -> ProblemException.overloaded(ROOM_UNKNOWN);
+    };
+  }
+
+  private static ProblemException conflict(String reason) {
+    return new ProblemException(409, reason + " Nothing was stored.");
   }
 
   /** Brings {@link #waiting} up to date, and returns its snapshot. */
@@ -207,7 +228,7 @@ public final class DecisionAdmission implements AutoCloseable {
     Manifest snapshot = await(snapshots.latest());
     ended.forEach(it -> it.dueEpoch = Math.min(it.dueEpoch, snapshot.epoch() + 2));
     if (waiting == null || waiting.epoch() != snapshot.epoch()) {
-      waiting = new WaitingDecisions(snapshots.reader(snapshot));
+      waiting = new WaitingDecisions(snapshots.reader(snapshot), chainBytes.getAsLong());
       admitted.removeIf(it -> it.dueEpoch <= snapshot.epoch());
       admitted.forEach(it -> it.counted = false);
     }

@@ -1,22 +1,19 @@
 package coref.server.gateway.decisions;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import coref.inference.schema.EntityIds;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.Decision;
 import coref.query.CompletableFutures;
 import coref.query.SnapshotReader;
-import coref.query.changelog.NetChanges;
-import coref.query.results.MentionErasedException;
 import coref.query.shard.ChainLimitQuery.Link;
-import coref.query.shard.ChangeLogQueries;
+import coref.query.shard.EntitySizeQueries;
+import coref.query.shard.EntitySizeQueries.EntitySize;
+import coref.server.gateway.decisions.ChainLimit.SizedLink;
 import coref.store.log.AdmissionLog.Entry;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,9 +33,11 @@ final class WaitingDecisions {
   private static final int QUERIES_AT_ONCE = 256;
 
   private final SnapshotReader reader;
-  private final ChainLimit chains = new ChainLimit();
+  private final ChainLimit chains;
   private final Set<Decision> waiting = new HashSet<>();
-  private final Map<String, String> entityOfMention = new HashMap<>();
+  private final Map<String, Long> entityOfMention = new HashMap<>();
+  private final Map<Long, EntitySize> sizes =
+      new HashMap<>(Map.of(EntityIds.NONE, new EntitySize(0, 0)));
 
   /**
    * A decision that does not stand in the snapshot.
@@ -46,9 +45,10 @@ final class WaitingDecisions {
    * @param lastMade the ticket with which it was last made before its revocation, or 0
    * @param link null if it is on entities
    */
-  record Absent(Decision decision, long lastMade, Link link) {}
+  record Absent(Decision decision, long lastMade, SizedLink link) {}
 
-  WaitingDecisions(SnapshotReader reader) {
+  WaitingDecisions(SnapshotReader reader, long chainBytes) {
+    this.chains = new ChainLimit(chainBytes);
     this.reader = reader;
   }
 
@@ -59,16 +59,39 @@ final class WaitingDecisions {
   /** Leaves out the decisions that stand in the snapshot. */
   Map<Decision, Absent> lookUp(Collection<Entry> entries) {
     List<Decision> all = entries.stream().map(Entry::decision).distinct().toList();
-    var links = reader.decisions().chains(all.stream().filter(it -> !it.isOnEntities()).toList());
+    List<Link> links =
+        await(reader.decisions().chains(all.stream().filter(it -> !it.isOnEntities()).toList()));
+    locate(links.stream().flatMap(link -> link.decision().mentions().stream()));
     var onEntities =
         CompletableFutures.inBatches(
             all.stream().filter(Decision::isOnEntities).toList(),
             QUERIES_AT_ONCE,
             some -> CompletableFutures.all(some.stream().map(this::lookUpOnEntities).toList()));
     return Stream.concat(
-            await(links).stream().map(link -> new Absent(link.decision(), link.lastMade(), link)),
+            links.stream().map(link -> new Absent(link.decision(), link.lastMade(), sized(link))),
             await(onEntities).stream().flatMap(List::stream))
         .collect(toMap(Absent::decision, absent -> absent));
+  }
+
+  private void locate(Stream<String> mentions) {
+    List<String> ids = mentions.filter(id -> !entityOfMention.containsKey(id)).distinct().toList();
+    List<Long> found =
+        await(reader.shards().queryAll(ids.stream().map(EntitySizeQueries.EntityOf::new).toList()));
+    List<Long> entities = found.stream().filter(id -> !sizes.containsKey(id)).distinct().toList();
+    List<EntitySize> measured =
+        await(
+            reader
+                .shards()
+                .queryAll(entities.stream().map(EntitySizeQueries.SizeOf::new).toList()));
+    Streams.forEachPair(ids.stream(), found.stream(), entityOfMention::put);
+    Streams.forEachPair(entities.stream(), measured.stream(), sizes::put);
+  }
+
+  private SizedLink sized(Link link) {
+    return new SizedLink(
+        link,
+        sizes.get(entityOfMention.get(link.decision().first())),
+        sizes.get(entityOfMention.get(link.decision().second())));
   }
 
   private CompletableFuture<List<Absent>> lookUpOnEntities(Decision decision) {
@@ -87,8 +110,8 @@ final class WaitingDecisions {
     return waiting.contains(decision);
   }
 
-  boolean hasRoomFor(Absent absent) {
-    return absent.link == null || chains.hasRoomFor(absent.link);
+  ChainLimit.Room roomFor(Absent absent) {
+    return absent.link == null ? ChainLimit.Room.ENOUGH : chains.roomFor(absent.link);
   }
 
   void add(Absent absent) {
@@ -100,39 +123,14 @@ final class WaitingDecisions {
 
   /** Whether a decision waits that is on just these entities, or on mentions of just these. */
   boolean anyIsAbout(Set<String> entities) {
-    List<String> unknown =
-        waiting.stream()
-            .flatMap(decision -> decision.mentions().stream())
-            .filter(mention -> !entityOfMention.containsKey(mention))
-            .distinct()
-            .toList();
-    for (List<String> some : Lists.partition(unknown, QUERIES_AT_ONCE)) {
-      List<String> found =
-          await(CompletableFutures.all(some.stream().map(this::entityOf).toList()));
-      for (int i = 0; i < some.size(); i++) {
-        entityOfMention.put(some.get(i), found.get(i));
-      }
-    }
     return waiting.stream().map(this::entitiesOf).anyMatch(entities::equals);
   }
 
   private Set<String> entitiesOf(Decision decision) {
     return Stream.concat(
-            decision.entities().stream(), decision.mentions().stream().map(entityOfMention::get))
+            decision.entities().stream(),
+            decision.mentions().stream().map(entityOfMention::get).map(EntityIds::format))
         .collect(toSet());
-  }
-
-  /** Empty for a mention that was erased or lost. */
-  private CompletableFuture<String> entityOf(String mention) {
-    return reader
-        .shards()
-        .query(new ChangeLogQueries.Stays(mention, new NetChanges.Span(epoch(), epoch(), epoch())))
-        .thenApply(stays -> stays.isEmpty() ? "" : EntityIds.format(stays.get(0).entity()))
-        .exceptionallyCompose(
-            failure ->
-                Throwables.getRootCause(failure) instanceof MentionErasedException
-                    ? completedFuture("")
-                    : failedFuture(failure));
   }
 
   static <T> T await(CompletableFuture<T> future) {
