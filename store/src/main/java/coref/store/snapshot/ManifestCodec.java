@@ -31,7 +31,10 @@ import java.util.zip.GZIPOutputStream;
  * docs/storage-format.md has the details.
  */
 final class ManifestCodec {
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
+
+  /** The first whose head names its writer. */
+  private static final int WRITER_VERSION = 7;
 
   /** The last without a form, a digest and sizes. Its reader has to know which form to expect. */
   private static final int UNLABELLED_VERSION = 4;
@@ -50,8 +53,14 @@ final class ManifestCodec {
     OUTLINE
   }
 
-  /** All but the segments, which are too many for JSON. */
+  /**
+   * All but the segments, which are too many for JSON.
+   *
+   * @param writer the format of the build that wrote these bytes. During an upgrade it is newer than
+   *     the snapshot's, and keeps older builds from misreading the log and the backups' state
+   */
   private record Head(
+      FormatVersions writer,
       long epoch,
       long publishedAt,
       Cut cut,
@@ -96,6 +105,7 @@ final class ManifestCodec {
   private static byte[] pack(Manifest manifest, Form form, ObjIntConsumer<ByteWriter> ofShard) {
     Head head =
         new Head(
+            FormatVersions.CURRENT,
             manifest.epoch(),
             manifest.publishedAt(),
             manifest.cut(),
@@ -185,6 +195,9 @@ final class ManifestCodec {
     ObjectNode json = (ObjectNode) JSON.readTree(bytes);
     if (version == FIRST_VERSION) {
       json.putObject("provenance").set("format", JSON.valueToTree(FormatVersions.FIRST));
+    }
+    if (version >= WRITER_VERSION) {
+      JSON.treeToValue(json.path("writer"), FormatVersions.class).requireReadable();
     }
     JSON.treeToValue(json.path("provenance").path("format"), FormatVersions.class)
         .requireReadable();

@@ -1,5 +1,15 @@
 package coref.store.snapshot;
 
+import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.GZIPInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.OutputStream;
+import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -49,6 +59,28 @@ class ManifestTest {
     assertThat(outline.segments()).isEqualTo(whole.segments());
     assertThat(outline.toBytes()).isEqualTo(whole.toBytes());
     assertThat(fetches).hasValue(1);
+  }
+
+  @Test
+  void anOldSnapshotIsRefusedOnceANewerBuildHasWrittenItsManifest() throws IOException {
+    Manifest old = whole.with(new Provenance(new FormatVersions(6, 7, 32, 0), null));
+    ByteReader in;
+    try (InputStream gzip = new GZIPInputStream(new ByteArrayInputStream(old.toBytes()))) {
+      in = new ByteReader(gzip.readAllBytes());
+    }
+    long version = in.varint();
+    assertThat(version).as("the builds that ignore the writer read up to 6").isGreaterThan(6);
+    JsonNode head = new ObjectMapper().readTree(in.bytes());
+    assertThat(head.at("/writer/model").asInt()).isEqualTo(FormatVersions.CURRENT.model());
+
+    head.withObject("/writer").put("model", FormatVersions.CURRENT.model() + 1);
+    ByteArrayOutputStream newer = new ByteArrayOutputStream();
+    try (OutputStream gzip = new GZIPOutputStream(newer)) {
+      gzip.write(new ByteWriter().varint(version).bytes(new ObjectMapper().writeValueAsBytes(head)).toBytes());
+    }
+
+    assertThatThrownBy(() -> Manifest.fromBytes(newer.toByteArray()))
+        .isInstanceOf(FormatVersions.FormatTooNewException.class);
   }
 
   @Test
