@@ -46,7 +46,7 @@ public record BackupRestorer(
   public Manifest run(Manifest empty, RestoreStaging.StagingState staged) throws IOException {
     Storage storage = environment.storage();
     RestoreSubmission submission = staged.slices().get(0);
-    RestorePlan plan = RestorePlan.fromBytes(submission.chunks().get(0).read(storage.blobs()));
+    RestorePlan plan = RestorePlan.ofStaged(submission.chunks().get(0).read(storage.blobs()));
     long epoch = Math.max(empty.epoch(), submission.floor()) + 1;
     LOG.info("epoch {}: restoring epoch {} from {}", epoch, plan.base().epoch(), plan.address());
     Backup backup = Backup.open(plan.address());

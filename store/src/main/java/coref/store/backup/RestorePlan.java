@@ -21,6 +21,13 @@ public record RestorePlan(
   public static final long NEWEST = Long.MAX_VALUE;
 
   /**
+   * What a service stores until the restore is published. Its checksum names the restore, so a new
+   * field would keep a repeated command from finding one that an earlier release has begun.
+   */
+  private record StagedPlan(
+      String address, PointName base, List<LogPiece> log, PointName newest, long time) {}
+
+  /**
    * All that the newest backup holds, or else the mentions and decisions of the last snapshot that
    * was published by that time. It is refused if the backup cannot give exactly those.
    */
@@ -39,16 +46,24 @@ public record RestorePlan(
     if (backup.isListedFormat()) {
       ListedCatalog.requireNoLaterSnapshot(backup, newest);
     }
-    BackupPoint point = backup.point(newest);
-    return new RestorePlan(
-        backup.address(), newest, point.waiting(), newest, time, point.ownEpoch());
+    return ofAllIn(backup, newest);
+  }
+
+  private static RestorePlan ofAllIn(Backup backup, PointName name) throws IOException {
+    BackupPoint point = backup.point(name);
+    return new RestorePlan(backup.address(), name, point.waiting(), name, NEWEST, point.ownEpoch());
   }
 
   public byte[] toBytes() throws IOException {
-    return Backup.JSON.writeValueAsBytes(this);
+    return Backup.JSON.writeValueAsBytes(new StagedPlan(address, base, log, newest, time));
   }
 
-  public static RestorePlan fromBytes(byte[] bytes) throws IOException {
-    return Backup.JSON.readValue(bytes, RestorePlan.class);
+  /** Plans a staged restore again, since an earlier release may have followed other rules. */
+  public static RestorePlan ofStaged(byte[] bytes) throws IOException {
+    StagedPlan staged = Backup.JSON.readValue(bytes, StagedPlan.class);
+    Backup backup = Backup.open(staged.address);
+    return staged.time == NEWEST
+        ? ofAllIn(backup, staged.newest)
+        : new BackupTimeline(backup, backup.catalog(), staged.newest).planFor(staged.time);
   }
 }
