@@ -18,6 +18,7 @@ import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -117,6 +118,18 @@ public final class OwnBackups {
 
   Optional<byte[]> model(String address) {
     return fromAny(backup -> () -> backup.model(address));
+  }
+
+  /** That model, or else the one of the newest snapshot for which a backup has it. */
+  public Optional<byte[]> modelOrNewest(String address) {
+    return model(address)
+        .or(
+            () ->
+                epochs().stream()
+                    .sorted(Comparator.reverseOrder())
+                    .flatMap(epoch -> snapshot(epoch).map(it -> it.resolution().model()).stream())
+                    .flatMap(fitted -> model(fitted.address()).stream())
+                    .findFirst());
   }
 
   /** It reads the whole file. */

@@ -4,6 +4,7 @@ import coref.distributor.maintenance.MaintenanceTask.NextEpoch;
 import coref.distributor.maintenance.MaintenanceTask.Problem;
 import coref.distributor.maintenance.MaintenanceTask.Turn;
 import coref.distributor.rebuild.ReadableParts;
+import coref.distributor.rebuild.RestoredTuning;
 import coref.distributor.rebuild.Salvager;
 import coref.store.Storage;
 import coref.store.snapshot.DataLoss;
@@ -73,13 +74,16 @@ final class SalvageTask implements MaintenanceTask {
   @Override
   public Manifest step(Turn turn, NextEpoch epoch)
       throws IOException, InterruptedException, DeposedException {
+    Manifest base =
+        turn.published().needsUpgrade()
+            ? RestoredTuning.appliedTo(turn.published(), storage, loss.blobs())
+            : turn.published();
     if (backedUp) {
-      return PurgeTask.restartedAfterRebuild(
-          epoch.buildOn(salvager.get().repair(turn.published(), loss)));
+      return PurgeTask.restartedAfterRebuild(epoch.buildOn(salvager.get().repair(base, loss)));
     }
     monitor.confirmForSalvage(loss);
     ReadableParts readable = new ReadableParts(storage, loss, turn.published().cut(), turn.cut());
-    Manifest next = salvager.get().salvage(turn.published(), loss, epoch::buildOn);
+    Manifest next = salvager.get().salvage(base, loss, epoch::buildOn);
     monitor.confirmForSalvage(loss);
     readable.requireNoMore(restarts);
     return PurgeTask.restartedAfterRebuild(next);

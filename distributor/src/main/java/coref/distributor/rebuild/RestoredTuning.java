@@ -1,5 +1,6 @@
 package coref.distributor.rebuild;
 
+import coref.distributor.backup.OwnBackups;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
@@ -10,32 +11,36 @@ import coref.store.Storage;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.BlobModelStore;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Carries a tuning over a restore or an upgrade. */
-final class RestoredTuning {
+public final class RestoredTuning {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoredTuning.class);
+
   private RestoredTuning() {}
 
-  /**
-   * The snapshot with the tuning that is wanted. An older version's has it only in its model, which
-   * must be readable unless it is gone. If the model lacks it, a refit is owed, so that it does not
-   * count as settled.
-   */
   static Manifest appliedTo(Manifest base, Storage storage) throws IOException {
+    return appliedTo(base, storage, Set.of());
+  }
+
+  /**
+   * The snapshot with the tuning that is wanted. An older version's has it only in its model. If
+   * the model lacks it, a refit is owed, so that it does not count as settled.
+   *
+   * @param lost the blobs that are known to have no intact copy
+   */
+  public static Manifest appliedTo(Manifest base, Storage storage, Set<Long> lost)
+      throws IOException {
     ResolutionState resolution = base.resolution();
-    if (resolution.model() == null) {
+    Optional<byte[]> model =
+        resolution.model() == null ? Optional.empty() : modelOf(base, storage, lost);
+    if (model.isEmpty()) {
       return base;
     }
-    Tuning inForce;
-    try {
-      inForce =
-          Model.tuningOf(BlobModelStore.bytesOf(storage.blobs(), resolution.model().address()));
-    } catch (BlobStore.UnreadableBlobException e) {
-      long blob = Manifest.blobOfModel(resolution.model().address());
-      if (BlobStore.isAmong(storage.blobs().list().stream()).test(blob)) {
-        throw e;
-      }
-      return base;
-    }
+    Tuning inForce = Model.tuningOf(model.get());
     Manifest wanting =
         base.provenance().tuning() == null ? base.with(base.provenance().wanting(inForce)) : base;
     boolean isFittedAnew = base.provenance().format().model() != Model.format();
@@ -45,5 +50,35 @@ final class RestoredTuning {
         ? wanting
         : wanting.with(
             resolution.with(resolution.model(), new RefitProgress(RefitPhase.OWED, null, null, 0)));
+  }
+
+  /**
+   * If it is lost, an earlier model from a backup will do: whatever has changed the tuning since
+   * then is among the requests.
+   */
+  private static Optional<byte[]> modelOf(Manifest base, Storage storage, Set<Long> lost)
+      throws IOException {
+    String address = base.resolution().model().address();
+    long blob = Manifest.blobOfModel(address);
+    if (!lost.contains(blob)) {
+      try {
+        return Optional.of(BlobModelStore.bytesOf(storage.blobs(), address));
+      } catch (BlobStore.UnreadableBlobException e) {
+        if (BlobStore.isAmong(storage.blobs().list().stream()).test(blob)) {
+          throw e;
+        }
+      }
+    }
+    if (base.provenance().tuning() != null) {
+      return Optional.empty();
+    }
+    OwnBackups backups = new OwnBackups(storage.pointer().requests(), base.provenance());
+    Optional<byte[]> saved = backups.modelOrNewest(address);
+    if (saved.isEmpty()) {
+      backups.requireAllRead();
+      LOG.warn(
+          "The model is lost. If a restore had brought a tuning with it, run `coref tune` again");
+    }
+    return saved;
   }
 }

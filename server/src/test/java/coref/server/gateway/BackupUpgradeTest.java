@@ -4,15 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.store.DurableFiles;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupState;
+import coref.store.backup.RestorePlan;
 import coref.store.export.ExportFile;
 import coref.store.local.LocalStorage;
+import coref.store.restore.RestoreStaging;
+import coref.store.restore.RestoreSubmission;
+import coref.store.restore.StagedChunk;
+import coref.store.snapshot.Manifest;
 import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +28,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A target from before there were catalogs. The fixture is in src/test/resources/backups, with the
@@ -47,8 +57,9 @@ class BackupUpgradeTest {
   }
 
   /** The service and its target name each other's paths, which were others when they were made. */
-  private void adjustPaths() throws IOException {
-    try (LocalStorage storage = LocalStorage.open(folder.resolve("data"), 2)) {
+  private static void adjustPaths(Path unpacked) throws IOException {
+    Path target = unpacked.toRealPath().resolve("backup");
+    try (LocalStorage storage = LocalStorage.open(unpacked.resolve("data"), 2)) {
       OperatorRequests requests = storage.pointer().requests();
       String then =
           Path.of(BackupState.read(requests).targets().get(0).address()).getParent().toString();
@@ -64,7 +75,7 @@ class BackupUpgradeTest {
   }
 
   private BackupFixture oldService() throws IOException {
-    adjustPaths();
+    adjustPaths(folder);
     return new BackupFixture(folder.resolve("data"), 2);
   }
 
@@ -100,7 +111,7 @@ class BackupUpgradeTest {
 
   @Test
   void itsServiceContinuesItAfterHavingForgottenIt() throws Exception {
-    adjustPaths();
+    adjustPaths(folder);
     try (LocalStorage storage = LocalStorage.open(folder.resolve("data"), 2)) {
       var unused = BackupState.update(storage.pointer().requests(), it -> it.without(any -> true));
     }
@@ -112,8 +123,7 @@ class BackupUpgradeTest {
     assertThat(Backup.open(target.toString()).catalog().points()).hasSize(3);
   }
 
-  @Test
-  void aTuningThatOnlyAnOlderModelHoldsOutlastsBothRestoresAndAnUpgrade() throws Exception {
+  private Path unpackTuned() throws IOException {
     Path tuned = folder.resolve("tuned");
     var unused =
         UpgradeTest.unpack(Path.of("src/test/resources/backups/format-1-tuned.zip"), tuned);
@@ -124,10 +134,68 @@ class BackupUpgradeTest {
     for (String name : requests) {
       Files.delete(data.resolve("epochs/" + name));
     }
+    return tuned;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theTuningOfALostModelComesFromTheBackup(boolean isCorrupt) throws Exception {
+    Path tuned = unpackTuned();
+    adjustPaths(tuned);
+    Path data = tuned.resolve("data");
+    long blob;
+    try (LocalStorage storage = LocalStorage.open(data, 2)) {
+      blob = Manifest.blobOfModel(storage.newest().resolution().model().address());
+    }
+    Path blobs = data.resolve("blobs");
+    Path model = blobs.resolve(DurableFiles.names(blobs, blob + "-.*").get(0));
+    if (isCorrupt) {
+      Files.write(model, new byte[(int) Files.size(model)]);
+    } else {
+      Files.delete(model);
+    }
+
+    try (BackupFixture upgraded = new BackupFixture(data, 2)) {
+      upgraded.resolve(80, 1);
+      assertThat(upgraded.client.get("/v1/tuning").at("/in_force/strictness").asInt()).isEqualTo(6);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreThatTheOlderVersionHasStagedIsFinishedUnderTheSameName(boolean toATime)
+      throws Exception {
+    Backup backup = Backup.open(target.toString());
+    long time = toATime ? Instant.parse(answer("time")).toEpochMilli() : RestorePlan.NEWEST;
+    RestorePlan plan = RestorePlan.of(backup, time);
+    ObjectNode fields = new ObjectMapper().valueToTree(plan);
+    byte[] old =
+        fields.retain("address", "base", "log", "newest", "time").toString().getBytes(UTF_8);
+    byte[] requester = "{\"importer\":{},\"issuer\":\"x\"}".getBytes(UTF_8);
+    try (LocalStorage storage = LocalStorage.open(folder.resolve("new"), 2)) {
+      RestoreStaging staging = new RestoreStaging(storage.blobs());
+      List<StagedChunk> chunks =
+          List.of(
+              staging.upload(StagedChunk.BACKUP, old),
+              staging.upload(StagedChunk.REQUESTER, requester));
+      staging.submit(
+          new RestoreSubmission(backup.point(plan.base()).snapshot(), 0, 1, 1000, chunks));
+    }
+
+    try (BackupFixture upgraded = new BackupFixture(folder.resolve("new"), 2)) {
+      GatewayFixture.await(() -> upgraded.client.latest().path("mentions").asLong() > 0);
+      assertThat(upgraded.client.latest().path("mentions").asLong()).isEqualTo(toATime ? 69 : 79);
+    }
+    assertThat(plan.toBytes()).as("what names a repeated request").isEqualTo(old);
+  }
+
+  @Test
+  void aTuningThatOnlyAnOlderModelHoldsOutlastsBothRestoresAndAnUpgrade() throws Exception {
+    Path tuned = unpackTuned();
 
     try (BackupFixture ofBackup = emptyService();
         BackupFixture ofExport = emptyService();
-        BackupFixture upgraded = new BackupFixture(data, 2)) {
+        BackupFixture upgraded = new BackupFixture(tuned.resolve("data"), 2)) {
       ofBackup.restore(tuned.resolve("backup"), null);
       ofExport.restoreExport(tuned.resolve("export"));
       for (BackupFixture service : List.of(ofBackup, ofExport, upgraded)) {

@@ -56,8 +56,8 @@ final class ManifestCodec {
   /**
    * All but the segments, which are too many for JSON.
    *
-   * @param writer the format of the build that wrote these bytes. During an upgrade it is newer than
-   *     the snapshot's, and keeps older builds from misreading the log and the backups' state
+   * @param writer the format of the build that wrote these bytes. During an upgrade it is newer
+   *     than the snapshot's, and keeps older builds from misreading the log and the backups' state
    */
   private record Head(
       FormatVersions writer,

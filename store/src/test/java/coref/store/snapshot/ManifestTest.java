@@ -1,22 +1,20 @@
 package coref.store.snapshot;
 
-import coref.dataflow.codec.ByteWriter;
-import coref.dataflow.codec.ByteReader;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.zip.GZIPOutputStream;
-import java.util.zip.GZIPInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.ByteArrayInputStream;
-import java.io.OutputStream;
-import java.io.InputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.dataflow.Sharding;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ResolutionState;
 import coref.store.log.Cut;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +23,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 class ManifestTest {
@@ -76,7 +76,11 @@ class ManifestTest {
     head.withObject("/writer").put("model", FormatVersions.CURRENT.model() + 1);
     ByteArrayOutputStream newer = new ByteArrayOutputStream();
     try (OutputStream gzip = new GZIPOutputStream(newer)) {
-      gzip.write(new ByteWriter().varint(version).bytes(new ObjectMapper().writeValueAsBytes(head)).toBytes());
+      gzip.write(
+          new ByteWriter()
+              .varint(version)
+              .bytes(new ObjectMapper().writeValueAsBytes(head))
+              .toBytes());
     }
 
     assertThatThrownBy(() -> Manifest.fromBytes(newer.toByteArray()))

@@ -1,0 +1,8 @@
+# An upgrade dropped the tuning of a lost model that a backup had
+
+- **Found by:** an independent test of upgrades.
+- **Showed:** A service that 0.2.0 had restored lost its model's file, and was upgraded. Its strictness of 6 came back as 0.
+- **Cause:** Only the model held that tuning. An upgrade that began before the loss was noticed went on without the model. One that began afterwards ran as a salvage, which never read the tuning.
+- **Fix:** Both go through `RestoredTuning`, which reads a lost model from the backups. An earlier model will do, since later changes are among the requests. If none is found and a target cannot be read, the upgrade waits for that target.
+- **Test:** `upgrade-without-its-model-drops-the-tuning`, and `BackupUpgradeTest` with a missing and with a damaged file.
+- **Cost:** None. Without any backup no copy of such a tuning is left, and the log says so.
