@@ -115,7 +115,8 @@ public final class ServeCommand implements Callable<Integer> {
     if (spec.commandLine().getParseResult().hasMatchedOption("--shards")) {
       try (LocalStorage storage = LocalStorage.open(dir, shards)) {
         Manifest newest = storage.pointer().latest();
-        if (!newest.hasOrHadShards(shards)) {
+        // A backup brings its own number, whatever the command that made the folder said.
+        if (!newest.hasOrHadShards(shards) && newest.provenance().inheritedEpochs().isEmpty()) {
           OptionChecks.requireSameShards(shards, newest.sharding().shards(), dir);
         }
       }
