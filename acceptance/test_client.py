@@ -234,3 +234,13 @@ def test_a_merge_is_refused_if_the_entity_that_was_fetched_first_has_been_merged
     stale = dataclasses.replace(stale, id=client.mention(names[0]).entity)
     with pytest.raises(Refused, match="merged or split"):
         client.merge(stale, client.search(names[2])[0])
+
+
+def test_the_rows_of_a_frame_can_be_screened_and_then_sent(client: Client) -> None:
+    rows = frames.mentions(pd.DataFrame({"id": ["screened"], "name": ["Ottoline Brack"]}), type="person")
+    assert len(client.match(rows)) == client.ingest(rows) == 1
+
+
+def test_a_rounded_identifier_is_refused_in_a_flat_dict_too(client: Client) -> None:
+    with pytest.raises(ValueError, match="rounded"):
+        client.ingest([{"id": "rounded", "type": "person", "name": "Ann Lee", "identifier": float(10**17 + 1)}])

@@ -38,6 +38,10 @@ class Rows(Iterator[Mention]):
             self._rest, self._taken = islice(self._read(), start, None), start
             raise
 
+    def copy(self) -> "Rows":
+        start = self._taken
+        return Rows(lambda: islice(self._read(), start, None), self.has_revisions)
+
 
 @dataclass(frozen=True)
 class File:
@@ -124,6 +128,9 @@ def _converted(file: File, source: Source | None) -> Iterator[Iterable[bytes]]:
 def _line(mention: Mention | Mapping[str, Any]) -> bytes:
     given = as_sent(mention) if isinstance(mention, Mention) else mention
     fields = {name: None if isinstance(v, float) and v != v else v for name, v in given.items()}
+    for name, value in fields.items():
+        if isinstance(value, float) and not str(name).startswith("_") and not isinstance(mention, Mention):
+            cells.text(value)  # Raises for an identifier that may have been rounded.
     attrs = fields.get("attrs")
     if isinstance(attrs, Mapping):
         fields["attrs"] = {key: _attribute(value) for key, value in attrs.items()}

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
 from .errors import BadInput, Refused
-from .inputs import Input, lines_of
+from .inputs import Input, Rows, lines_of
 from .reading import Reader
 from .records import Entity, Json, parse
 
@@ -41,7 +41,8 @@ class Screening(Reader):
         """
         screened: list[Screened] = []
         sent = 0
-        with lines_of(rows, None) as lines:
+        # A frame's rows are often sent next, so they are not used up.
+        with lines_of(rows.copy() if isinstance(rows, Rows) else rows, None) as lines:
             for batch in _batches(lines):
                 screened += self._screen(batch, limit, sent)
                 sent += len(batch)

@@ -27,7 +27,8 @@ final class RepeatedHeaders {
    * @throws BadInputException if it is a header with other columns
    */
   boolean isPartOfHeader(List<String> row) {
-    if (row.stream().allMatch(cell -> cell.startsWith("--") && cell.matches("-+\\s*"))) {
+    if (row.stream().anyMatch(cell -> cell.contains("--"))
+        && row.stream().allMatch(cell -> cell.matches("[-:\\s]*"))) {
       return true;
     }
     if (row.stream().noneMatch(cell -> names.contains(cell.strip()))) {

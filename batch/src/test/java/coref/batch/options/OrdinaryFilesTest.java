@@ -77,6 +77,7 @@ final class OrdinaryFilesTest {
         "id,name\na,Al\u00a0\nb,\u202fBo\n",
         "id,name\na,Al\nID,Name\nb,Bo\n",
         "id,name\na,Al\n\uFEFFb,Bo\n",
+        "| id | name |\n|:---| ---: |\n| a | Al |\n| b | Bo |\n",
         "id,name\n--,----\na,Al\nb,Bo\n",
         "id, name\na, \"Al\"\nb, \"Bo\"\n",
         "Disk 3.5\" export\nid,name\na,Al\nb,Bo\n",
