@@ -183,11 +183,7 @@ final class ReplicaScenariosTest {
 
   @Test
   void aNodeWarnsForAsLongAsItCountsAsFull() throws IOException {
-    SimulatedNode crowded = owners.get(0);
-    crowded.maxFiles = 1;
-    cluster.publish(
-        cluster.leader, List.of(segment, cluster.writeSegment(cluster.leader, 2, 0, 1)));
-    cluster.passes(cluster.leader, 3);
+    SimulatedNode crowded = overflowAnOwner();
 
     crowded.maxFiles = 2;
     cluster.planFor(cluster.nodes.subList(1, 4));
@@ -202,11 +198,7 @@ final class ReplicaScenariosTest {
 
   @Test
   void aNodeThatIsGivenRoomForAllItsShardsIsNoLongerFull() throws IOException {
-    SimulatedNode crowded = owners.get(0);
-    crowded.maxFiles = 1;
-    cluster.publish(
-        cluster.leader, List.of(segment, cluster.writeSegment(cluster.leader, 2, 0, 1)));
-    cluster.passes(cluster.leader, 3);
+    SimulatedNode crowded = overflowAnOwner();
 
     crowded.maxFiles = 100;
     cluster.passes(cluster.leader, 1);
@@ -502,5 +494,14 @@ final class ReplicaScenariosTest {
 
   private static List<NodeAddress> addresses(List<SimulatedNode> nodes) {
     return nodes.stream().map(node -> node.address).toList();
+  }
+
+  private SimulatedNode overflowAnOwner() throws IOException {
+    SimulatedNode crowded = owners.get(0);
+    crowded.maxFiles = 1;
+    cluster.publish(
+        cluster.leader, List.of(segment, cluster.writeSegment(cluster.leader, 2, 0, 1)));
+    cluster.passes(cluster.leader, 3);
+    return crowded;
   }
 }
