@@ -29,5 +29,6 @@ Three nodes on four cores of a 32-core AMD EPYC VM, at a load of 80 to 170. CPU 
 | `cold-start-under-overload`, s | 120, and failed | 76, 85 |
 
 In those two runs the case had its core to itself. Under `./test` it shares that core with other jobs, and we have not seen it hold there. So `cases/ci.txt` still lets it fail.
+At load averages of 80 to 150 it took 116 s, and 175 s when it was given longer. In that run the supervisors' children had used 135 s of the one core. So the time goes to starting 18 JVMs, and not to a wait.
 
 `coref --version` went from 0.54 to 0.45 s, and back to 0.52 with the archive's checksum. So the other commands and the Python package, which start no node, do without it.

@@ -8,7 +8,7 @@
 
 **Test.** `ResidentFaultsTest.noTaskOfTheNextAttemptRunsBesideOneOfAnEndedAttempt`. **Cost.** An attempt can begin up to 15 s later.
 
-**Still open.** Each step of the search for such a mention restarts a worker, so it takes minutes: the case `mentions-exhaust-the-workers`. It took 68 s, 89 s and, at a load average of 150, over 120 s.
+**Still open.** Each step of the search for such a mention restarts a worker, so it takes minutes: the case `mentions-exhaust-the-workers`. It took 68, 89 and 101 s on a busy machine, and over 120 s in a run without the class-data archive.
 That run had about 7 s for each step, and a search has up to 18. These ways out were weighed, and none was built:
 
 - A worker that outlives the lack of memory saves only its restart, about half of a step. And the error may strike any of its threads, such as the one that holds the mail.
