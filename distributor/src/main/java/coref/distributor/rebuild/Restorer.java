@@ -240,6 +240,11 @@ final class Restorer {
       }
       case CONFLICTS -> bodies.conflicts(staged);
       case SUPERSEDED -> bodies.superseded(staged);
+      case LOADED -> {
+        workers.run(new RowImporter.SendRowsStage(kind, staged));
+        lastTicket = Math.max(lastTicket, RowImporter.RESTORED_LOAD);
+        workers.run(new RowImporter.MarkLoadedStage());
+      }
       case FORMER_IDS -> {
         workers.run(new RowImporter.SendRowsStage(kind, staged));
         FormerIdRecovery.importSent(workers);

@@ -23,11 +23,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The two stages that store an export's assignments, redirects, decisions, bindings or quarantine,
+ * The stages that store an export's assignments, redirects, decisions, bindings or quarantine,
  * after its mentions.
  */
 final class RowImporter {
   static final String BAD_ASSIGNMENTS = "bad_assignments";
+
+  /** The load of every restored row of a table. Any new load outranks it. */
+  static final long RESTORED_LOAD = 1;
 
   private RowImporter() {}
 
@@ -61,6 +64,10 @@ final class RowImporter {
               .string(id)
               .longs(in.longs());
         }
+        case LOADED -> {
+          String id = in.string();
+          exchange.send(MessageChannels.MENTIONS, ShardLookup.keyOf(id)).string(id).varint(in.varint()).varint(in.varint());
+        }
         case FORMER_IDS -> FormerIdRecovery.send(in.string(), in.bytes(), exchange);
         case REDIRECTS ->
             exchange.send(MessageChannels.IMPORTED_REDIRECTS, in.fixed64()).fixed64(in.fixed64());
@@ -70,6 +77,24 @@ final class RowImporter {
                 .bytes(in.bytes());
         default -> throw new IllegalArgumentException(kind + " are bodies of mentions");
       }
+    }
+  }
+
+  record MarkLoadedStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
+      exchange.forEach(MessageChannels.MENTIONS, (key, in) -> {
+        long handle = lookup.handleOf(in.string());
+        boolean guarded = in.varint() == 1;
+        boolean revisioned = in.varint() == 1;
+        byte[] stored = shard.get(InferenceTables.MENTIONS, handle);
+        if (stored != null) {
+          ByteWriter row = new ByteWriter();
+          ShardLookup.mentionOf(stored).inLoad(RESTORED_LOAD, guarded, revisioned).writeTo(row);
+          shard.put(InferenceTables.MENTIONS, handle, row.toBytes());
+        }
+      });
     }
   }
 

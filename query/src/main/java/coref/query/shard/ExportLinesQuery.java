@@ -1,5 +1,6 @@
 package coref.query.shard;
 
+import coref.model.mentions.Mention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -79,6 +80,9 @@ public record ExportLinesQuery(
   }
 
   private boolean isWithheld(ShardLookup shard, byte[] row) {
+    if (file == ExportFile.LOADED) {
+ return ShardLookup.mentionOf(row).load() == 0;
+}
     if (withReplaced || file != ExportFile.CONFLICTS) {
       return false;
     }
@@ -88,7 +92,7 @@ public record ExportLinesQuery(
 
   private Table table() {
     return switch (file) {
-      case MENTIONS, ASSIGNMENTS -> InferenceTables.MENTIONS;
+      case MENTIONS, ASSIGNMENTS, LOADED -> InferenceTables.MENTIONS;
       case REDIRECTS -> InferenceTables.REDIRECTS;
       case CONFLICTS -> InferenceTables.CONFLICTS;
       case SUPERSEDED -> InferenceTables.SUPERSEDED;
@@ -119,6 +123,10 @@ public record ExportLinesQuery(
               .put("id", ShardLookup.idOf(row))
               .toString()
               .getBytes(UTF_8);
+      case LOADED -> {
+        Mention mention = ShardLookup.mentionOf(row);
+        yield JsonNodeFactory.instance.objectNode().put("id", mention.id()).put("guarded", mention.guarded()).put("revisioned", mention.revisioned()).toString().getBytes(UTF_8);
+      }
       default -> MentionJson.toBytes(ShardLookup.mentionOf(row));
     };
   }

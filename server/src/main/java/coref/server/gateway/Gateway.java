@@ -191,6 +191,7 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/snapshots/{epoch}/bindings", READ, snapshots.lines(ExportFile.BINDINGS)),
             Route.get(
                 "/v1/snapshots/{epoch}/former_ids", READ, snapshots.lines(ExportFile.FORMER_IDS)),
+            Route.get("/v1/snapshots/{epoch}/loaded", READ, snapshots.lines(ExportFile.LOADED)),
             Route.get("/v1/snapshots/{epoch}/erasures", READ, snapshots.lines(ExportFile.ERASURES)),
             Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),

@@ -30,7 +30,9 @@ public enum ExportFile {
    * A mention's id, a tab, and with commas each id that was retired while it named the mention,
    * followed by {@code >} and the entity that the mention went to.
    */
-  FORMER_IDS("tsv");
+  FORMER_IDS("tsv"),
+  /** The "id" of each mention that came in a table, and if that was "guarded" or "revisioned". */
+  LOADED("ndjson");
 
   /** The kinds that every export has. They share one digest, and each later kind has its own. */
   public static final List<ExportFile> FIRST = List.of(MENTIONS, ASSIGNMENTS, DECISIONS);

@@ -126,6 +126,10 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
         BindingLine bound = BindingLine.parse(line.bytes());
         out.string(bound.mention()).longs(bound.ends());
       }
+      case LOADED -> {
+        JsonNode json = DecisionJson.parse(line.bytes());
+        out.string(json.path("id").asText()).varint(json.path("guarded").asInt()).varint(json.path("revisioned").asInt());
+      }
       case FORMER_IDS -> {
         FormerIdsLine former = FormerIdsLine.parse(line.bytes());
         out.string(former.mention()).bytes(FormerId.toRow(former.ids()));
