@@ -89,13 +89,18 @@ final class RankedBody {
         && EarlierReading.explains(other.canonical, inFilingOf(other).canonical);
   }
 
+  /** Only {@link AdmitMentionsStage#asSubstitute} makes a body that is guarded, and of no load. */
+  boolean isSubstitute() {
+    return load() == 0 && mention.guarded();
+  }
+
   /** The binary form, as it was sent. */
   byte[] row() {
     return row;
   }
 
   byte[] rowWithoutLoad() {
-    return load() == 0 ? row : rowOf(mention.inLoad(0));
+    return load() == 0 && !isSubstitute() ? row : rowOf(mention.inLoad(0));
   }
 
   /**

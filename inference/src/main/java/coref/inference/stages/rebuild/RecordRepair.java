@@ -159,7 +159,7 @@ public record RecordRepair(
             (key, body) -> {
               String id = ShardLookup.idOf(body);
               if (shard.get(InferenceTables.MENTIONS, lookup.handleOf(id)) == null) {
-                orphans.computeIfAbsent(id, absent -> new ArrayList<>()).add(body);
+                orphans.computeIfAbsent(id, absent -> new ArrayList<>()).add(table.equals(InferenceTables.CONFLICTS) ? AdmitMentionsStage.asSubstitute(body) : body);
                 keys.add(key);
               }
               return true;
