@@ -3,6 +3,6 @@
 - **Found by:** an independent test of suspected losses.
 - **Showed:** 274 entities had lost 422 mentions, and no line told of them.
 - **Cause:** Only a surviving assignment or summary says which entity a lost mention was in.
-- **Fix:** The line `unknown-entity` counts the others. The total is never less than what the `entity` lines add up to.
+- **Fix:** The query index has each entity's size, and `EntityLosses` compares that with what is left. The line `unknown-entity` counts the rest. The total is never less than what the `entity` lines add up to.
 - **Test:** The case.
-- **Cost:** The entities are still not named.
+- **Cost:** Two more stages. A mention that survives without its entity's id counts as lost to that entity. If a shard has lost its query index too, nothing is left that has its entities' sizes, so they are not named.

@@ -91,9 +91,10 @@ final class RecordSalvager {
         if (broken.stream().noneMatch(TableFamily::isGeneration)) {
           liveIds.put(
               stacks.size(), InferenceTables.of(published.resolution().generation()).entities());
-        } else if (!broken.contains(TableFamily.DIRECTORY) && hasDirectory(stack)) {
-          liveIds.put(stacks.size(), IndexTables.PROFILES);
         }
+      }
+      if (broken.stream().anyMatch(TableFamily::isGeneration) && !broken.contains(TableFamily.DIRECTORY) && hasDirectory(stack)) {
+        liveIds.put(stacks.size(), IndexTables.PROFILES);
       }
       // An earlier attempt may have taken the directory's room. In the first format it has history.
       boolean keepsDirectory =
@@ -136,7 +137,9 @@ final class RecordSalvager {
         passes.run(
             pipeline -> {
               QueryIndex.recoverRedirects(pipeline, repair.damaged());
-              return repair.run(pipeline, erasures, decisions, asked);
+              Counters lines = repair.run(pipeline, erasures, decisions, asked);
+ lines.add(EntityLosses.list(pipeline, published.resolution().generation(), repair.withOnlyProfiles()));
+ return lines;
             }));
     ErasureState state =
         published

@@ -210,8 +210,9 @@ public final class Salvager {
     long listed = parts.get(RecordRepair.LISTED_MENTIONS);
     // An older snapshot may also bring back mentions, which must not hide the lost ones.
     long lostMentions = Math.max(listed, before.mentions() - resolution.mentions());
-    if (lostMentions > listed) {
-      ledgers.add("unknown-entity", lostMentions - listed);
+    long unknown = lostMentions - listed - parts.get(EntityLosses.MISSING);
+    if (unknown > 0) {
+      ledgers.add("unknown-entity", unknown);
     }
     Counters list = new Counters();
     ledgers.addTo(list);

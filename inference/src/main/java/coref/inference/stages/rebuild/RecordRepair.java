@@ -1,5 +1,7 @@
 package coref.inference.stages.rebuild;
 
+import static java.util.stream.Collectors.toSet;
+import coref.inference.schema.IndexTables;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -52,7 +54,7 @@ import java.util.TreeMap;
  * caller must have dropped the entities and pages of any shard that has lost some of them.
  *
  * @param damaged the shards that have lost segments of their record
- * @param liveIds for those of them that have one left, a table with a row for each live entity
+ * @param liveIds for shards that have lost files, a table with a row for each live entity
  */
 public record RecordRepair(
     ResolutionState resolution, Set<Integer> damaged, Map<Integer, Table> liveIds)
@@ -86,6 +88,11 @@ public record RecordRepair(
     lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
     lost.add(BindingStages.repair(workers));
     return lost;
+  }
+
+  /** The shards for whose entities the caller has to list the losses, from the query index. */
+  public Set<Integer> withOnlyProfiles() {
+    return liveIds.keySet().stream().filter(it -> liveIds.get(it).equals(IndexTables.PROFILES)).collect(toSet());
   }
 
   private InferenceTables tables() {
@@ -343,6 +350,9 @@ public record RecordRepair(
               }
             }
           });
+      if (repair.withOnlyProfiles().contains(shard.index())) {
+        return;
+      }
       Long2LongMap counts = new Long2LongRBTreeMap();
       exchange.forEach(
           MessageChannels.REPAIR_LOST, (entity, in) -> counts.mergeLong(entity, 1, Long::sum));
