@@ -1,18 +1,17 @@
 package coref.distributor.rebuild;
 
-import coref.inference.stages.rebuild.RecordRepair;
-import coref.inference.schema.EntityIds;
-import coref.query.index.EntityProfile;
-import coref.inference.schema.IndexTables;
-import coref.inference.schema.LossList;
-import coref.inference.schema.MessageChannels;
-import coref.inference.schema.Assignment;
-import coref.inference.schema.InferenceTables;
+import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.dataflow.Counters;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.IndexTables;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LossList;
+import coref.inference.schema.MessageChannels;
+import coref.query.index.EntityProfile;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Set;
 
@@ -35,13 +34,15 @@ final class EntityLosses {
   private record CountMembersStage(int generation, Set<Integer> homes) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      shard.scan(InferenceTables.of(generation).assignments(), (handle, row) -> {
-        long entity = Assignment.fromRow(row).entity();
-        if (homes.contains(shard.sharding().shardOf(entity))) {
-          exchange.send(MessageChannels.REPAIR_MEMBERS, entity);
-        }
-        return !homes.isEmpty();
-      });
+      shard.scan(
+          InferenceTables.of(generation).assignments(),
+          (handle, row) -> {
+            long entity = Assignment.fromRow(row).entity();
+            if (homes.contains(shard.sharding().shardOf(entity))) {
+              exchange.send(MessageChannels.REPAIR_MEMBERS, entity);
+            }
+            return !homes.isEmpty();
+          });
     }
   }
 
@@ -54,14 +55,16 @@ final class EntityLosses {
       Long2LongOpenHashMap left = new Long2LongOpenHashMap();
       exchange.forEach(MessageChannels.REPAIR_MEMBERS, (entity, in) -> left.addTo(entity, 1));
       LossList lost = new LossList();
-      shard.scan(IndexTables.PROFILES, (entity, row) -> {
-        long missing = EntityProfile.sizeIn(row) - left.get(entity);
-        if (missing > 0) {
-          lost.add("entity", EntityIds.format(entity), missing);
-          counters.add(MISSING, missing);
-        }
-        return true;
-      });
+      shard.scan(
+          IndexTables.PROFILES,
+          (entity, row) -> {
+            long missing = EntityProfile.sizeIn(row) - left.get(entity);
+            if (missing > 0) {
+              lost.add("entity", EntityIds.format(entity), missing);
+              counters.add(MISSING, missing);
+            }
+            return true;
+          });
       lost.addTo(counters);
     }
   }

@@ -93,7 +93,9 @@ final class RecordSalvager {
               stacks.size(), InferenceTables.of(published.resolution().generation()).entities());
         }
       }
-      if (broken.stream().anyMatch(TableFamily::isGeneration) && !broken.contains(TableFamily.DIRECTORY) && hasDirectory(stack)) {
+      if (broken.stream().anyMatch(TableFamily::isGeneration)
+          && !broken.contains(TableFamily.DIRECTORY)
+          && hasDirectory(stack)) {
         liveIds.put(stacks.size(), IndexTables.PROFILES);
       }
       // An earlier attempt may have taken the directory's room. In the first format it has history.
@@ -138,8 +140,10 @@ final class RecordSalvager {
             pipeline -> {
               QueryIndex.recoverRedirects(pipeline, repair.damaged());
               Counters lines = repair.run(pipeline, erasures, decisions, asked);
- lines.add(EntityLosses.list(pipeline, published.resolution().generation(), repair.withOnlyProfiles()));
- return lines;
+              lines.add(
+                  EntityLosses.list(
+                      pipeline, published.resolution().generation(), repair.withOnlyProfiles()));
+              return lines;
             }));
     ErasureState state =
         published

@@ -66,7 +66,11 @@ final class RowImporter {
         }
         case LOADED -> {
           String id = in.string();
-          exchange.send(MessageChannels.MENTIONS, ShardLookup.keyOf(id)).string(id).varint(in.varint()).varint(in.varint());
+          exchange
+              .send(MessageChannels.MENTIONS, ShardLookup.keyOf(id))
+              .string(id)
+              .varint(in.varint())
+              .varint(in.varint());
         }
         case FORMER_IDS -> FormerIdRecovery.send(in.string(), in.bytes(), exchange);
         case REDIRECTS ->
@@ -84,17 +88,19 @@ final class RowImporter {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
-      exchange.forEach(MessageChannels.MENTIONS, (key, in) -> {
-        long handle = lookup.handleOf(in.string());
-        boolean guarded = in.varint() == 1;
-        boolean revisioned = in.varint() == 1;
-        byte[] stored = shard.get(InferenceTables.MENTIONS, handle);
-        if (stored != null) {
-          ByteWriter row = new ByteWriter();
-          ShardLookup.mentionOf(stored).inLoad(RESTORED_LOAD, guarded, revisioned).writeTo(row);
-          shard.put(InferenceTables.MENTIONS, handle, row.toBytes());
-        }
-      });
+      exchange.forEach(
+          MessageChannels.MENTIONS,
+          (key, in) -> {
+            long handle = lookup.handleOf(in.string());
+            boolean guarded = in.varint() == 1;
+            boolean revisioned = in.varint() == 1;
+            byte[] stored = shard.get(InferenceTables.MENTIONS, handle);
+            if (stored != null) {
+              ByteWriter row = new ByteWriter();
+              ShardLookup.mentionOf(stored).inLoad(RESTORED_LOAD, guarded, revisioned).writeTo(row);
+              shard.put(InferenceTables.MENTIONS, handle, row.toBytes());
+            }
+          });
     }
   }
 

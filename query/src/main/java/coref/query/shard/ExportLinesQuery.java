@@ -1,6 +1,5 @@
 package coref.query.shard;
 
-import coref.model.mentions.Mention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -12,6 +11,7 @@ import coref.inference.schema.FormerId;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ShardLookup;
+import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
@@ -81,8 +81,8 @@ public record ExportLinesQuery(
 
   private boolean isWithheld(ShardLookup shard, byte[] row) {
     if (file == ExportFile.LOADED) {
- return ShardLookup.mentionOf(row).load() == 0;
-}
+      return ShardLookup.mentionOf(row).load() == 0;
+    }
     if (withReplaced || file != ExportFile.CONFLICTS) {
       return false;
     }
@@ -125,7 +125,13 @@ public record ExportLinesQuery(
               .getBytes(UTF_8);
       case LOADED -> {
         Mention mention = ShardLookup.mentionOf(row);
-        yield JsonNodeFactory.instance.objectNode().put("id", mention.id()).put("guarded", mention.guarded()).put("revisioned", mention.revisioned()).toString().getBytes(UTF_8);
+        yield JsonNodeFactory.instance
+            .objectNode()
+            .put("id", mention.id())
+            .put("guarded", mention.guarded())
+            .put("revisioned", mention.revisioned())
+            .toString()
+            .getBytes(UTF_8);
       }
       default -> MentionJson.toBytes(ShardLookup.mentionOf(row));
     };

@@ -128,7 +128,9 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
       }
       case LOADED -> {
         JsonNode json = DecisionJson.parse(line.bytes());
-        out.string(json.path("id").asText()).varint(json.path("guarded").asInt()).varint(json.path("revisioned").asInt());
+        out.string(json.path("id").asText())
+            .varint(json.path("guarded").asInt())
+            .varint(json.path("revisioned").asInt());
       }
       case FORMER_IDS -> {
         FormerIdsLine former = FormerIdsLine.parse(line.bytes());

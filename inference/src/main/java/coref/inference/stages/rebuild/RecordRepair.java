@@ -1,7 +1,7 @@
 package coref.inference.stages.rebuild;
 
 import static java.util.stream.Collectors.toSet;
-import coref.inference.schema.IndexTables;
+
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -15,6 +15,7 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.FormerId;
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.MessageChannels;
@@ -92,7 +93,9 @@ public record RecordRepair(
 
   /** The shards for whose entities the caller has to list the losses, from the query index. */
   public Set<Integer> withOnlyProfiles() {
-    return liveIds.keySet().stream().filter(it -> liveIds.get(it).equals(IndexTables.PROFILES)).collect(toSet());
+    return liveIds.keySet().stream()
+        .filter(it -> liveIds.get(it).equals(IndexTables.PROFILES))
+        .collect(toSet());
   }
 
   private InferenceTables tables() {
@@ -166,7 +169,12 @@ public record RecordRepair(
             (key, body) -> {
               String id = ShardLookup.idOf(body);
               if (shard.get(InferenceTables.MENTIONS, lookup.handleOf(id)) == null) {
-                orphans.computeIfAbsent(id, absent -> new ArrayList<>()).add(table.equals(InferenceTables.CONFLICTS) ? AdmitMentionsStage.asSubstitute(body) : body);
+                orphans
+                    .computeIfAbsent(id, absent -> new ArrayList<>())
+                    .add(
+                        table.equals(InferenceTables.CONFLICTS)
+                            ? AdmitMentionsStage.asSubstitute(body)
+                            : body);
                 keys.add(key);
               }
               return true;
