@@ -15,3 +15,5 @@ Independent tests of files, connectors and S3 left these leads without a case.
 | `1, "Bud" Ray` under a header with spaces | not changed: the refusal names `--quotes off` |
 | a last row with only an ignored formula that has no result | not changed: it is refused as a bad row, which `--skip-bad-rows` leaves out |
 | a Java runtime without the encoding windows-1256 | not tried |
+
+69 variants of `docs/officers.csv`, as people save or type it, were also read. None lost a row, and the eight refusals named their causes. An id that is written as `12.0` stays so.
