@@ -11,3 +11,7 @@
 **Test.** `AttributeTermsTest`, and the cases `initials-hide-an-address`, `short-number-from-america-is-missed`, `labelled-email-is-missed`, `second-phone-column-is-no-phone` and `place-is-read-as-a-year`.
 
 **Cost.** An upgrade fits the model again and rebuilds the index. `+2125550199` stays a number of country 212, since ten digits after a plus are a whole Danish number too.
+
+## What that fix broke
+
+A test of it found three regressions, each now a case. Joining spaced initials swallowed the direction in "N. U.S. Hwy" (`dotted-initials-hide-an-address`), so that is gone. Under `created_at`, a weekday or a zone made a date a text (`date-with-words-is-missed`); now only other words do. The label in "01451 844123 work" was dialled (`label-is-dialled-as-a-phoneword`); a phoneword now has to begin with the text's first digits.

@@ -25,7 +25,7 @@ public record PhoneNumber(String written, String digits) {
 
   /** Digits and the punctuation between them. A letter or a plus sign ends them. */
   private static final Pattern RUN =
-      Pattern.compile("\\(?[+＋]?[ (]{0,2}\\p{Nd}[^\\p{L}+＋#:;|&\\n\\t]{0,400}");
+      Pattern.compile("\\(?[+＋]?[ (]{0,2}\\p{Nd}[^\\p{L}+＋#:;|&\\n]{0,400}");
 
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+");
   private static final Pattern GROUP = Pattern.compile("\\p{Nd}+");
@@ -119,8 +119,8 @@ public record PhoneNumber(String written, String digits) {
   }
 
   /**
-   * A comma or a slash ends a number that is complete, unlike that in "030/1234567". A space does
-   * so only among more digits than one number can have.
+   * A comma, a tab or a slash ends a number that is complete, unlike that in "030/1234567". A space
+   * does so only among more digits than one number can have.
    */
   private static void split(String run, List<PhoneNumber> numbers) {
     boolean several = digitsOf(run).length() > MAX_DIGITS;
@@ -128,7 +128,7 @@ public record PhoneNumber(String written, String digits) {
     int end = 0;
     for (Matcher group = GROUP.matcher(run); group.find(); end = group.end()) {
       String gap = run.substring(end, group.start());
-      boolean listed = gap.contains(",") || gap.contains("/");
+      boolean listed = gap.contains(",") || gap.contains("\t") || gap.contains("/");
       if (listed || (several && gap.contains(" ") && beginsNumber(run.substring(group.start())))) {
         PhoneNumber before = of(run.substring(start, end));
         if (listed ? before.isComplete() : digitsOf(before.written).length() >= NATIONAL_DIGITS) {

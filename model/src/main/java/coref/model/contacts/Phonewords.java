@@ -1,6 +1,7 @@
 package coref.model.contacts;
 
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads the letters in a North American number such as 1-800-555-CARS as a keypad's digits. */
@@ -8,14 +9,14 @@ final class Phonewords {
   private static final String KEYPAD = "22233344455566677778889999";
 
   /**
-   * An area's code and seven keys, of which the last four are letters. Unless the number is
-   * toll-free, hyphens have to join them, or "234 567 home" would be one.
+   * A text's first digits: an area's code and seven keys, of which the last four are letters.
+   * Unless the number is toll-free, hyphens have to join them, or "234 567 shop" would be one.
    */
   private static final Pattern PHONEWORD =
       Pattern.compile(
           """
-          (?<![\\d+]|[02-9][-.\\x20]) ( (?:\\+?1)?8(?:00|33|44|55|66|77|88) \\)? [-.\\x20]? | [2-9]\\d\\d-(?=\\w{3}-) )
-          ( [a-z\\d]{3} [-.\\x20]? [a-z]{4} ) (?![a-z])
+          ^ ( \\D{0,40} (?:1\\W{0,2})? (?: 8(?:00|33|44|55|66|77|88) \\W{0,2} | [2-9]\\d\\d-(?=\\w{3}-) ) )
+          ( [a-z\\d]{3} [-.\\x20]? (?!home|work|cell|main) [a-z]{4} ) (?![a-z])
           """,
           Pattern.CASE_INSENSITIVE | Pattern.COMMENTS);
 
@@ -37,6 +38,6 @@ final class Phonewords {
                     Character.isLetter(c)
                         ? KEYPAD.charAt(Character.toLowerCase(c) - 'a')
                         : (char) c));
-    return keys.toString();
+    return Matcher.quoteReplacement(keys.toString());
   }
 }

@@ -15,18 +15,20 @@ public final class StreetAddresses {
 
   private static final Set<String> DIRECTIONS = Set.of("north", "south", "east", "west");
 
-  /** One letter, or two that can only be initials, as in "NE", "US" or "JS". Also beside digits. */
+  /**
+   * Up to three letters that can only be initials, as in "NE", "US" or "JS". Also beside digits.
+   */
   private static final Pattern INITIALS =
-      Pattern.compile("(?<!\\p{L})(?!st|ln|sq)(?:[nsew]{1,2}|us|[b-z&&[^eiou]]{2})(?!\\p{L})");
+      Pattern.compile(
+          "(?<!\\p{L})(?!st|ln|sq|hwy)(?:[nsew]{1,2}|usa?|[sw]a|ec|[b-z&&[^eiou]]{2,3})(?!\\p{L})");
 
   private static final Pattern DIRECTION_LETTER = Pattern.compile("[nsew]");
 
-  /** Three or more initials are one word, as "U.S.A." is. */
-  private static final Pattern ACRONYM = Pattern.compile("\\b(?:\\p{L}\\. ?){2,5}\\p{L}\\b");
-
-  /** What marks the thousands in the number of a house or a box. */
-  private static final Pattern THOUSANDS =
-      Pattern.compile("(?i)(?:,(?<=^\\d,)|[, ](?<=box \\d[, ]))(?=\\d{3}\\b(?! \\d+\\b))");
+  /** The dot in "U.S", and what marks the thousands in the number of a house or a box. */
+  private static final Pattern WITHIN_WORD =
+      Pattern.compile(
+          "(?i)\\.(?<=\\b\\p{L}\\.)(?=\\p{L}\\b)"
+              + "|(?:,(?<=^\\d,)|[, ](?<=box \\d[, ]))(?=\\d{3}\\b(?! \\d+\\b))");
 
   /** The number of a flat or the like, which begins no postcode. */
   private static final Pattern UNIT_NUMBER =
@@ -55,6 +57,7 @@ public final class StreetAddresses {
           "parkway");
 
   private static final int MAX_STREET_NAME_WORDS = 3;
+  private static final int THOUSANDS_DIGITS = 3;
   private static final int MIN_POSTCODE_DIGITS = 5;
   private static final Set<String> ORDINAL_ENDINGS = Set.of("st", "nd", "rd", "th");
 
@@ -74,9 +77,8 @@ public final class StreetAddresses {
     StringBuilder joined = new StringBuilder(address.length());
     String previous = "";
     String beforePrevious = "";
-    String text = ACRONYM.matcher(address).replaceAll(it -> it.group().replaceAll("[. ]", ""));
     List<String> words =
-        WordNormalizer.of(THOUSANDS.matcher(text).replaceAll(""), Integer.MAX_VALUE);
+        WordNormalizer.of(WITHIN_WORD.matcher(address).replaceAll(""), Integer.MAX_VALUE);
     for (int at = 0; at < words.size(); at++) {
       String word = words.get(at);
       boolean afterUnit =
@@ -117,7 +119,7 @@ public final class StreetAddresses {
     return before == 1
         || after == 1
         || before + after < MIN_POSTCODE_DIGITS
-        || (before == first.length() && beginsWithStreet(rest));
+        || (before == first.length() && after != THOUSANDS_DIGITS && beginsWithStreet(rest));
   }
 
   /** As "Mill Rd" does, and "St Ives" does not. */

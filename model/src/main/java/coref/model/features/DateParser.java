@@ -148,7 +148,7 @@ public final class DateParser {
     return inOrder(numbers, month, layout.orderOf(text));
   }
 
-  private static String month(String word) {
+  static String month(String word) {
     String month = MONTHS.get(word);
     for (int length = Math.min(4, word.length() - 1); month == null && length >= 3; length--) {
       month = MONTHS.get(word.substring(0, length));

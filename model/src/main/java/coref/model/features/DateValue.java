@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /**
@@ -39,7 +40,13 @@ record DateValue(Map<String, String> readings, boolean eitherCentury) {
       Pattern.compile("(?<!man|candi|vali|consoli|liqui|accommo|up)date|update(?:$|d)");
 
   private static final Pattern BIRTH_KEY = Pattern.compile("birth|born|dob");
-  private static final Pattern WORD = Pattern.compile("\\p{L}{3}");
+  private static final Pattern WORD = Pattern.compile("[a-z]{3,}");
+
+  /** Beside months: weekdays, zones, and the rest of "the 24th day". */
+  private static final Pattern DATE_WORD =
+      Pattern.compile("mon|tue|wed|thu|fri|sat|sun|[a-z]*day|date|the|utc|gmt|[a-z]{1,2}[sde]t");
+
+  private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern SHORT_NUMBER = Pattern.compile("\\d{5,6}");
 
   /** What is a date under any key, unlike a reference such as "MD-2019-04" or "3/2018". */
@@ -79,7 +86,7 @@ record DateValue(Map<String, String> readings, boolean eitherCentury) {
     }
     // Under registered_at, "5 Pitt St, NSW 2000" is a place.
     boolean expected =
-        namesDate(key) || (isDateKey(key) && (isPlain(value) || !WORD.matcher(value).find()));
+        namesDate(key) || (isDateKey(key) && (isPlain(value) || !hasOtherWords(value)));
     return expected || (!AttributeKeys.isWellKnown(key) && isPlain(value))
         ? read(key, value, expected)
         : null;
@@ -119,6 +126,15 @@ record DateValue(Map<String, String> readings, boolean eitherCentury) {
 
   static boolean isDateKey(String key) {
     return namesDate(key) || DATE_KEY_ENDINGS.stream().anyMatch(key::endsWith);
+  }
+
+  private static boolean hasOtherWords(String value) {
+    String words = String.join(" ", WordNormalizer.of(value, WordNormalizer.MAX_JOINED));
+    return !ISO_DATE.matcher(value).find()
+        && WORD.matcher(words)
+            .results()
+            .map(MatchResult::group)
+            .anyMatch(word -> DateParser.month(word) == null && !DATE_WORD.matcher(word).matches());
   }
 
   private static boolean namesDate(String key) {

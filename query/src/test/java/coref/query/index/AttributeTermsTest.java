@@ -83,6 +83,10 @@ final class AttributeTermsTest {
           phone        | Tel1 0113 496 0123         | +44 113 496 0123     | 0114 496 0123
           phone        | 1) 0113 496 0123           | +44 113 496 0123     | 0114 496 0123
           educated_at  | Oxford 2000                | oxford, 2000         | Leeds 2000
+          address      | 10 500 Jasper Avenue       | 10500 Jasper Ave     | 105-00 Jasper Ave
+          address      | 3 N. S. C. Bose Road       | 3 NSC Bose Rd        | 3 N C Bose Rd
+          phone        | 212\t555\t0147\t496 0123   | 555 0147             | 555 0148
+          phone        | 0411 888 123 shop          | 0411 888 123         | 888 123 7467
           org          | Co-op Bank Ltd             | Coop Bank            | OP Bank
           """)
   void aValueIsFoundByAnotherSpellingAndNotByAnotherValue(
