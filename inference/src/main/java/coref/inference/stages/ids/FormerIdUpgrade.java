@@ -66,7 +66,7 @@ public final class FormerIdUpgrade {
           (key, row) -> {
             DecisionState state = DecisionState.fromRow(row);
             Decision merge = state.decision();
-            if (state.isActive() && merge.isOnEntities() && merge.kind() == Decision.Kind.SAME) {
+            if (state.isActive() && merge.entities().size() == 2) {
               long first = EntityIds.parse(merge.entities().get(0));
               long second = EntityIds.parse(merge.entities().get(1));
               new Side(merge.number(), merge.epoch(), first, second).send(exchange);
