@@ -21,9 +21,9 @@ public final class SaslConfiguration extends Configuration {
 
   private final String password;
 
-  private SaslConfiguration(ClusterSecret secret, String cluster) {
-    // The number keeps out the releases that delete every segment which has no ledger.
-    this.password = secret.derive("sasl-2/" + cluster);
+  SaslConfiguration(ClusterSecret secret, String cluster) {
+    // The number keeps out a node that has missed an upgrade. Raise it with any stored format.
+    this.password = secret.derive("sasl-3/" + cluster);
   }
 
   /** Sets them for this JVM, with the settings that ZooKeeper reads from system properties. */
