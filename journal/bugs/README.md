@@ -26,6 +26,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Bad mentions spoiled an identifier for good](accuracy/spoiled-identifier.md)
 - [A company's score went wrong when its stem turned common](accuracy/stem-turns-common.md)
 - [Filings that each named another branch left their company](accuracy/thousands-of-branches.md)
+- [A renamed person's identifier passed for a placeholder](accuracy/renamed-person-spoils-an-identifier.md)
 
 ## Backups
 
@@ -60,6 +61,13 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Forgetting a target shortened its history](backups/forget-shortens-the-history.md)
 - [A second name of a target stopped its schedule](backups/second-name-stops-a-schedule.md)
 - [After a second restore, an export replaced a later one](backups/second-restore-replaces-a-later-export.md)
+- [A deposed distributor could change the state of the backups](backups/deposed-distributor-changes-the-backup-state.md)
+- [A clone of a quiet service's disk took its target over](backups/disk-clone-takes-over-the-backup.md)
+- [`export --epoch` replaced a later export](backups/older-epoch-replaces-a-later-export.md)
+- [An upgrade that was rehearsed on a copy took the target over](backups/rehearsed-upgrade-takes-over-the-backup.md)
+- [After `restore --renumber`, an export replaced a later one](backups/renumbered-service-replaces-a-later-export.md)
+- [A slice that S3 had stored was reported as refused](backups/s3-lost-answer-fails-a-slice.md)
+- [Two mounts of one share counted as two targets](backups/second-mount-stops-a-schedule.md)
 
 ## Clusters
 
@@ -83,6 +91,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [`cluster drain` and `cluster split` could wait for ever](clusters/drain-and-split-wait-for-ever.md)
 - [A failed attempt's task failed the next attempt too](clusters/old-task-fails-the-next-attempt.md)
 - [`cluster restart` went ahead beside a lost node](clusters/restart-beside-a-lost-node.md)
+- [`cluster drain --undo` ended with a bare ConnectionLoss](clusters/drain-loses-its-connection.md)
 
 ## Commands
 
@@ -106,6 +115,12 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A long watchlist missed an erasure](commands/long-watchlist-misses-an-erasure.md)
 - [Python refused changes that the service had](commands/python-changes-to-an-old-epoch.md)
 - [Python merged an entity as it was before the caller saw it](commands/python-merge-of-two-epochs.md)
+- [A colon in a filing's id hid a conflict](commands/colon-in-a-filing-hides-a-conflict.md)
+- [An old conflict failed every correction of its row](commands/old-conflict-fails-a-correction.md)
+- [`resolve` wrote TSV under the name of another format](commands/result-is-not-what-its-name-says.md)
+- [A retry hid that a mention had displaced another](commands/retry-hides-a-displaced-mention.md)
+- [`--shared-docs` had no effect on lines that were sent again](commands/shared-docs-sent-again-is-dropped.md)
+- [`ingest --wait` and `restore` waited for ever for an epoch that had stalled](commands/wait-outlasts-a-stall.md)
 
 ## Connectors
 
@@ -123,6 +138,10 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A stalled upload never ended](connectors/s3-stalled-upload-hangs.md)
 - [An object that the store unpacked was cut short](connectors/s3-unzipped-object-is-cut-short.md)
 - [A topic that is created again between two runs goes unnoticed](connectors/kafka-recreated-between-runs.md)
+- [A repeated `--wait` on a topic forgot the conflicts](connectors/kafka-repeated-wait-misses-a-conflict.md)
+- [A part read its files otherwise than one client would](connectors/part-reads-its-files-otherwise.md)
+- [Parts that named their own prefixes sent only a share of them](connectors/parts-name-their-own-prefixes.md)
+- [Python changed a flat mention, and could not screen a filing](connectors/python-changes-what-it-sends-back.md)
 
 ## Decisions
 
@@ -157,6 +176,11 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [After an upgrade, a revocation stopped all epochs](decisions/upgrade-with-a-contradicted-merge-stops-epochs.md)
 - [Several nodes together let a chain pass its limit](decisions/chain-outruns-its-limit-at-three-nodes.md)
 - [A rejected split is suggested again](decisions/rejected-split-returns.md)
+- [Acknowledged decisions got their mentions quarantined](decisions/chain-beyond-the-heap.md)
+- [The id of an erased side of a merge opened the other side](decisions/erased-side-of-a-merge-misleads-an-id.md)
+- [A merge that was undone by removals left its id with the other person](decisions/merge-undone-by-removal-misleads-an-id.md)
+- [A restore forgot whose mentions a retired id named](decisions/restore-between-revocations-misleads-an-id.md)
+- [A revocation gave a live id to the other side](decisions/revoked-merges-hand-a-live-id-to-a-stranger.md)
 
 ## Disks
 
@@ -186,6 +210,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [One nearly full node kept a drain or a rebuild from ending](disks/full-node-blocks-rebuild.md)
 - [A short epoch could be published with two copies of its files](disks/short-epoch-is-not-checked.md)
 - [One file that could not be deleted stopped all repair on its node](disks/undeletable-file-stops-repair.md)
+- [A bookie went on writing to a deleted journal or entry log](disks/deleted-log-counts-as-whole.md)
+- [All copies stayed in one zone, with no warning](disks/full-disks-leave-one-zone.md)
+- [Full nodes went on serving shards whose files they could not fetch](disks/full-nodes-keep-their-shards.md)
 
 ## Epochs
 
@@ -230,6 +257,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [`purge --wait` hung if anybody erased meanwhile](erasure/purge-waits-for-weeks.md)
 - [An erasure that was acknowledged during a restore missed the restored epoch](erasure/restore-skips-erasure.md)
 - [A namesake got an erased person's id](erasure/erased-entity-id-names-a-newcomer.md)
+- [An erased value stayed in a gateway's caches](erasure/erased-value-stays-in-a-cache.md)
 
 ## Queries
 
@@ -284,6 +312,11 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Short dates depended on their key](queries/short-dates-depend-on-their-key.md)
 - [A key such as company_name found nobody](queries/stored-key-finds-nobody.md)
 - [Copies that no request was charged for ended the server](queries/uncharged-copies-end-the-server.md)
+- [A comparison decided on an earlier epoch than it showed](queries/comparison-acts-on-an-earlier-epoch.md)
+- [A month of birth, a mask or a placeholder made an automatic match](queries/month-of-birth-is-a-match.md)
+- [More spellings of values missed their holder or found a stranger](queries/more-spellings-of-values.md)
+- [OpenRefine was offered only namesakes](queries/reconcile-misses-among-namesakes.md)
+- [A watchlist misses a retired id that has moved](queries/watchlist-misses-a-revoked-merge.md)
 
 ## Refits
 
@@ -342,6 +375,10 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A wait ended with success at a restored service](restores/wait-outlives-a-restore.md)
 - [A restore to a time dropped a tuning](restores/restore-to-a-time-drops-a-tuning.md)
 - [An aborted restore leaves its trail on the disk](restores/aborted-restore-leaves-its-trail.md)
+- [A restore from a second target used the epochs of the first again](restores/restore-from-the-other-target-goes-back.md)
+- [A restore to a time served the strangers that the service had refused](restores/restore-to-a-time-lets-strangers-win.md)
+- [After an export's restore, a feed replaced a table's rows](restores/restored-export-lets-a-feed-beat-a-table.md)
+- [A restored service refused its own command line](restores/restored-service-refuses-its-options.md)
 
 ## Salvage
 
@@ -378,6 +415,10 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The list of losses was incomplete, and did not say so](salvage/salvage-list-omits-entities.md)
 - [A salvage ignored a target that was named again](salvage/salvage-ignores-a-target-named-again.md)
 - [A salvage brings retired ids back](salvage/salvage-revives-a-retired-id.md)
+- [Files on running nodes were listed as lost](salvage/cut-link-is-called-a-loss.md)
+- [A lost file kept nodes from becoming ready](salvage/lost-file-keeps-nodes-unready.md)
+- [A salvage gave up mentions that its own log still had](salvage/salvage-ignores-its-own-log.md)
+- [After a salvage, a refused stranger kept the lost person out](salvage/salvage-serves-refused-strangers.md)
 
 ## Security
 
@@ -462,6 +503,19 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A cell was not read as its format shows it](tables/workbook-format-is-not-followed.md)
 - [Codes lost letters or zeros in formats of several parts](tables/workbook-formats-of-codes.md)
 - [A workbook's escapes stayed in its text](tables/workbook-keeps-its-escapes.md)
+- [A filing's "Date" did not reach its mentions](tables/capital-date-of-a-filing.md)
+- [Chinese strangers passed for typos](tables/chinese-strangers-pass-for-typos.md)
+- [Colleagues replaced each other](tables/colleagues-replace-each-other.md)
+- [Frames with different prefixes shared their filings](tables/frames-share-their-filings.md)
+- [`--map _phone=phone` dropped the underscore](tables/mapped-private-column-is-evidence.md)
+- [After an upgrade, an unchanged numbered file was refused](tables/numbered-file-is-newly-refused.md)
+- [Spark's part with one row was taken for a wrapper](tables/part-with-one-row-is-refused.md)
+- [Plain corrections were held back](tables/plain-corrections-are-held-back.md)
+- [`--shared-ids` did not rename the filings of a table with revisions](tables/revised-table-keeps-shared-filings.md)
+- [Rounded ids of filings linked strangers](tables/rounded-filings-link-strangers.md)
+- [Screened rows were used up, and two kinds of value were misread](tables/slips-of-frames-and-markdown.md)
+- [Wrappers, null markers and no-break spaces were read as data](tables/slips-of-ids-and-wrappers.md)
+- [A table with revisions was not guarded against strangers](tables/strangers-with-revisions.md)
 
 ## Upgrades
 
@@ -479,6 +533,12 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A workbook's ids changed in an upgrade](upgrades/workbook-ids-change-in-an-upgrade.md)
 - [An older version's backup lost its tuning](upgrades/earlier-backup-forgets-its-tuning.md)
 - [A backup that was forgotten before an upgrade was refused](upgrades/forgotten-earlier-backup-is-refused.md)
+- [`--shared-ids` of an old client has no effect on the service](upgrades/old-client-loses-its-shared-ids.md)
+- [Filings of two sources that 0.2.0 stored under one id stay one](upgrades/old-filings-of-two-sources-stay-one.md)
+- [The older version served a folder whose conversion had begun](upgrades/old-version-runs-during-a-conversion.md)
+- [An unchanged table made conflicts after an upgrade](upgrades/same-table-conflicts-after-an-upgrade.md)
+- [A restore that the older version had staged never ended](upgrades/upgrade-during-a-restore.md)
+- [An upgrade dropped the tuning of a lost model that a backup had](upgrades/upgrade-without-its-model-drops-the-tuning.md)
 
 ## Users
 
@@ -508,6 +568,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The audit trail named only 100 of the mentions set apart](users/audit-misses-mentions-set-apart.md)
 - [A refused split was in the audit trail](users/refused-split-in-the-trail.md)
 - [Watching a retired entity left no entry about it](users/watchlist-missing-from-audit.md)
+- [The trail of an entity lacked two kinds of read](users/reads-missing-from-an-entity.md)
+- [An unverified address signed in as an analyst](users/unverified-email-signs-in.md)
 
 ## Voters
 
