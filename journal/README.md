@@ -32,6 +32,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 - [Feeds: rejects, filings, and where mentions are read from](feeds.md)
 - [A load does not replace a stranger](strangers-under-one-id.md)
+- [What one run of `ingest` tells another](notes-of-senders.md)
+- [The remaining leads on input](leads-on-input.md)
 - [The service says whether mentions are in](barriers-and-receipts.md)
 - [A log of changed mentions](the-log-of-changed-mentions.md)
 - [Handing a data frame to the resolver](frames-as-parquet.md)
@@ -86,6 +88,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Decisions that hold by construction](decisions.md)
 - [Decisions on whole entities](decisions-on-entities.md)
 - [One solver for all decisions](one-solver.md)
+- [Admitting decisions in one order](admitting-decisions.md)
+- [A retired id follows its mentions](retired-ids.md)
 - [One reader for each kind of value](one-reader-for-each-value.md)
 - [Making and revoking in order, without a clock](ordering-rulings.md)
 - [Explanations and reconciliation from the search's own summaries](explanations-and-reconciliation.md)
@@ -138,6 +142,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 - [Where the end of the log is kept](cutting-the-log.md)
 - [A backup has one root](backup-catalog.md)
+- [After an interrupted publish, two of three voters may have no epoch to serve](no-safe-epoch-on-two-disks.md)
 - [A restore gives what was there, or refuses](exact-restores.md)
 - [A newcomer follows, and does not observe](newcomers-follow.md)
 - [One budget for the memory of requests](memory-of-requests.md)

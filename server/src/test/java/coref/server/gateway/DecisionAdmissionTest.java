@@ -136,6 +136,22 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
   }
 
   @Test
+  void aDecisionThatIsMadeAgainCountsOnceASnapshotHasOnlyItsRevocation() throws Exception {
+    Decision different = new Decision(Kind.DIFFERENT, "0", "1");
+    for (boolean revokes : List.of(false, true)) {
+      assertThat(admits(one, different, null).join()).isTrue();
+      assertThat(admits(one, link(7), null).join()).isTrue();
+      try (IngestLog.Appender appender = fixture.storage().log().appender()) {
+        appender.append(event(different, revokes)).join();
+      }
+      nextEpoch();
+    }
+
+    Decision merge = new Decision(Kind.SAME, entityOf("0"), entityOf("1"), 1);
+    assertThat(admits(one, merge, new SuggestionId(entityOf("0"), entityOf("1"))).join()).isFalse();
+  }
+
+  @Test
   void aChainStopsAtTheHeapAndIsRefusedOnlyOnceASnapshotShowsThat() throws Exception {
     fixture.resolve(
         IntStream.range(100, 160).mapToObj(DecisionAdmissionTest::withCodes).collect(joining()));

@@ -163,7 +163,6 @@ final class RestoredAccessTest {
     assertShown(last, 2);
   }
 
-  /** A known limit, which is expected to fail: nothing can be taken out of the trail. */
   @Test
   void anAbortFreesWhatWasAppendedAndTheOtherRecordsKeepTheirNumbers() throws IOException {
     submit(10);

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,7 +92,7 @@ public final class DecisionAdmission implements AutoCloseable {
     /** From this epoch on, a snapshot lacks it only if it was never stored, or was erased. */
     long dueEpoch = Long.MAX_VALUE;
 
-    boolean counted;
+    boolean lookedUp;
 
     Admitted(Entry entry, long batch, BooleanSupplier hasEnded) {
       this.entry = entry;
@@ -230,19 +231,25 @@ public final class DecisionAdmission implements AutoCloseable {
     if (waiting == null || waiting.epoch() != snapshot.epoch()) {
       waiting = new WaitingDecisions(snapshots.reader(snapshot), chainBytes.getAsLong());
       admitted.removeIf(it -> it.dueEpoch <= snapshot.epoch());
-      admitted.forEach(it -> it.counted = false);
+      admitted.forEach(it -> it.lookedUp = false);
     }
     Map<Decision, Absent> absent =
-        waiting.lookUp(admitted.stream().filter(it -> !it.counted).map(it -> it.entry).toList());
-    for (Admitted one : admitted) {
+        waiting.lookUp(admitted.stream().filter(it -> !it.lookedUp).map(it -> it.entry).toList());
+    for (Iterator<Admitted> entries = admitted.iterator(); entries.hasNext(); ) {
+      Admitted one = entries.next();
+      one.lookedUp = true;
       Absent found = absent.get(one.entry.decision());
-      // If the snapshot shows that ticket, the decision has been stored and then revoked.
-      if (found != null && found.lastMade() < one.entry.ticket()) {
+      if (found == null) {
+        // It may stand by an older ticket, and a later snapshot may show it revoked in between.
+        continue;
+      }
+      if (found.lastMade() < one.entry.ticket()) {
         waiting.add(found);
-        one.counted = true;
+      } else {
+        // The snapshot shows that ticket, so the decision has been stored and then revoked.
+        entries.remove();
       }
     }
-    admitted.removeIf(it -> !it.counted);
     return snapshot;
   }
 
