@@ -36,7 +36,7 @@ final class AttemptDiskSpace {
 
   /** The workers of a new pass, which measure the free space along with their stages. */
   FusingWorkers beginPass(Workers workers) {
-    FreeSpaceMeasuringWorkers measuring = new FreeSpaceMeasuringWorkers(workers);
+    FreeSpaceMeasuringWorkers measuring = diskBudget.measuring(workers);
     FusingWorkers pipeline = new FusingWorkers(measuring);
     freeBytes = () -> measuring.forEachShard(pipeline);
     allowance = null;

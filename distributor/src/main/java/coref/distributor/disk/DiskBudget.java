@@ -150,8 +150,12 @@ public final class DiskBudget {
         && (refit.phase() == RefitPhase.RESCORING || refit.phase() == RefitPhase.REVIEWING);
   }
 
-  public static long freeBytesForEachShard(Workers workers) {
-    FreeSpaceMeasuringWorkers measuring = new FreeSpaceMeasuringWorkers(workers);
+  public FreeSpaceMeasuringWorkers measuring(Workers workers) {
+    return new FreeSpaceMeasuringWorkers(workers, replicationFactor);
+  }
+
+  public static long freeBytesForEachShard(Workers workers, int replicationFactor) {
+    FreeSpaceMeasuringWorkers measuring = new FreeSpaceMeasuringWorkers(workers, replicationFactor);
     return measuring.forEachShard(measuring);
   }
 

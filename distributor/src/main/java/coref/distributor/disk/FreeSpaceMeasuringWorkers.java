@@ -8,9 +8,10 @@ import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.store.worker.TaskEnvironment;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 
 /**
  * Workers whose first stage also measures the free space on their disks. That is not a pure
@@ -23,9 +24,11 @@ public final class FreeSpaceMeasuringWorkers implements Workers {
   private static final String SHARDS = "shards at ";
 
   private final Workers workers;
+  private final int replicationFactor;
   private Long forEachShard;
 
-  public FreeSpaceMeasuringWorkers(Workers workers) {
+  public FreeSpaceMeasuringWorkers(Workers workers, int replicationFactor) {
+    this.replicationFactor = replicationFactor;
     this.workers = workers;
   }
 
@@ -53,14 +56,24 @@ public final class FreeSpaceMeasuringWorkers implements Workers {
               }
             });
     counters.payloads().forEach(own::addPayload);
-    Collections.sort(rooms);
-    forEachShard = rooms.get(rooms.size() / 4) * rooms.size() / sharding().shards();
+    forEachShard = usableBytes(rooms, replicationFactor) / sharding().shards();
     return own;
   }
 
   /**
-   * A shard's part of the free space, if all nodes had what three quarters of them have. The others
-   * do not count, since bookies and tasks skip a node that is full.
+   * The most that fits in equal parts on some of the nodes, which must be enough for all copies.
+   * The others do not count, since files and tasks skip a node that is full.
+   */
+  static long usableBytes(List<Long> rooms, int replicationFactor) {
+    List<Long> largestFirst = rooms.stream().sorted(Comparator.reverseOrder()).toList();
+    return IntStream.rangeClosed(Math.min(replicationFactor, rooms.size()), rooms.size())
+        .mapToLong(nodes -> nodes * largestFirst.get(nodes - 1))
+        .max()
+        .orElseThrow();
+  }
+
+  /**
+   * A shard's part of the {@link #usableBytes}.
    *
    * @param outer workers that pass their stages on to these. If they have run none, they run one
    */

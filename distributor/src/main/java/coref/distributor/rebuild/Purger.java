@@ -206,7 +206,7 @@ public final class Purger {
 
   private long freeBytes(Manifest base) throws IOException {
     try (EpochWorkers running = workers.begin(base, 0)) {
-      return DiskBudget.freeBytesForEachShard(running);
+      return DiskBudget.freeBytesForEachShard(running, blobs().replicationFactor());
     }
   }
 

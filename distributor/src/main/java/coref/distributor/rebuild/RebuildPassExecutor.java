@@ -90,9 +90,9 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
     long bytes = records.values().stream().mapToLong(Segment::bytesOf).sum();
     Manifest begun = result(base.resolution(), base.provenance());
     try (EpochWorkers workers = factory.begin(begun, passMentions)) {
-      long needed =
-          DiskBudget.roomForCopy(bytes, environment.storage().blobs().replicationFactor());
-      if (needed / stacks.size() > DiskBudget.freeBytesForEachShard(workers)) {
+      int copies = environment.storage().blobs().replicationFactor();
+      long needed = DiskBudget.roomForCopy(bytes, copies);
+      if (needed / stacks.size() > DiskBudget.freeBytesForEachShard(workers, copies)) {
         LOG.warn(
             "There is no room to write the record anew. Its old segments stay until a merge or a purge");
         return;

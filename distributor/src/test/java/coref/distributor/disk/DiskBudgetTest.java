@@ -21,6 +21,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DiskBudgetTest {
   private static final long ROOM = 1L << 40;
 
+  @Test
+  void fullNodesDoNotHideTheRoomOfOthersThatCanHoldAllCopies() {
+    assertThat(usableBytes(0L, 0L, 900L, 1000L, 1000L, 1000L)).isEqualTo(3600);
+    assertThat(usableBytes(1L, 2L, 3L, 4L, 1000L, 1000L, 1000L)).isEqualTo(3000);
+    assertThat(usableBytes(0L, 0L, 1000L, 1000L)).isZero();
+    assertThat(usableBytes(1000L)).isEqualTo(1000);
+  }
+
+  private static long usableBytes(Long... rooms) {
+    return FreeSpaceMeasuringWorkers.usableBytes(List.of(rooms), 3);
+  }
+
   @ParameterizedTest
   @CsvSource({"true, 5", "false, 10"})
   void aRefitWhoseFitFailsAgainAndAgainIsGivenUp(boolean ofCode, int epochs) {

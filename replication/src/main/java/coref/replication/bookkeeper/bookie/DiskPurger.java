@@ -158,9 +158,7 @@ final class DiskPurger implements Runnable {
    * are filled with a ledger of zeros, which has no metadata.
    */
   private void replaceJournalsAndEntryLogs() throws IOException, InterruptedException {
-    if (DiskReserve.usableBytes(entryLogs(node)) < 2L * PADDING_MB * MB) {
-      throw new IOException("it needs %d MiB of room".formatted(2 * PADDING_MB));
-    }
+    DiskReserve.require(entryLogs(node), 2L * PADDING_MB * MB);
     bookie.storage().flush();
     List<Path> logs = filesIn(entryLogs(node), "[0-9a-f]+\\.log");
     List<Path> old =
