@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.store.DurableFiles;
+import coref.store.FileIdentity;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -21,11 +22,9 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 
@@ -39,7 +38,7 @@ final class RejectsFile implements Rejects, Closeable {
   private static final int REMEMBERED_ENTRIES = 500_000;
 
   private final Path path;
-  private final Object fileKey;
+  private final FileIdentity identity;
   private final FileChannel channel;
   private final OutputStream out;
   private final Set<UUID> newest = new LinkedHashSet<>();
@@ -48,7 +47,7 @@ final class RejectsFile implements Rejects, Closeable {
 
   private RejectsFile(Path path, FileChannel channel) throws IOException {
     this.path = path;
-    this.fileKey = fileKey();
+    this.identity = new FileIdentity(path);
     this.channel = channel;
     this.out = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
   }
@@ -134,16 +133,12 @@ final class RejectsFile implements Rejects, Closeable {
     if (unsynced) {
       out.flush();
       channel.force(true);
-      if (!Files.exists(path) || !Objects.equals(fileKey, fileKey())) {
+      if (!identity.isInPlace()) {
         throw new IOException(
             path + " was moved or deleted while rejects went to it. Run this command again.");
       }
       unsynced = false;
     }
-  }
-
-  private Object fileKey() throws IOException {
-    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
   @Override

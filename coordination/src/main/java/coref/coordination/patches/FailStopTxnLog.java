@@ -3,12 +3,17 @@ package coref.coordination.patches;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileSnap;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After a failed write, as on a full disk, ZooKeeper would carry on from the tree in its memory.
  * At its next start it would skip what the log lacks, and could then lead with a wrong tree under
- * the right last transaction. So a failed write ends the process, and a hole fails the start.
+ * the right last transaction. So a failed write ends the process, and a hole fails the start. The
+ * loss of one of the {@link RecoveryFiles} counts as a failed write.
  */
 final class FailStopTxnLog extends FileTxnSnapLog {
   private static final Logger LOG = LoggerFactory.getLogger(FailStopTxnLog.class);
@@ -32,8 +38,47 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   /** The last that it has synced, unless a leader has since replaced its history. */
   private volatile long mustReplay;
 
+  private final RecoveryFiles files;
+
+  /** Whether the next transaction begins a new file. */
+  private boolean rolled = true;
+
+  /** A write to ZooKeeper's files of the current and the accepted term. */
+  interface TermUpdate {
+    void write() throws IOException;
+  }
+
   FailStopTxnLog(File dir) throws IOException {
     super(dir, dir);
+    files = new RecoveryFiles(getSnapDir().toPath());
+  }
+
+  RecoveryFiles files() {
+    return files;
+  }
+
+  /** Ends the process if its next start would not find all that it has acknowledged. */
+  synchronized void checkFiles() {
+    try {
+      files.requireInPlace();
+    } catch (IOException e) {
+      throw halt(e);
+    }
+  }
+
+  synchronized void updateTerm(TermUpdate update) throws IOException {
+    List<File> terms =
+        List.of(
+            new File(getSnapDir(), QuorumPeer.CURRENT_EPOCH_FILENAME),
+            new File(getSnapDir(), QuorumPeer.ACCEPTED_EPOCH_FILENAME));
+    checkFiles();
+    files.release(terms::contains);
+    update.write();
+    for (File term : terms) {
+      if (term.exists()) { // A start may update one before it makes the other.
+        files.hold(term);
+      }
+    }
   }
 
   /** Only at the start is a failure left to the caller, which may then set the files aside. */
@@ -41,7 +86,13 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   public long restore(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
       throws IOException {
     try {
+      files.requireInPlace();
       long highest = super.restore(tree, sessions, listener);
+      long snapshot = getLastSnapshotInfo().zxid;
+      files.hold(snapshotFile(snapshot));
+      for (File log : getSnapshotLogs(snapshot)) {
+        files.hold(log);
+      }
       started = true;
       return highest;
     } catch (IOException | RuntimeException e) {
@@ -75,6 +126,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
    */
   private long replayAgain(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener) {
     try {
+      files.requireInPlace();
       return replayAllLogged(tree, sessions, listener);
     } catch (IOException | RuntimeException e) {
       throw halt(e);
@@ -93,9 +145,18 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   }
 
   @Override
-  public boolean truncateLog(long zxid) {
+  public synchronized boolean truncateLog(long zxid) {
+    checkFiles();
     forgetLogged();
+    rolled = true;
     return super.truncateLog(zxid);
+  }
+
+  /** ZooKeeper also calls this before it truncates the log, and {@link #restore} afterwards. */
+  @Override
+  public void close() throws IOException {
+    files.release(file -> true);
+    super.close();
   }
 
   /** The leader's history replaces this voter's. */
@@ -121,11 +182,15 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   }
 
   @Override
-  public boolean append(Request request) {
+  public synchronized boolean append(Request request) {
     try {
       boolean logged = super.append(request);
       if (logged) {
         appended = request.getHdr().getZxid();
+        if (rolled) {
+          files.hold(new File(getDataLogDir(), Util.makeLogName(appended)));
+          rolled = false;
+        }
       }
       return logged;
     } catch (IOException e) {
@@ -134,10 +199,11 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   }
 
   @Override
-  public void commit() {
+  public synchronized void commit() {
     try {
       long last = appended;
       super.commit();
+      files.requireInPlace();
       synced.accumulateAndGet(last, Math::max);
       mustReplay = last;
     } catch (IOException e) {
@@ -146,9 +212,10 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   }
 
   @Override
-  public void rollLog() {
+  public synchronized void rollLog() {
     try {
       super.rollLog();
+      rolled = true;
     } catch (IOException e) {
       throw halt(e);
     }
@@ -159,7 +226,10 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) {
     try {
       long last = tree.lastProcessedZxid;
+      files.release(snapshotFile(last)::equals);
       File saved = super.save(tree, sessions, /* syncSnap= */ true);
+      files.hold(saved);
+      releaseFilesBefore(last);
       synced.accumulateAndGet(last, Math::max);
       return saved;
     } catch (IOException e) {
@@ -167,11 +237,28 @@ final class FailStopTxnLog extends FileTxnSnapLog {
     }
   }
 
-  private static IllegalStateException halt(Exception failure) {
+  private File snapshotFile(long zxid) {
+    return new File(getSnapDir(), Util.makeSnapshotName(zxid));
+  }
+
+  private synchronized void releaseFilesBefore(long snapshot) throws IOException {
+    List<File> logs = List.of(FileTxnLog.getLogFiles(files.list(), snapshot));
+    files.release(file -> Util.isLogFileName(file.getName()) && !logs.contains(file));
+    files.release(
+        file ->
+            Util.isSnapshotFileName(file.getName())
+                && Util.getZxidFromName(file.getName(), FileSnap.SNAPSHOT_FILE_PREFIX) < snapshot);
+  }
+
+  /** Synchronized, so that nothing is logged or acknowledged once the files are being copied. */
+  private synchronized IllegalStateException halt(Exception failure) {
     try {
       LOG.error(
           "Could not write or reread the voter's files: check the disk. Restarting from them",
           failure);
+      files.putBack();
+    } catch (IOException e) {
+      LOG.error("Could not put the voter's files back. It will copy the leader's", e);
     } finally {
       Runtime.getRuntime().halt(1);
     }

@@ -72,6 +72,27 @@ public abstract class GuardedQuorumPeer extends QuorumPeer {
     }
   }
 
+  final FailStopTxnLog txnLog() {
+    return (FailStopTxnLog) getTxnFactory();
+  }
+
+  /** To be called every second, since a voter that logs nothing would not miss its files. */
+  public void checkFiles() {
+    if (txnLog() != null) {
+      txnLog().checkFiles();
+    }
+  }
+
+  @Override
+  public void setCurrentEpoch(long term) throws IOException {
+    txnLog().updateTerm(() -> super.setCurrentEpoch(term));
+  }
+
+  @Override
+  public void setAcceptedEpoch(long term) throws IOException {
+    txnLog().updateTerm(() -> super.setAcceptedEpoch(term));
+  }
+
   @Override
   public void setZKDatabase(ZKDatabase usual) {
     super.setZKDatabase(
@@ -83,7 +104,7 @@ public abstract class GuardedQuorumPeer extends QuorumPeer {
 
           @Override
           public void deserializeSnapshot(InputArchive sent) throws IOException {
-            ((FailStopTxnLog) getTxnFactory()).forgetLogged();
+            txnLog().forgetLogged();
             super.deserializeSnapshot(sent);
           }
 

@@ -132,8 +132,7 @@ public final class RecoveringQuorumPeer extends GuardedQuorumPeer {
   public Optional<VoterDisk> disk() {
     return firstTerm == 0
         ? Optional.empty()
-        : Optional.of(
-            new VoterDisk(getMyId(), ((FailStopTxnLog) getTxnFactory()).synced(), firstTerm));
+        : Optional.of(new VoterDisk(getMyId(), txnLog().synced(), firstTerm));
   }
 
   /** The last term in which this process has caught up with a leader, or 0. */

@@ -3,6 +3,7 @@ package coref.coordination.patches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.store.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +22,8 @@ import org.apache.zookeeper.txn.ErrorTxn;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class FailStopTxnLogTest {
   @TempDir File dir;
@@ -73,17 +76,90 @@ final class FailStopTxnLogTest {
     log.close();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot.0", "log.100000001", "log.100000002", "currentEpoch", ""})
+  void aDeletedFileOrFolderIsMissedAndPutBack(String name) throws IOException {
+    FailStopTxnLog log = running();
+    DurableFiles.deleteTree(data().resolve(name));
+
+    assertThatThrownBy(log.files()::requireInPlace).hasMessageContaining(name + " has been");
+    log.files().putBack();
+    log.close();
+
+    assertThat(replay()).isEqualTo(0x1_00000002L);
+    assertThat(data().resolve("currentEpoch")).hasContent("1");
+  }
+
+  @Test
+  void aLogThatIsEmptiedIsMissed() throws IOException {
+    FailStopTxnLog log = running();
+    Files.write(data().resolve("log.100000002"), new byte[0]);
+    assertThatThrownBy(log.files()::requireInPlace).hasMessageContaining("log.100000002");
+    log.close();
+  }
+
+  @Test
+  void aReplacedFolderIsNoticedAndLeftAsItIs() throws IOException {
+    FailStopTxnLog log = running();
+    Files.move(data(), data().resolveSibling("moved"));
+    write(0, 0x1_00000001L);
+
+    assertThatThrownBy(log.files()::requireInPlace).hasMessageContaining("snapshot.0");
+    log.files().putBack();
+    log.close();
+
+    assertThat(replay()).isEqualTo(0x1_00000001L);
+  }
+
+  @Test
+  void whatZooKeeperItselfReplacesOrDeletesIsNotMissed() throws IOException {
+    FailStopTxnLog log = running();
+    log.rollLog();
+    commit(log, 0x1_00000003L);
+    log.truncateLog(0x1_00000002L);
+    DataTree tree = new DataTree();
+    log.restore(tree, new HashMap<>(), (header, transaction, digest) -> {});
+    commit(log, 0x2_00000001L);
+    tree.lastProcessedZxid = 0x2_00000001L;
+    log.save(tree, new ConcurrentHashMap<>(), false);
+    log.save(tree, new ConcurrentHashMap<>(), false);
+
+    log.files().requireInPlace();
+    assertThat(log.files().list())
+        .extracting(File::getName)
+        .containsExactly("log.200000001", "snapshot.200000001");
+    log.close();
+  }
+
+  /** It has read one log, and writes to another. */
+  private FailStopTxnLog running() throws IOException {
+    write(0, 0x1_00000001L);
+    FailStopTxnLog log = new FailStopTxnLog(dir);
+    log.restore(new DataTree(), new HashMap<>(), (header, transaction, digest) -> {});
+    log.updateTerm(() -> Files.writeString(data().resolve("currentEpoch"), "1"));
+    commit(log, 0x1_00000002L);
+    return log;
+  }
+
+  private Path data() {
+    return dir.toPath().resolve("version-2");
+  }
+
   private void write(long snapshot, long... transactions) throws IOException {
     FailStopTxnLog log = new FailStopTxnLog(dir);
     DataTree tree = new DataTree();
     tree.lastProcessedZxid = snapshot;
     log.save(tree, new ConcurrentHashMap<>(), false);
+    commit(log, transactions);
+    log.close();
+  }
+
+  private static void commit(FailStopTxnLog log, long... transactions) {
     for (long zxid : transactions) {
       TxnHeader header = new TxnHeader(1, 1, zxid, 0, OpCode.error);
       log.append(new Request(1, 1, OpCode.error, header, new ErrorTxn(0), zxid));
     }
     log.commit();
-    log.close();
   }
 
   private long replay() throws IOException {

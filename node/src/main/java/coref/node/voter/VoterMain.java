@@ -122,6 +122,7 @@ public final class VoterMain {
     repeat(chores, new LeaderStallCheck(peer)::step, Duration.ofSeconds(1));
     repeat(chores, new TreeDivergenceCheck(node, peer, folder)::step, Duration.ofSeconds(2));
     repeat(chores, peer::settleProposedVoters, Duration.ofSeconds(1));
+    repeat(chores, peer::checkFiles, Duration.ofSeconds(1));
     repeat(chores, register::reloadIfChanged, Duration.ofSeconds(1));
     repeat(chores, this::exitIfOutdated, Duration.ofSeconds(2));
     repeat(chores, this::spendLostVoters, Duration.ofSeconds(2));

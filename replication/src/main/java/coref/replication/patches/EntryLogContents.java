@@ -1,6 +1,7 @@
 package coref.replication.patches;
 
 import coref.store.DurableFiles;
+import coref.store.FileIdentity;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +45,8 @@ final class EntryLogContents {
 
   /** By log and ledger. */
   private final Map<Long, Map<Long, Long>> bytes = new ConcurrentHashMap<>();
+
+  private final Map<Long, FileIdentity> identities = new HashMap<>();
 
   private interface LocationConsumer {
     void accept(EntryLocation entry) throws IOException;
@@ -121,14 +125,19 @@ final class EntryLogContents {
     boolean deleted = deletion.test(log);
     if (deleted) {
       bytes.remove(log);
+      identities.remove(log);
     }
     return deleted;
   }
 
-  /** Whether a log with entries has been deleted by another program. */
+  /** Whether a log with entries has been deleted or replaced by another program. */
   synchronized boolean hasLostALog() {
     return bytes.entrySet().stream()
-        .anyMatch(log -> !log.getValue().isEmpty() && Files.notExists(fileOf(log.getKey())));
+        .anyMatch(log -> !log.getValue().isEmpty() && !identityOf(log.getKey()).isInPlace());
+  }
+
+  private FileIdentity identityOf(long log) {
+    return identities.computeIfAbsent(log, none -> new FileIdentity(fileOf(log)));
   }
 
   /** How many bytes of the log each ledger has. */

@@ -102,6 +102,15 @@ class BookieStorageTest {
   }
 
   @Test
+  void anEntryLogThatIsReplacedByItsCopyIsMissed() throws Exception {
+    storage.flush();
+    assertThat(storage.hasLostAnEntryLog()).isFalse();
+    Path log = dir.resolve("current/0.log");
+    Files.copy(Files.move(log, dir.resolve("moved")), log);
+    assertThat(storage.hasLostAnEntryLog()).isTrue();
+  }
+
+  @Test
   void aFullCacheSyncsBlobsBeforeItReleasesTheJournal() throws Exception {
     for (int entry = 0; entry < 8; entry++) {
       add(STREAM, entry, 200_000);

@@ -125,6 +125,18 @@ final class LocalIngestLogTest {
   }
 
   @Test
+  void anAppendGoesToTheFileThatHasTheNameOrFails() throws IOException {
+    LogFile log = LogFile.recover(file);
+    log.append(List.of(batch("d")));
+    Files.copy(Files.move(file, folder.resolve("moved")), file);
+    log.append(List.of(batch("e")));
+    assertThat(recover(Files.readAllBytes(file))).containsExactly("a", "b", "c", "d", "e");
+
+    DurableFiles.deleteTree(folder);
+    assertThatThrownBy(() -> log.append(List.of(batch("f")))).isInstanceOf(IOException.class);
+  }
+
+  @Test
   void aFailedAppendIsReportedAndTheNextOneSucceeds() throws Exception {
     try (LocalIngestLog log = new LocalIngestLog(folder, 0, 1 << 20)) {
       Cut before = log.cut(Cut.EMPTY);

@@ -1,6 +1,7 @@
 package coref.replication.bookkeeper.bookie;
 
 import coref.replication.patches.LogBookie;
+import coref.store.FileIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,8 @@ final class BookieFolders {
   private static final List<String> FOLDERS = List.of("blobs", "incoming", JOURNALS, ENTRY_LOGS);
 
   private final Path root;
+  private long journalId;
+  private FileIdentity journalFile;
 
   BookieFolders(Path root) {
     this.root = root;
@@ -57,6 +60,10 @@ final class BookieFolders {
   }
 
   private boolean isJournalMissing(long id) {
-    return id > 0 && Files.notExists(root.resolve(JOURNALS).resolve(Long.toHexString(id) + ".txn"));
+    if (id != journalId) {
+      journalId = id;
+      journalFile = new FileIdentity(root.resolve(JOURNALS).resolve(Long.toHexString(id) + ".txn"));
+    }
+    return id > 0 && !journalFile.isInPlace();
   }
 }
