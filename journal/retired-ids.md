@@ -45,3 +45,34 @@ They do not say what a retired id named. The bindings of a standing merge do, so
 - A row for each mention of a retired entity, and one for the id, for good.
 - An epoch of one pass has no more exchanges than before. One of several passes, on up to 64 shards, has one more. An epoch that revokes a `same` has up to four fewer.
 - Record format 7, export format 5, and the kind `redirected` in the feed.
+
+## Open: an id that survives a merge
+
+The record says whom an absorbed id named, but not whom the surviving id named. Only the bindings of a decision on entities say that, and only until it is revoked. Otherwise every mention without a former id counts as the survivor's own, even one of the absorbed person that arrived after the merge.
+
+Three cases show an id that opens somebody else for this reason: [after overlapping merges](bugs/decisions/later-mentions-take-an-id-to-a-stranger.md), [after a `same` on mentions](bugs/decisions/revoked-pair-hands-an-id-to-a-stranger.md), and [after the id was retired](bugs/decisions/twice-merged-id-stays-with-a-stranger.md).
+
+These small fixes were ruled out by reading the code. None was built.
+
+| option | why not |
+| --- | --- |
+| In a revocation, prefer a part with no absorbed mention | The search's own merges absorb mentions too. One stray that parts in the same epoch would take the id of a large entity |
+| Take the two mentions of a revoked `same` as its sides | The decision does not say which had the id. If the search once merged A's mention in, and B's never had another id, B would take A's id |
+| Keep `RevokedSides` until the entity parts | It mends one case of three. Exports and rebuilds would lose the notes, [as they did before](bugs/decisions/restore-between-revocations-misleads-an-id.md) |
+| Ask `RevokedSides` for retired ids too | The counts at the id's home would still favour B, so the next move of any of its mentions would lead it back there |
+
+### The proposed design
+
+It is neither built nor measured.
+
+1. When a `same` of either kind joins two published entities, the survivor's mentions are noted as the id's *first holders*, up to 1,024 on each shard. An id that has first holders gets no others. The notes belong to the record, beside the former ids, so exports, rebuilds and erasures treat them alike.
+2. The id's home counts its first holders by entity, as `IdShareUpdates` does for former ids.
+3. One order serves live and retired ids: the part with most first holders, then the largest part. It replaces `RevokedSides`, and nothing asks which decision was revoked, or when.
+
+What it would take:
+
+- New formats of the record and of exports. An upgrade can take the first holders from the oldest standing decision on entities. For decisions on mentions and for revoked ones they are unknown.
+- A `same` on mentions has to list the survivor's members, as one on entities does.
+- `random-histories` judges ids by the largest part, and the checker judges a retired id's first successor so. Both need the new rule, and the feed has to name a successor that is not the largest share.
+
+One question is unsettled: when the notes end. If they never do, an entity that grew from one mention after a right merge loses its id when that mention is set apart. They could be dropped once no `same` binds the entity and it has stayed whole, but that leaves the time for which the merge stands.
