@@ -244,3 +244,10 @@ def test_the_rows_of_a_frame_can_be_screened_and_then_sent(client: Client) -> No
 def test_a_rounded_identifier_is_refused_in_a_flat_dict_too(client: Client) -> None:
     with pytest.raises(ValueError, match="rounded"):
         client.ingest([{"id": "rounded", "type": "person", "name": "Ann Lee", "identifier": float(10**17 + 1)}])
+
+
+@pytest.mark.parametrize("id", ["NULL", "\\N", "7\xa0", "\u202f7"])
+def test_a_frame_refuses_the_ids_that_the_commands_refuse(id):
+    frame = pd.DataFrame({"id": ["Nat", id], "name": ["Ann Lee", "Tom Orr"]})
+    with pytest.raises(ValueError, match="position 1"):
+        list(frames.mentions(frame, type="person", id_prefix="crm:"))

@@ -25,10 +25,15 @@ public final class BodyFingerprint {
   /** A repeat may have its source's name, with which the id begins, in front of its filing. */
   private static String withoutSource(String doc, String id) {
     int start = 0;
-    for (int end;
-        (end = doc.indexOf(':', start)) >= 0
-            && (":" + id).contains(":" + doc.substring(start, end + 1)); ) {
-      start = end + 1;
+    for (int end; (end = doc.indexOf(':', start)) >= 0; ) {
+      String name = ":" + doc.substring(start, end);
+      if ((":" + id).contains(name + ":")) {
+        start = end + 1;
+      } else if (doc.startsWith("::", end) && (":" + id).contains(name)) {
+        start = end + 2; // A data frame's prefix, as in Source.spellingsOf.
+      } else {
+        break;
+      }
     }
     return doc.substring(start);
   }

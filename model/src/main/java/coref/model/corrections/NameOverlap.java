@@ -57,12 +57,21 @@ enum NameOverlap {
         : COMMON_FIRST_WORD;
   }
 
-  /** For two people's names in Chinese or Korean script, whose romanizations have no typos. */
+  /**
+   * For two people's names in Chinese or Korean script. Any other character may be another name, so
+   * even one that sounds alike, as "min" and "ming" do, is no agreement.
+   */
   static NameOverlap ofSyllables(ParsedName one, ParsedName other) {
     List<String> a = one.words();
     List<String> b = other.words();
-    if (String.join("", a).equals(String.join("", b)) || Set.copyOf(a).equals(Set.copyOf(b))) {
+    String x = String.join("", a);
+    String y = String.join("", b);
+    if (x.equals(y) || Set.copyOf(a).equals(Set.copyOf(b))) {
       return WHOLE;
+    }
+    boolean addsOneLetter = x.length() != y.length() && EditDistance.between(x, y, 1) == 1;
+    if (addsOneLetter && one.surname(true).equals(other.surname(true))) {
+      return FIRST_WORD;
     }
     return Collections.disjoint(a, b) ? NONE : COMMON_FIRST_WORD;
   }

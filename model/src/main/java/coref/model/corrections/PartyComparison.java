@@ -11,6 +11,8 @@ import coref.model.mentions.Mention;
 import coref.model.text.EditDistance;
 import coref.model.text.MissingValues;
 import coref.model.text.WordNormalizer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -45,9 +47,15 @@ public final class PartyComparison {
   /** One digit again and again, perhaps after a mask. */
   private static final Pattern PLACEHOLDER_CODE = Pattern.compile("\\??(\\d)\\1{3,}+");
 
-  private static final Pattern ADDRESS_KEY =
+  /** Under another key, a date may be that of the row's last change. */
+  private static final Pattern LASTING_DATE_KEY =
       Pattern.compile(
-          "(registered|business|home|postal|mailing|residential|service)?(office)?address(line)?1?");
+          "incorporat|found|formation|formed|establish|regist|appoint|join|hire|start|open|since|birth|death|died");
+
+  /** Columns that change with any correction, or with a name. */
+  private static final Pattern INCIDENTAL_KEY =
+      Pattern.compile(
+          "updat|modif|chang|^(last)?edit|time|version|batch|import|export|load|note|comment|title|salutation|marital|^email$|(sur|last|family|full|display)name");
 
   private static final Pattern NO_ADDRESS =
       Pattern.compile("(?i)\\b(no|not|none|unknown|unavailable|withheld|same)\\b");
@@ -56,24 +64,27 @@ public final class PartyComparison {
 
   private final Mention mention;
   private final Features features;
+  private final AddressColumn address;
 
   private PartyComparison(Mention whole, Mention.Type type) {
+    List<Map.Entry<String, String>> given =
+        MentionAttributes.of(whole).entrySet().stream()
+            .filter(attr -> !MissingValues.isMissing(attr.getValue()))
+            .limit(MAX_ATTRIBUTES)
+            .toList();
+    address = AddressColumn.mainOf(given.stream().map(Map.Entry::getKey));
     Map<String, String> attrs = new TreeMap<>();
-    MentionAttributes.of(whole).entrySet().stream()
-        .filter(attr -> !MissingValues.isMissing(attr.getValue()))
-        .limit(MAX_ATTRIBUTES)
-        .forEach(
-            attr ->
-                attrs.merge(
-                    keyOf(attr.getKey(), type), cut(attr.getValue()), (a, b) -> cut(a + ";" + b)));
+    for (Map.Entry<String, String> attr : given) {
+      attrs.merge(keyOf(attr.getKey(), type), cut(attr.getValue()), (a, b) -> cut(a + ";" + b));
+    }
     mention = new Mention(whole.id(), null, type, cut(whole.name()), attrs, null);
     features = Features.withoutFields(mention, ReadingRules.USUAL);
   }
 
-  private static String keyOf(String given, Mention.Type type) {
+  private String keyOf(String given, Mention.Type type) {
     return AttributeKeys.namesIdentifier(given, type == Mention.Type.PERSON)
         ? "identifier"
-        : ADDRESS_KEY.matcher(AttributeKeys.identity(given)).matches()
+        : AttributeKeys.identity(given).equals(address.key())
             ? "address"
             : AttributeKeys.canonical(given);
   }
@@ -175,9 +186,12 @@ public final class PartyComparison {
   private int otherAttributes(PartyComparison other) {
     List<String> contacts =
         sharedKeys(other).filter(key -> holdsContact(key) && other.holdsContact(key)).toList();
-    List<String> agreeing = contacts.stream().filter(key -> agrees(key, other)).toList();
-    // An e-mail address changes with the name.
-    if (!agreeing.isEmpty() || contacts.stream().anyMatch(key -> !key.equals("email"))) {
+    List<String> agreeing =
+        contacts.stream()
+            .filter(key -> agrees(key, other) && !(key.equals("address") && isElsewhere(other)))
+            .toList();
+    if (!agreeing.isEmpty()
+        || contacts.stream().anyMatch(key -> !key.equals("email") || !emailFollowsName(other))) {
       boolean moved = contacts.contains("address") && !agreeing.contains("address");
       return agreeing.isEmpty() ? -1 : moved || agreeing.equals(List.of("postcode")) ? 1 : 2;
     }
@@ -186,15 +200,51 @@ public final class PartyComparison {
             .filter(
                 key ->
                     !key.equals("birth_date")
-                        && values(key).stream().noneMatch(AttributeValue::isDate))
+                        && (LASTING_DATE_KEY.matcher(key).find()
+                            || values(key).stream().noneMatch(AttributeValue::isDate)))
             .toList();
     List<String> differing = rest.stream().filter(key -> !agrees(key, other)).toList();
-    // One column of the sender's own, such as "updated_by", changes with any correction.
     boolean telling =
         differing.size() > 1
             || differing.stream()
-                .anyMatch(key -> AttributeKeys.isWellKnown(key) && !key.equals("email"));
+                .anyMatch(key -> !INCIDENTAL_KEY.matcher(AttributeKeys.identity(key)).find());
     return telling && 2 * differing.size() >= rest.size() ? -1 : 0;
+  }
+
+  /** Many buildings have a "Unit 1", and many towns a "1 High Street". */
+  private boolean isElsewhere(PartyComparison other) {
+    long differing =
+        sharedKeys(other)
+            .filter(
+                key -> address.hasPart(key) && other.address.hasPart(key) && !agrees(key, other))
+            .count();
+    return differing >= (address.isFirstLine() || other.address.isFirstLine() ? 1 : 2);
+  }
+
+  /** Whether two e-mail addresses of one domain differ only in the words of the names. */
+  private boolean emailFollowsName(PartyComparison other) {
+    List<String> words =
+        Stream.concat(features.name().words().stream(), other.features.name().words().stream())
+            .sorted(
+                Comparator.comparingInt(String::length)
+                    .reversed()
+                    .thenComparing(Comparator.naturalOrder()))
+            .toList();
+    return !Collections.disjoint(emailsWithout(words), other.emailsWithout(words));
+  }
+
+  private List<String> emailsWithout(List<String> words) {
+    List<String> remainders = new ArrayList<>();
+    for (AttributeValue value : values("email")) {
+      String email = value.exactForm();
+      int at = Math.max(0, email.indexOf('@'));
+      String local = WordNormalizer.allJoined(email.substring(0, at));
+      for (String word : words) {
+        local = local.replace(word, "");
+      }
+      remainders.add(local + email.substring(at));
+    }
+    return remainders;
   }
 
   /** False for a placeholder, such as 000-000-0000. */

@@ -18,15 +18,19 @@ public record Source(String name, boolean sharesDocs) {
 
   /**
    * The mention itself, and what it would be if its source shared its filings. Earlier releases
-   * stored it so. There may be several, since a source's name may have colons.
+   * stored it so. There may be several, since a source's name may have colons. A data frame's
+   * prefix that does not end in a colon is followed by two in the filing's id.
    */
   public static List<Mention> spellingsOf(Mention mention) {
     List<Mention> spellings = new ArrayList<>(List.of(mention));
     String doc = mention.doc() == null ? "" : mention.doc();
-    for (int end = doc.indexOf(':') + 1;
-        end > 0 && mention.id().regionMatches(0, doc, 0, end);
-        end = doc.indexOf(':', end) + 1) {
+    int end = doc.indexOf(':') + 1;
+    while (end > 0 && mention.id().regionMatches(0, doc, 0, end)) {
       spellings.add(mention.withIds(mention.id(), doc.substring(end)));
+      end = doc.indexOf(':', end) + 1;
+    }
+    if (end > 1 && doc.startsWith(":", end) && mention.id().regionMatches(0, doc, 0, end - 1)) {
+      spellings.add(mention.withIds(mention.id(), doc.substring(end + 1)));
     }
     return spellings;
   }

@@ -30,6 +30,14 @@ final class PartyComparisonTest {
           PERSON  | Ann Lee/dob=1971-04-09/zip=LS1    | Ann Lee/dob=1971-09-04/zip=YO2
           COMPANY | Quill Ltd/email=a@q.org           | Nib plc/email=a@q.org; b@n.org
           COMPANY | Quill Ltd/address_line_1=1 Mill St| Nib plc/address_line_1=1 Mill St
+          PERSON  | 王小敏/city=Seoul                 | 王小明/city=Seoul
+          PERSON  | 김민슈                            | 김민수
+          PERSON  | Ann Lee/email=A.Lee2@x.org        | Ann Marsh/email=amarsh2@x.org
+          PERSON  | Ann Lee/updated_by=tom            | Ann Marsh/updated_by=sue
+          PERSON  | Ann Lee/address=1 Mill St | Ann Marsh/address=1 Mill St/business_address=2 Quay
+          COMPANY | Quill/address=1 A/mailing_address=Box 1 | Nib/address=1 A/mailing_address=Box 7
+          COMPANY | Quill/address_1=Unit 1/zip=LS1    | Nib/address_1=Unit 1/zip=LS1
+          COMPANY | Quill/registered_office_address=1 A | Nib/registered_office_address=1 A
           PERSON  | Unknown                           | Ann Lee
           COMPANY | Quill Ltd/city=York               | Quill Holdings Limited/city=Hull
           COMPANY | Quill Ltd/company_number=04471123 | Nib plc/company_number=04471123
@@ -65,6 +73,18 @@ final class PartyComparisonTest {
           PERSON  | Ann Lee/ssn=XXX-XX-1234           | Tom Orr/ssn=XXX-XX-1234
           PERSON  | Ann Lee/alias=None known          | Tom Orr/alias=None known
           COMPANY | Quill Ltd/address=Address unknown | Nib Ltd/address=Address unknown
+          PERSON  | 王小敏/city=Seoul                 | 王小明/city=Busan
+          PERSON  | 王小平                            | 王小明
+          PERSON  | 李小明                            | 林小明
+          PERSON  | Ann Lee/email=lee@x.org           | Ann Marsh/email=marsh@y.org
+          PERSON  | Ann Lee/email=lee@x.org/a=1/b=2   | Ann Marsh/email=am77@x.org/a=1/b=2
+          PERSON  | Ann Lee/customer_id=771204        | Ann Marsh/customer_id=350918
+          PERSON  | Ann Lee/address_1=Flat 1/zip=LS1  | Ann Marsh/address_1=Flat 1/zip=YO2
+          PERSON  | Ann Lee/home_address=1 A/office_address=3 C | Ann Marsh/home_address=2 B/office_address=3 C
+          COMPANY | Quill/address_1=Unit 1/address_2=A | Nib/address_1=Unit 1/address_2=B
+          COMPANY | Quill/street=1 A/city=York/zip=YO2 | Nib/street=1 A/city=Hull/zip=HU1
+          COMPANY | Quill/address=1 A/mailing_address=Box 1 | Nib/address=2 B/mailing_address=Box 1
+          COMPANY | Global Foods/founded=1971-04-09   | Global Motors/founded=1999-12-01
           PERSON  | Kim Minjun                        | Kim Seoyeon
           PERSON  | Cllr Ann Lee                      | Cllr Tom Orr
           COMPANY | Quill Ltd/naics_code=541110       | Nib Ltd/naics_code=541110

@@ -2,7 +2,6 @@ package coref.inference.stages.admission;
 
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
-import coref.model.corrections.EarlierReading;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.model.mentions.Source;
@@ -80,13 +79,6 @@ final class RankedBody {
   /** Whether its sender vouches that its id means the stored mention. */
   boolean sharesIds() {
     return load() > 0 && !mention.guarded();
-  }
-
-  /** Whether the other, of the same revision, is this row as an earlier release has read it. */
-  boolean rereads(RankedBody other) {
-    return mention.revisioned()
-        && other.load() == 0
-        && EarlierReading.explains(other.canonical, inFilingOf(other).canonical);
   }
 
   /** Only {@link AdmitMentionsStage#asSubstitute} makes a body that is guarded, and of no load. */
