@@ -203,7 +203,8 @@ public final class InputOptions implements Serializable {
             || prefixed
             || lenient;
     boolean hasTables = !tableFormats.isEmpty();
-    for (InputFile file : own) {
+    // An option may fit only a file of another client.
+    for (InputFile file : hasOptions ? files : own) {
       if (formatOf(file).isEmpty() && NdjsonAsTable.applies(file, mapping, hasOptions, hasTables)) {
         tableFormats.put(file.toString(), TableFormat.JSON);
       }
