@@ -5,6 +5,7 @@ import json
 from collections.abc import Callable, Iterator
 from datetime import date
 from pathlib import Path
+from urllib.request import Request, urlopen
 
 import numpy as np
 import pandas as pd
@@ -137,6 +138,21 @@ def test_a_feed_sends_tables_only_under_its_source(service: Service, tmp_path: P
     send("Hesper Oakeshott", "bound", 0)
     assert "--source bound" in send("Hesper Oakeshott", "another", 1)
     assert "Hesper" not in send("Lucan Trevarrow", "bound", 2)
+
+
+def test_a_feed_keeps_notes_only_under_its_source(service: Service) -> None:
+    service.run("user", "set", "noting-feed", "ingest")
+    east, west = (service.run("token", "create", "noting-feed", "--source", it).stdout.strip() for it in ("e", "../w"))
+
+    def note(token: str, query: str = "") -> dict[str, str]:
+        request = Request(f"{service.url}/v1/notes/topics{query}", b"", {"Authorization": f"Bearer {token}"})
+        with urlopen(request) as answer:
+            return json.load(answer)["notes"]
+
+    values = {service.token: "any", east: "east", west: "west"}
+    for token, value in values.items():
+        note(token, f"?key=feed&value={value}&replace=true")
+    assert [note(token) for token in values] == [{"feed": value} for value in values.values()]
 
 
 def test_a_path_keeps_what_pandas_would_lose(client: Client, tmp_path: Path) -> None:

@@ -16,7 +16,7 @@ The options were weighed on paper. Only the last was built.
 | the ingest log and the snapshot | a new table of the record, and an epoch before it can be read |
 | **a small document beside the epoch pointer** (`POST /v1/notes/KIND`) | chosen. No backup has it, and it keeps the last 4,096 notes of a kind |
 
-Keys are hashes, so the notes name no topic and no file.
+Keys are hashes, so the notes name no topic and no file. The tokens that are bound to a source have documents of their own.
 
 ## Parts
 

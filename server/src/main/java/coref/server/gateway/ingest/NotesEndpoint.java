@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import coref.dataflow.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
@@ -28,7 +29,7 @@ public final class NotesEndpoint implements AutoCloseable {
   private static final Set<String> KINDS = Set.of("topics", "parts");
   private static final Pattern TEXT = Pattern.compile("[\\w.-]{1,64}");
 
-  /** Of each kind. They have to fit one znode. */
+  /** Of each kind and source. They have to fit one znode. */
   private static final int MAX_NOTES = 4096;
 
   private static final int MAX_TRIES = 20;
@@ -55,9 +56,12 @@ public final class NotesEndpoint implements AutoCloseable {
           "\"key\" and \"value\" each need 1 to 64 letters, digits, dots, dashes or underscores. Nothing was stored.");
     }
     boolean replaces = request.flag("replace");
+    // A token that is bound to a source must not read, replace or evict the notes of other feeds.
+    String source = request.caller().source();
+    String document = source == null ? kind : kind + "-" + Long.toHexString(Hashes.of(source));
     return epochs
         .latest()
-        .thenCompose(inTouch -> writer.call(() -> keep(kind, key, value, replaces)))
+        .thenCompose(inTouch -> writer.call(() -> keep(document, key, value, replaces)))
         .orTimeout(TIMEOUT_SECONDS, SECONDS)
         .thenApply(NotesEndpoint::answer);
   }
@@ -67,11 +71,11 @@ public final class NotesEndpoint implements AutoCloseable {
   }
 
   /** It writes even an unchanged note, since only a write proves that the reading was current. */
-  private Map<String, String> keep(String kind, String key, String value, boolean replaces)
+  private Map<String, String> keep(String document, String key, String value, boolean replaces)
       throws IOException {
     OperatorRequests store = deployment.storage().pointer().requests();
     for (int tries = 0; tries < MAX_TRIES; tries++) {
-      byte[] stored = store.notes(kind);
+      byte[] stored = store.notes(document);
       Map<String, String> notes =
           new LinkedHashMap<>(
               Splitter.on('\n')
@@ -87,7 +91,7 @@ public final class NotesEndpoint implements AutoCloseable {
         notes.remove(notes.keySet().iterator().next());
       }
       String text = Joiner.on('\n').withKeyValueSeparator(' ').join(notes) + "\n";
-      if (store.replaceNotes(kind, stored, text.getBytes(US_ASCII))) {
+      if (store.replaceNotes(document, stored, text.getBytes(US_ASCII))) {
         return notes;
       }
     }
