@@ -264,3 +264,22 @@ def test_a_conflict_fails_every_wait_until_it_is_corrected(broker: Broker, servi
     service.run(*ingest, "--rejects", tmp_path / "bad")
     assert len(entries(tmp_path / "bad")) == 1
     assert service.run(*ingest).stdout.startswith("0 mentions")
+
+
+def test_a_conflict_is_accepted_on_an_idle_topic(broker: Broker, service: Service):
+    ingest = ["ingest", broker.create("idle"), "--group", "idle", "--source", "idle"]
+    ann = {"id": "a", "type": "person", "name": "Ann Quill"}
+    broker.produce("idle", [json.dumps(ann), json.dumps(ann | {"name": "Lucan Trevarrow"})])
+    service.run(*ingest, "--wait", expect=1)
+    service.run(*ingest, "--until-end")
+    assert service.run(*ingest, "--wait").stdout.startswith("0 mentions")
+
+
+def test_a_stranger_behind_a_higher_revision_is_reported_once(broker: Broker, service: Service):
+    ingest = ["ingest", broker.create("revised"), "--group", "revised", "--source", "revised", "--wait"]
+    ann = {"id": "a", "type": "person", "name": "Ann Quill"}
+    broker.produce(
+        "revised", [json.dumps(ann | change) for change in ({}, {"name": "Lucan Trevarrow"}, {"revision": 1})]
+    )
+    assert "revised:a" in service.run(*ingest, expect=1).stderr
+    service.run(*ingest)

@@ -7,6 +7,11 @@ import com.google.common.io.FileBackedOutputStream;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** The receipts of a client's requests, by which the service finds its mentions' conflicts. */
 public final class Receipts implements Closeable {
@@ -14,36 +19,54 @@ public final class Receipts implements Closeable {
   private static final int REQUEST_BYTES = 256 << 10;
 
   private final FileBackedOutputStream lines = new FileBackedOutputStream(8 << 20);
+  private final FileBackedOutputStream replayedLines = new FileBackedOutputStream(8 << 20);
+  private boolean isReplaying;
+
+  /** {@link #start}, and those of the earlier runs that this one continues. */
+  private final Set<String> starts = new LinkedHashSet<>();
 
   /** That of no mention, from before the first try of any request. */
   private String start;
 
   /**
    * Call it before each request. The receipt of a retry may be from after the first try's
-   * conflicts.
+   * conflicts. Returns the receipt from before them all.
    */
-  synchronized void begin(CorefClient client) throws IOException, InterruptedException {
+  public synchronized String begin(CorefClient client) throws IOException, InterruptedException {
     if (start == null) {
       start = client.get("/v1/barrier", "receipt").path("receipt").asText();
+      starts.add(start);
     }
+    return start;
+  }
+
+  /** Also counts the mentions that were displaced since earlier runs began with these receipts. */
+  public synchronized void continueFrom(Collection<String> earlierStarts) {
+    starts.addAll(earlierStarts);
+  }
+
+  /**
+   * Says whether the next receipts are of records that a topic gives again. Their sender cannot
+   * take them back, so any higher revision corrects their conflicts.
+   */
+  public synchronized void setReplaying(boolean replaying) {
+    isReplaying = replaying;
   }
 
   synchronized void add(String receipt) throws IOException {
-    lines.write((receipt + "\n").getBytes(US_ASCII));
+    (isReplaying ? replayedLines : lines).write((receipt + "\n").getBytes(US_ASCII));
   }
 
   /** Throws if a mention is lost or in a conflict. Call it once a snapshot holds them all. */
   public synchronized void requireAllResolved(CorefClient client)
       throws IOException, InterruptedException {
+    List<JsonNode> answers = new ArrayList<>(check(lines, "conflicts=true", client));
+    answers.addAll(check(replayedLines, "conflicts=true&replayed=true", client));
     long conflicts = 0;
     String example = null;
-    try (BufferedReader in = lines.asByteSource().asCharSource(US_ASCII).openBufferedStream()) {
-      for (String body; !(body = nextRequest(in)).isEmpty(); ) {
-        JsonNode answer =
-            unlessLost(client.post("/v1/receipts?conflicts=true", start + "\n" + body));
-        conflicts += CorefClient.confirm(answer, "conflicts").asLong();
-        example = example == null ? answer.path("example").textValue() : example;
-      }
+    for (JsonNode answer : answers) {
+      conflicts += CorefClient.confirm(answer, "conflicts").asLong();
+      example = example == null ? answer.path("example").textValue() : example;
     }
     if (conflicts > 0) {
       throw new IOException(
@@ -52,6 +75,18 @@ public final class Receipts implements Closeable {
                   + " corrections with a higher \"revision\" or, for a table, with --shared-ids.")
               .formatted(conflicts, example));
     }
+  }
+
+  private List<JsonNode> check(FileBackedOutputStream receipts, String query, CorefClient client)
+      throws IOException, InterruptedException {
+    List<JsonNode> answers = new ArrayList<>();
+    String head = String.join("\n", starts) + "\n";
+    try (BufferedReader in = receipts.asByteSource().asCharSource(US_ASCII).openBufferedStream()) {
+      for (String body; !(body = nextRequest(in)).isEmpty(); ) {
+        answers.add(unlessLost(client.post("/v1/receipts?" + query, head + body)));
+      }
+    }
+    return answers;
   }
 
   private static String nextRequest(BufferedReader in) throws IOException {
@@ -78,5 +113,6 @@ public final class Receipts implements Closeable {
   @Override
   public void close() throws IOException {
     lines.reset();
+    replayedLines.reset();
   }
 }

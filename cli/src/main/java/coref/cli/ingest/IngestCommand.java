@@ -155,11 +155,11 @@ public final class IngestCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr());
-        TopicReader topic = readsTopic() ? openTopic(client, progress) : null) {
+        TopicReader topic = readsTopic() ? openTopic(client, receipts, progress) : null) {
       try (RejectsFile opened = openRejects()) {
         rejects = opened;
         if (topic != null) {
-          sendTopic(topic, client, ingestClient, progress);
+          sendTopic(topic, client, ingestClient, receipts, progress);
         } else {
           sendFiles(client, ingestClient, progress);
         }
@@ -256,14 +256,18 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
-  private TopicReader openTopic(CorefClient client, ProgressReporter progress)
+  private TopicReader openTopic(CorefClient client, Receipts receipts, ProgressReporter progress)
       throws IOException, InterruptedException {
     progress.setActivity("connecting to Kafka");
-    return kafka.open(names.get(0), service.retryTimeout(TIMEOUT), await, client);
+    return kafka.open(names.get(0), service.retryTimeout(TIMEOUT), receipts, client);
   }
 
   private void sendTopic(
-      TopicReader topic, CorefClient client, IngestClient ingestClient, ProgressReporter progress)
+      TopicReader topic,
+      CorefClient client,
+      IngestClient ingestClient,
+      Receipts receipts,
+      ProgressReporter progress)
       throws IOException, InterruptedException {
     kafka.untilEnd |= await;
     progress.setActivity(() -> progressOf(ingestClient));
@@ -272,6 +276,7 @@ public final class IngestCommand implements Callable<Integer> {
         new MentionLines(input, client, rejects),
         rejects,
         ingestClient,
+        receipts,
         lag -> position = ", " + lag + " records behind");
   }
 

@@ -2,6 +2,7 @@ package coref.cli.ingest;
 
 import coref.client.CorefClient;
 import coref.client.IngestClient;
+import coref.client.Receipts;
 import coref.dataflow.codec.Hashes;
 import coref.feeds.kafka.TopicReader;
 import coref.inference.batch.LocalFile;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Properties;
 import java.util.function.LongConsumer;
 import picocli.CommandLine.Option;
@@ -24,6 +27,37 @@ final class TopicIngest {
 
   /** The requests under way drain at the end of each window, so it is not short. */
   private static final Duration MAX_WINDOW = Duration.ofSeconds(2);
+
+  private static final int MAX_REPLAYED_BYTES = 16 << 20;
+
+  /** A window's mentions that an earlier run has committed. They need receipts of their own. */
+  private static final class Replayed {
+    @SuppressWarnings("ArrayRecordComponent") // Lines are never compared.
+    private record Line(byte[] json, long offset) {}
+
+    private final List<Line> lines = new ArrayList<>();
+    private long bytes;
+
+    void add(byte[] json, long offset) {
+      lines.add(new Line(json, offset));
+      bytes += json.length;
+    }
+
+    void send(IngestClient client, Receipts receipts) throws IOException, InterruptedException {
+      if (lines.isEmpty()) {
+        return;
+      }
+      receipts.setReplaying(true);
+      client.send(
+          "the records being sent again",
+          consumer -> {
+            for (Line line : lines) {
+              consumer.accept(line.json, line.offset);
+            }
+          });
+      receipts.setReplaying(false);
+    }
+  }
 
   @Option(
       names = "--group",
@@ -54,8 +88,8 @@ final class TopicIngest {
           "Starts a group without offsets although Kafka has deleted the topic's first records, or an earlier topic of its name. For one run only.")
   boolean fromOldest;
 
-  /** With {@code confirms}, records come again until a run has found them free of conflicts. */
-  TopicReader open(String address, Duration timeout, boolean confirms, CorefClient client)
+  /** With {@code receipts}, records come again until a run has found them free of conflicts. */
+  TopicReader open(String address, Duration timeout, Receipts receipts, CorefClient client)
       throws IOException, InterruptedException {
     Properties settings = new Properties();
     settings.put("group.id", "coref");
@@ -70,7 +104,8 @@ final class TopicIngest {
     return TopicReader.open(
         address,
         settings,
-        new TopicReader.Options(timeout, fromOldest, confirms),
+        new TopicReader.Options(
+            timeout, fromOldest, receipts == null ? null : receipts.begin(client)),
         (feed, topicId, replaces) -> {
           String key = Long.toHexString(Hashes.of(feed));
           return client.note("topics", key, topicId, replaces).get(key);
@@ -79,6 +114,7 @@ final class TopicIngest {
 
   /**
    * @param rejects where {@code mentions} puts bad records, or null
+   * @param receipts those that the topic was opened with, or null
    * @param lag is told how many records wait
    */
   void send(
@@ -86,11 +122,15 @@ final class TopicIngest {
       MentionLines mentions,
       RejectsFile rejects,
       IngestClient client,
+      Receipts receipts,
       LongConsumer lag)
       throws IOException, InterruptedException {
     do {
       try {
-        client.send("the records being sent", lines -> readWindow(topic, mentions, lines));
+        Replayed replayed = new Replayed();
+        client.send(
+            "the records being sent", lines -> readWindow(topic, mentions, lines, replayed));
+        replayed.send(client, receipts);
       } catch (BadInputException e) {
         throw new BadInputException(
             e.getMessage() + ". The group stays before this record; pass --rejects FILE to go on.");
@@ -101,10 +141,13 @@ final class TopicIngest {
       topic.commit();
       lag.accept(topic.lag());
     } while (!untilEnd || !topic.isGroupAtEnd());
+    if (receipts != null) {
+      receipts.continueFrom(topic.startingReceipts());
+    }
   }
 
   private static void readWindow(
-      TopicReader topic, MentionLines unread, IngestClient.LineConsumer lines)
+      TopicReader topic, MentionLines unread, IngestClient.LineConsumer lines, Replayed replayed)
       throws IOException, InterruptedException {
     // The run that committed a bad record has kept it.
     MentionLines repeated = unread.discardingRejects();
@@ -120,14 +163,20 @@ final class TopicIngest {
             return;
           }
           for (byte[] mention : mentions.checked(partition, offset, value)) {
-            lines.accept(onOneLine(mention), offset);
+            if (isRepeat) {
+              replayed.add(onOneLine(mention), offset);
+            } else {
+              lines.accept(onOneLine(mention), offset);
+            }
           }
         };
     long start = System.nanoTime();
     boolean more;
     do {
       more = topic.poll(records);
-    } while (more && System.nanoTime() - start < MAX_WINDOW.toNanos());
+    } while (more
+        && replayed.bytes < MAX_REPLAYED_BYTES
+        && System.nanoTime() - start < MAX_WINDOW.toNanos());
   }
 
   /** In valid JSON a line break can only be layout. */

@@ -11,10 +11,12 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param topicId since Kafka keeps a group's offsets by the topic's name alone
  * @param unconfirmed the first record that is stored, but may have lost a conflict. Null if nobody
  *     has asked, or there is none
+ * @param receipt the service's, from before that record was first sent. Null if there is no such
+ *     record, or if an earlier release has set the mark
  */
-record OffsetMark(String topicId, Long unconfirmed) {
+record OffsetMark(String topicId, Long unconfirmed, String receipt) {
   private static final Pattern TEXT =
-      Pattern.compile("coref topic (\\S+)(?: unconfirmed (\\d{1,18}))?");
+      Pattern.compile("coref topic (\\S+)(?: unconfirmed (\\d{1,18})(?: since ([\\w-]+))?)?");
 
   /** Empty if there is no offset, or if another program has set it. */
   static Optional<OffsetMark> of(OffsetAndMetadata committed) {
@@ -24,10 +26,15 @@ record OffsetMark(String topicId, Long unconfirmed) {
         .map(
             text ->
                 new OffsetMark(
-                    text.group(1), text.group(2) == null ? null : Long.valueOf(text.group(2))));
+                    text.group(1),
+                    text.group(2) == null ? null : Long.valueOf(text.group(2)),
+                    text.group(3)));
   }
 
   String text() {
-    return "coref topic " + topicId + (unconfirmed == null ? "" : " unconfirmed " + unconfirmed);
+    return "coref topic "
+        + topicId
+        + (unconfirmed == null ? "" : " unconfirmed " + unconfirmed)
+        + (receipt == null ? "" : " since " + receipt);
   }
 }

@@ -44,10 +44,14 @@ public final class TopicReader implements AutoCloseable {
    * @param timeout how long a commit is tried while the brokers do not answer, and an open
    *     transaction is waited for
    * @param fromOldest whether a group without offsets may start although records have been deleted
-   * @param confirms whether committed records come again in each run, until one calls {@link
-   *     #confirm}
+   * @param receipt the service's, from before this run sends anything, or null. With one, committed
+   *     records come again in each run, until one calls {@link #confirm}
    */
-  public record Options(Duration timeout, boolean fromOldest, boolean confirms) {}
+  public record Options(Duration timeout, boolean fromOldest, String receipt) {
+    boolean confirms() {
+      return receipt != null;
+    }
+  }
 
   /**
    * Which topic each feed has read. Kafka cannot keep that, since it deletes the offsets with a
@@ -61,8 +65,13 @@ public final class TopicReader implements AutoCloseable {
         throws IOException, InterruptedException;
   }
 
-  /** How far this member has come in one of its partitions. */
-  private record Progress(long first, long committedBefore, OffsetAndMetadata next) {}
+  /**
+   * How far this member has come in one of its partitions.
+   *
+   * @param receipt from before any run sent the record {@code first}
+   */
+  private record Progress(
+      long first, String receipt, long committedBefore, OffsetAndMetadata next) {}
 
   public interface RecordConsumer {
     /**
@@ -85,6 +94,9 @@ public final class TopicReader implements AutoCloseable {
   private final Map<TopicPartition, Long> ends = new HashMap<>();
 
   private final Map<TopicPartition, Progress> assigned = new HashMap<>();
+
+  /** The partitions that the current poll has assigned. */
+  private final Set<TopicPartition> newlyAssigned = new HashSet<>();
 
   private String topicId;
 
@@ -181,8 +193,9 @@ public final class TopicReader implements AutoCloseable {
       isRecreated |= !known.put(feed, topicId, /* replaces= */ false).equals(topicId);
     }
     awaitsAssignment =
-        startsOf(Set.copyOf(partitions)).values().stream()
-            .anyMatch(it -> it.first < it.committedBefore);
+        consumer.committed(startsOf(Set.copyOf(partitions)).keySet()).values().stream()
+            .flatMap(offset -> OffsetMark.of(offset).stream())
+            .anyMatch(mark -> mark.unconfirmed() != null);
     if (isRecreated) {
       for (String feed : feeds) {
         known.put(feed, topicId, /* replaces= */ true);
@@ -207,6 +220,7 @@ public final class TopicReader implements AutoCloseable {
                         : start.next);
                 assigned.put(partition, start);
               });
+      newlyAssigned.addAll(partitions);
       awaitsAssignment = false;
     }
 
@@ -241,12 +255,10 @@ public final class TopicReader implements AutoCloseable {
 
   private Progress startOf(long oldest, OffsetAndMetadata committed) {
     OffsetAndMetadata next = committed == null ? new OffsetAndMetadata(oldest) : committed;
-    long first =
-        OffsetMark.of(committed)
-            .filter(mark -> options.confirms)
-            .map(OffsetMark::unconfirmed)
-            .orElse(next.offset());
-    return new Progress(Math.max(oldest, first), next.offset(), next);
+    Optional<OffsetMark> mark = OffsetMark.of(committed).filter(it -> options.confirms());
+    long first = mark.map(OffsetMark::unconfirmed).orElse(next.offset());
+    String receipt = mark.map(OffsetMark::receipt).orElse(options.receipt);
+    return new Progress(Math.max(oldest, first), receipt, next.offset(), next);
   }
 
   private Optional<String> gap(long start, OffsetAndMetadata committed, long end) {
@@ -288,6 +300,11 @@ public final class TopicReader implements AutoCloseable {
     } catch (OffsetOutOfRangeException e) {
       throw new IOException(lacksRecords(e.offsetOutOfRangePartitions()), e);
     }
+    if (options.confirms() && !newlyAssigned.isEmpty()) {
+      // The next run needs the receipt even if this one ends between sending and committing.
+      commit(newlyAssigned, /* isUnconfirmed= */ true);
+    }
+    newlyAssigned.clear();
     for (TopicPartition partition : polled.partitions()) {
       String name = address + "/" + partition.partition();
       long committed = assigned.get(partition).committedBefore;
@@ -303,17 +320,17 @@ public final class TopicReader implements AutoCloseable {
                     partition,
                     (same, was) ->
                         next.offset() > was.committedBefore
-                            ? new Progress(was.first, was.committedBefore, next)
+                            ? new Progress(was.first, was.receipt, was.committedBefore, next)
                             : was));
     return !polled.isEmpty();
   }
 
   /** Marks all that was polled as done. Call it only once all of that is durable elsewhere. */
   public void commit() {
-    commit(options.confirms);
+    commit(assigned.keySet(), options.confirms());
   }
 
-  private void commit(boolean isUnconfirmed) {
+  private void commit(Set<TopicPartition> partitions, boolean isUnconfirmed) {
     if (!topicId.equals(metadata.id())) {
       throw new KafkaException(
           address
@@ -323,13 +340,14 @@ public final class TopicReader implements AutoCloseable {
     assigned.forEach(
         (partition, progress) -> {
           OffsetAndMetadata next = progress.next;
-          Long unconfirmed =
-              isUnconfirmed && progress.first < next.offset() ? progress.first : null;
+          OffsetMark mark =
+              isUnconfirmed
+                  ? new OffsetMark(topicId, progress.first, progress.receipt)
+                  : new OffsetMark(topicId, null, null);
           offsets.put(
-              partition,
-              new OffsetAndMetadata(
-                  next.offset(), next.leaderEpoch(), new OffsetMark(topicId, unconfirmed).text()));
+              partition, new OffsetAndMetadata(next.offset(), next.leaderEpoch(), mark.text()));
         });
+    offsets.keySet().retainAll(partitions);
     try {
       consumer.commitSync(offsets);
     } catch (CommitFailedException | RebalanceInProgressException reassigned) {
@@ -339,7 +357,12 @@ public final class TopicReader implements AutoCloseable {
 
   /** Marks all that was polled as needing no further reading. */
   public void confirm() {
-    commit(/* isUnconfirmed= */ false);
+    commit(assigned.keySet(), /* isUnconfirmed= */ false);
+  }
+
+  /** The receipts from before the records that {@link #confirm} would cover were first sent. */
+  public List<String> startingReceipts() {
+    return assigned.values().stream().map(Progress::receipt).toList();
   }
 
   /** Whether the group has committed all that the topic held when this reader was opened. */

@@ -27,12 +27,14 @@ import java.util.concurrent.CompletableFuture;
 public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
     implements ShardQuery<ConflictsOfBodiesQuery.Found> {
   public enum Role {
-    /** It has lost, and no higher revision has corrected it since. */
+    /** It has lost, and the resolved body has the same revision or names another party. */
     LEFT_OUT,
     /** It is resolved, and the loser has the same revision. */
     WINNER,
     /** It has lost, whatever has come since. */
-    LOSER
+    LOSER,
+    /** It has lost, and the resolved body has the same revision. */
+    TIED_LOSER
   }
 
   /** {@code losers} are fingerprints, and {@code example} is the id of one of them, or empty. */
@@ -114,6 +116,7 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
     return switch (role) {
       case WINNER -> tied && fingerprints.contains(won);
       case LOSER -> fingerprints.contains(lost);
+      case TIED_LOSER -> tied && lost != won && fingerprints.contains(lost);
       case LEFT_OUT ->
           fingerprints.contains(lost)
               && lost != won

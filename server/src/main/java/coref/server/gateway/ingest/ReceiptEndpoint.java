@@ -58,15 +58,16 @@ public final class ReceiptEndpoint implements AutoCloseable {
 
   public CompletableFuture<ApiResponse> check(ApiRequest request) {
     boolean withConflicts = request.flag("conflicts");
+    Role losing = request.flag("replayed") ? Role.TIED_LOSER : Role.LEFT_OUT;
     return uploads
         .receiveSmall(request, MAX_BYTES)
         .thenCompose(
             body ->
                 epochs.readLatest(
-                    snapshot -> checks.call(() -> check(body, snapshot, withConflicts))));
+                    snapshot -> checks.call(() -> check(body, snapshot, withConflicts, losing))));
   }
 
-  private ApiResponse check(byte[] body, Manifest snapshot, boolean withConflicts) {
+  private ApiResponse check(byte[] body, Manifest snapshot, boolean withConflicts, Role losing) {
     List<Lineage.Token> given =
         new String(body, US_ASCII)
             .lines()
@@ -82,7 +83,7 @@ public final class ReceiptEndpoint implements AutoCloseable {
             .filter(it -> it.values().limit() > 1 || it.lineage().leadsTo(snapshot))
             .toList();
     boolean lost = !receipts.stream().allMatch(receipt -> receipt.lineage().leadsTo(snapshot));
-    Conflicts found = withConflicts && !lost ? conflicts(receipts, snapshot) : null;
+    Conflicts found = withConflicts && !lost ? conflicts(receipts, losing, snapshot) : null;
     return ApiResponse.object(
         json -> {
           json.writeNumberField("epoch", snapshot.epoch());
@@ -100,14 +101,14 @@ public final class ReceiptEndpoint implements AutoCloseable {
   }
 
   /** Those that the mentions have lost; or if there are none, those that they have newly won. */
-  private Conflicts conflicts(List<Lineage.Token> receipts, Manifest snapshot) {
+  private Conflicts conflicts(List<Lineage.Token> receipts, Role losing, Manifest snapshot) {
     LongList fingerprints = new LongArrayList();
     for (Lineage.Token receipt : receipts) {
       for (int i = 1; i < receipt.values().limit(); i++) {
         fingerprints.add(receipt.values().get(i) & Long.MAX_VALUE);
       }
     }
-    Found lost = find(fingerprints, Role.LEFT_OUT, snapshot);
+    Found lost = find(fingerprints, losing, snapshot);
     if (!lost.losers().isEmpty()) {
       return new Conflicts(lost.losers().size(), lost.example());
     }
