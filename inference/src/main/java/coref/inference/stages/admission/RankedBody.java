@@ -2,6 +2,7 @@ package coref.inference.stages.admission;
 
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
+import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.model.mentions.Source;
@@ -84,6 +85,13 @@ final class RankedBody {
   /** Only {@link AdmitMentionsStage#asSubstitute} makes a body that is guarded, and of no load. */
   boolean isSubstitute() {
     return load() == 0 && mention.guarded();
+  }
+
+  /** Whether the other only stands in for a lost mention, and names another party than this. */
+  boolean displacesSubstitute(RankedBody other) {
+    return other.isSubstitute()
+        && !isSubstitute()
+        && PartyComparison.areStrangers(mention, other.mention);
   }
 
   /** The binary form, as it was sent. */
