@@ -9,7 +9,6 @@ import coref.store.backup.BackupState;
 import coref.store.backup.DownloadStage;
 import coref.store.backup.LogPiece;
 import coref.store.backup.ReplayedLog;
-import coref.store.backup.TargetState;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
@@ -23,11 +22,9 @@ import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -174,15 +171,10 @@ public final class BackupRepair {
   private Map<Long, Cut.StreamPosition> storeHeldLog() throws IOException {
     EpochPointer pointer = environment.storage().pointer();
     PublishedCut since =
-        BackupState.read(pointer.requests()).targets().stream()
-            .map(TargetState::heldLog)
-            .filter(Objects::nonNull)
-            .min(Comparator.comparingLong(PublishedCut::epoch))
-            .orElse(PublishedCut.of(published));
-    List<PublishedCut> cuts = new ArrayList<>();
-    for (long epoch = Math.max(since.epoch() + 1, pointer.oldest());
-        epoch < published.epoch();
-        epoch++) {
+        BackupState.read(pointer.requests()).oldestHold().orElse(PublishedCut.of(published));
+    long oldest = pointer.oldest();
+    List<PublishedCut> cuts = new ArrayList<>(HeldHistory.savedCutsBefore(oldest, pointer));
+    for (long epoch = Math.max(since.epoch() + 1, oldest); epoch < published.epoch(); epoch++) {
       try {
         pointer.at(epoch).map(PublishedCut::of).ifPresent(cuts::add);
       } catch (IOException e) {

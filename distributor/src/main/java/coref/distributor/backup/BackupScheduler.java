@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -164,14 +163,9 @@ public final class BackupScheduler implements AutoCloseable {
         running.access.start(() -> copyAccess(state, target, running.access));
       }
     }
-    OptionalLong heldSince =
-        state.targets().stream()
-            .map(TargetState::heldLog)
-            .filter(Objects::nonNull)
-            .mapToLong(PublishedCut::epoch)
-            .min();
+    Optional<PublishedCut> heldSince = state.oldestHold();
     if (heldSince.isPresent()) {
-      held.rememberSince(heldSince.getAsLong());
+      held.rememberSince(heldSince.get().epoch());
     }
   }
 

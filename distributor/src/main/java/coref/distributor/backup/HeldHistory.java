@@ -8,9 +8,11 @@ import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,6 +27,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A cut does not show that a stream was trimmed. So a target's hold is cleared durably before
  * its log is released, and a hold that is still there proves that the log is whole.
+ *
+ * <p>A replay of that log needs the cut of each epoch, so the cuts are saved before their snapshots
+ * are retired.
  */
 final class HeldHistory implements BackupHolds {
   private static final Logger LOG = LoggerFactory.getLogger(HeldHistory.class);
@@ -40,6 +45,8 @@ final class HeldHistory implements BackupHolds {
 
   /** With more positions of streams in all remembered cuts, every other cut is forgotten. */
   private static final int MAX_POSITIONS = 200_000;
+
+  private static final String NOTES_KIND = "cuts";
 
   /**
    * A snapshot that stays whole until it is released.
@@ -58,6 +65,7 @@ final class HeldHistory implements BackupHolds {
   private final EpochPointer pointer;
   private final List<Long> pinned = new CopyOnWriteArrayList<>();
   private final NavigableMap<Long, PublishedCut> cuts = new ConcurrentSkipListMap<>();
+  private long lastSavedEpoch = -1;
 
   HeldHistory(EpochPointer pointer) {
     this.pointer = pointer;
@@ -148,6 +156,9 @@ final class HeldHistory implements BackupHolds {
 
   /** Remembers the cuts of the retained epochs from that one on, and forgets earlier ones. */
   synchronized void rememberSince(long first) throws IOException {
+    if (cuts.isEmpty()) {
+      savedCutsBefore(pointer.oldest(), pointer).forEach(it -> cuts.put(it.epoch(), it));
+    }
     Manifest newest = pointer.latest();
     long next = cuts.isEmpty() ? first : Math.max(first, cuts.lastKey() + 1);
     for (long epoch = next < newest.epoch() ? Math.max(next, pointer.oldest()) : next;
@@ -165,6 +176,43 @@ final class HeldHistory implements BackupHolds {
       IntStream.iterate(1, at -> at < epochs.size() - 1, at -> at + 2)
           .mapToObj(epochs::get)
           .forEach(cuts::remove);
+    }
+  }
+
+  /**
+   * Saves the cuts up to the newest, so it writes once in each period of retention. A failure must
+   * not stop the collector, which may have to free a full disk.
+   */
+  @Override
+  public synchronized void saveCutsBefore(long epoch) {
+    if (epoch <= lastSavedEpoch + 1) {
+      return;
+    }
+    try {
+      OperatorRequests store = pointer.requests();
+      Optional<PublishedCut> hold = BackupState.read(store).oldestHold();
+      if (hold.isPresent() && epoch > hold.get().epoch() + 1) {
+        rememberSince(hold.get().epoch());
+        byte[] next = PublishedCut.toBytes(List.copyOf(cuts.values()));
+        if (store.replaceNotes(NOTES_KIND, store.notes(NOTES_KIND), next)) {
+          lastSavedEpoch = cuts.lastKey();
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("The cuts before epoch {} are not yet saved: {}", epoch, e.toString());
+    }
+  }
+
+  /** In the order of their epochs. There are none if their document is damaged. */
+  static List<PublishedCut> savedCutsBefore(long epoch, EpochPointer pointer) throws IOException {
+    byte[] saved = pointer.requests().notes(NOTES_KIND);
+    try {
+      return saved.length == 0
+          ? List.of()
+          : PublishedCut.fromBytes(saved).stream().filter(it -> it.epoch() < epoch).toList();
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.warn("The saved cuts of retired epochs are damaged: {}", e.toString());
+      return List.of();
     }
   }
 

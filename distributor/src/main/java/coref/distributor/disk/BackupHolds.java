@@ -14,6 +14,9 @@ public interface BackupHolds {
     return Set.of();
   }
 
+  /** Is called before the snapshots before this epoch are retired. */
+  default void saveCutsBefore(long epoch) {}
+
   /**
    * How far the log may be trimmed: to the cut of this snapshot or of an earlier one.
    *

@@ -206,6 +206,7 @@ public final class GarbageCollector implements AutoCloseable {
     if (expired > retired || dated > stripped || !unread.isEmpty() || released) {
       long oldest = storage.pointer().oldest();
       if (released || (expired > retired && expired > oldest)) {
+        backups.saveCutsBefore(expired);
         storage.pointer().retireBefore(Math.max(expired, oldest), leased);
       }
       index(latest);

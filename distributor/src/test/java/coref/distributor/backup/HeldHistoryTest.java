@@ -3,6 +3,7 @@ package coref.distributor.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.schema.ResolutionState;
+import coref.store.backup.BackupPoint.PublishedCut;
 import coref.store.backup.BackupState;
 import coref.store.backup.TargetState;
 import coref.store.local.LocalStorage;
@@ -11,9 +12,11 @@ import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +29,31 @@ class HeldHistoryTest {
   private static Manifest snapshot(long epoch, long mentions) {
     Cut cut = new Cut(new TreeMap<>(Map.of(0L, new Cut.StreamPosition(epoch, mentions))));
     return new Manifest(epoch, 0, cut, ResolutionState.EMPTY, List.of(List.of()), EpochReport.NONE);
+  }
+
+  @Test
+  void theCutsOfRetiredEpochsOutlastRestarts() throws Exception {
+    try (LocalStorage storage = LocalStorage.open(folder, 1)) {
+      EpochPointer pointer = storage.pointer();
+      var unused =
+          BackupState.update(pointer.requests(), it -> it.with(TargetState.unused(TARGET)));
+      pointer.publish(snapshot(1, 10));
+      assertThat(new HeldHistory(pointer).pinNewest(TARGET).logSince()).isEqualTo(1);
+    }
+    List<PublishedCut> published = new ArrayList<>();
+    for (long first = 2; first < 11; first += 3) {
+      try (LocalStorage storage = LocalStorage.open(folder, 1)) {
+        EpochPointer pointer = storage.pointer();
+        HeldHistory history = new HeldHistory(pointer);
+        for (long epoch = first; epoch < first + 3; epoch++) {
+          pointer.publish(snapshot(epoch, 10 * epoch));
+          published.add(PublishedCut.of(pointer.latest()));
+          history.saveCutsBefore(epoch);
+          pointer.retireBefore(epoch);
+        }
+        assertThat(history.cutsBetween(1, pointer.latest())).isEqualTo(published);
+      }
+    }
   }
 
   @ParameterizedTest

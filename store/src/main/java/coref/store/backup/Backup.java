@@ -184,10 +184,16 @@ public record Backup(String address, String owner, BackupTarget target) {
     return packed.toByteArray();
   }
 
-  byte[] readPacked(String file) throws IOException {
-    byte[] packed = read(file);
+  static byte[] unpack(byte[] packed) throws IOException {
     try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(packed))) {
       return in.readAllBytes();
+    }
+  }
+
+  byte[] readPacked(String file) throws IOException {
+    byte[] packed = read(file);
+    try {
+      return unpack(packed);
     } catch (IOException e) {
       throw DamagedFileException.corrupt(file, e);
     }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import coref.store.export.SnapshotClaim;
 import coref.store.log.Cut;
 import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 
 /**
@@ -46,6 +48,16 @@ public record BackupPoint(
           snapshot.cut(),
           snapshot.provenance().tuning(),
           salvage == null ? 0 : salvage.epoch());
+    }
+
+    /** JSON in gzip, and that in Base64, since a single node stores its notes as text. */
+    public static byte[] toBytes(List<PublishedCut> cuts) throws IOException {
+      return Base64.getEncoder().encode(Backup.pack(Backup.JSON.writeValueAsBytes(cuts)));
+    }
+
+    public static List<PublishedCut> fromBytes(byte[] bytes) throws IOException {
+      byte[] json = Backup.unpack(Base64.getDecoder().decode(bytes));
+      return List.of(Backup.JSON.readValue(json, PublishedCut[].class));
     }
   }
 

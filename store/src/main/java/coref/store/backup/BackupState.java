@@ -73,6 +73,14 @@ public record BackupState(
     return targets.stream().filter(target -> target.address().equals(address)).findFirst();
   }
 
+  /** The earliest epoch since which the log is held for any target. */
+  public Optional<BackupPoint.PublishedCut> oldestHold() {
+    return targets.stream()
+        .map(TargetState::heldLog)
+        .filter(Objects::nonNull)
+        .min(Comparator.comparingLong(BackupPoint.PublishedCut::epoch));
+  }
+
   public BackupState withNextNumber() {
     return new BackupState(
         counter == 0 ? new SecureRandom().nextLong() : service,

@@ -31,7 +31,7 @@ record BackupTimeline(Backup backup, BackupCatalog catalog, PointName newest) {
     BackupPoint last = backup.point(all.get(base));
     for (PointName name : all.subList(base + 1, count)) {
       BackupPoint point = backup.point(name);
-      log.addAll(logBetween(last, point));
+      log.addAll(logUpTo(point.name().epoch(), last, point));
       last = point;
     }
     PublishedCut reached = last.ownEpoch();
@@ -39,7 +39,7 @@ record BackupTimeline(Backup backup, BackupCatalog catalog, PointName newest) {
       BackupPoint next = backup.point(all.get(count));
       reached = lastPublishedBy(time, last, next);
       if (reached.epoch() > last.name().epoch()) {
-        for (LogPiece piece : logBetween(last, next)) {
+        for (LogPiece piece : logUpTo(reached.epoch(), last, next)) {
           piece.within(reached.cut()).ifPresent(log::add);
         }
       }
@@ -90,13 +90,29 @@ record BackupTimeline(Backup backup, BackupCatalog catalog, PointName newest) {
             || time == reached.publishedAt()
             || (count == 0 && isKnownToBeLast(last, time));
     if (!isCertain) {
-      // Cuts leave out trimmed streams, so they can be compared only if the log was held.
-      var unused = logBetween(last, next);
-      if (following.cut().mentionsSince(reached.cut()) > 0) {
-        throw gap(reached.publishedAt(), following.publishedAt());
-      }
+      var unused = logUpTo(following.epoch(), last, next);
     }
     return reached;
+  }
+
+  /**
+   * The log of a point, if it can be replayed up to that epoch. Between strangers under one id the
+   * order of arrival decides, so the epoch of each mention has to be known.
+   */
+  private List<LogPiece> logUpTo(long epoch, BackupPoint previous, BackupPoint point)
+      throws IOException {
+    // Cuts leave out trimmed streams, so they can be compared only if the log was held.
+    List<LogPiece> log = logBetween(previous, point);
+    PublishedCut known = previous.ownEpoch();
+    for (PublishedCut next : point.epochs()) {
+      if (next.epoch() <= epoch
+          && next.epoch() > known.epoch() + 1
+          && next.cut().mentionsSince(known.cut()) > 0) {
+        throw gap(known.publishedAt(), firstSnapshotFrom(point.name()));
+      }
+      known = next;
+    }
+    return log;
   }
 
   /** The log of a point, if it leads there from exactly the other's snapshot. */

@@ -138,8 +138,20 @@ class RestorePlanTest {
     addPoint(true, 5, 8, 9);
 
     assertThatThrownBy(() -> plan(250)).hasMessageMatching(".*00.100Z and .*00.400Z.*");
-    assertThatThrownBy(() -> plan(650)).hasMessageMatching(".*00.500Z and .*00.800Z.*");
-    assertThat(List.of(plan(100), plan(110), plan(400), plan(500), plan(800)))
-        .containsExactly("1 []", "1 []", "4 []", "4 [4]", "4 [4, 5, 6, 7]");
+    assertThatThrownBy(() -> plan(650)).hasMessageMatching(".*00.500Z and .*00.900Z.*");
+    assertThatThrownBy(() -> plan(800)).hasMessageMatching(".*00.500Z and .*00.900Z.*");
+    assertThat(List.of(plan(100), plan(110), plan(400), plan(500), plan(900)))
+        .containsExactly("1 []", "1 []", "4 []", "4 [4]", "9 []");
+  }
+
+  @Test
+  void noReplayPassesAPointThatLacksTheCutsOfSomeEpochs() throws IOException {
+    addPoint(false, 1);
+    addPoint(true, 2, 4);
+    addPoint(true, 5, 6);
+    commit(catalog.minusSnapshot(4));
+
+    assertThatThrownBy(() -> plan(500)).hasMessageMatching(".*00.200Z and .*00.600Z.*");
+    assertThat(List.of(plan(200), plan(600))).containsExactly("1 [1]", "6 []");
   }
 }
