@@ -39,7 +39,8 @@ public final class FormerIdRecovery {
   }
 
   /**
-   * Counts all shares anew, and redirects by them. An id that no mention has keeps its redirect.
+   * Counts all shares anew, and redirects by them. An id that has lost all of its shares leads
+   * nowhere, since it could no longer follow its mentions. One that had none keeps its redirect.
    */
   public static void recount(Workers workers, int generation) {
     workers.run(new CountFormerIdsStage(generation));
@@ -98,6 +99,13 @@ public final class FormerIdRecovery {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       IdShareUpdates updates = new IdShareUpdates(exchange);
       LongList lost = new LongArrayList();
+      shard.scan(
+          InferenceTables.ID_SHARES,
+          (id, row) -> {
+            // A change of zero has the id redirected even if no mention reports it.
+            IdShare.fromRow(row).forEach(share -> updates.add(id, share.times(0)));
+            return true;
+          });
       shard.clear(InferenceTables.ID_SHARES);
       shard.scan(
           InferenceTables.FORMER_IDS,

@@ -57,8 +57,12 @@ record IdShare(long entity, long mentions, long absorbed) {
   /** The id's row of {@link InferenceTables#ID_SHARES}. */
   static List<IdShare> load(RowReader home, long id) {
     byte[] row = home.get(InferenceTables.ID_SHARES, id);
+    return fromRow(row == null ? new byte[0] : row);
+  }
+
+  static List<IdShare> fromRow(byte[] row) {
     List<IdShare> shares = new ArrayList<>();
-    for (ByteReader in = new ByteReader(row == null ? new byte[0] : row); in.hasMore(); ) {
+    for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
       shares.add(new IdShare(in.key(), in.signed(), in.signed()));
     }
     return shares;
