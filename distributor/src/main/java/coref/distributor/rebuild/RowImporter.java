@@ -70,6 +70,7 @@ final class RowImporter {
               .send(MessageChannels.MENTIONS, ShardLookup.keyOf(id))
               .string(id)
               .varint(in.varint())
+              .varint(in.varint())
               .varint(in.varint());
         }
         case FORMER_IDS -> FormerIdRecovery.send(in.string(), in.bytes(), exchange);
@@ -94,10 +95,13 @@ final class RowImporter {
             long handle = lookup.handleOf(in.string());
             boolean guarded = in.varint() == 1;
             boolean revisioned = in.varint() == 1;
+            boolean substitute = in.varint() == 1;
             byte[] stored = shard.get(InferenceTables.MENTIONS, handle);
             if (stored != null) {
               ByteWriter row = new ByteWriter();
-              ShardLookup.mentionOf(stored).inLoad(RESTORED_LOAD, guarded, revisioned).writeTo(row);
+              ShardLookup.mentionOf(stored)
+                  .inLoad(substitute ? 0 : RESTORED_LOAD, guarded, revisioned)
+                  .writeTo(row);
               shard.put(InferenceTables.MENTIONS, handle, row.toBytes());
             }
           });

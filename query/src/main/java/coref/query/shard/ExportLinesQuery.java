@@ -81,7 +81,8 @@ public record ExportLinesQuery(
 
   private boolean isWithheld(ShardLookup shard, byte[] row) {
     if (file == ExportFile.LOADED) {
-      return ShardLookup.mentionOf(row).load() == 0;
+      Mention mention = ShardLookup.mentionOf(row);
+      return mention.load() == 0 && !mention.guarded();
     }
     if (withReplaced || file != ExportFile.CONFLICTS) {
       return false;
@@ -130,6 +131,7 @@ public record ExportLinesQuery(
             .put("id", mention.id())
             .put("guarded", mention.guarded())
             .put("revisioned", mention.revisioned())
+            .put("substitute", mention.load() == 0)
             .toString()
             .getBytes(UTF_8);
       }

@@ -31,7 +31,10 @@ public enum ExportFile {
    * followed by {@code >} and the entity that the mention went to.
    */
   FORMER_IDS("tsv"),
-  /** The "id" of each mention that came in a table, and if that was "guarded" or "revisioned". */
+  /**
+   * The "id" of each mention that came in a table, and if that was "guarded" or "revisioned". A
+   * conflict that a salvage has put in a lost mention's place is listed too, as a "substitute".
+   */
   LOADED("ndjson");
 
   /** The kinds that every export has. They share one digest, and each later kind has its own. */

@@ -130,7 +130,8 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
         JsonNode json = DecisionJson.parse(line.bytes());
         out.string(json.path("id").asText())
             .varint(json.path("guarded").asInt())
-            .varint(json.path("revisioned").asInt());
+            .varint(json.path("revisioned").asInt())
+            .varint(json.path("substitute").asInt());
       }
       case FORMER_IDS -> {
         FormerIdsLine former = FormerIdsLine.parse(line.bytes());
