@@ -164,11 +164,12 @@ public final class BackupRepair {
         streams.putAll(ReplayedLog.store(entries, environment, published.epoch() + 1));
       }
     }
-    streams.putAll(storeHeldLog());
+    streams.putAll(storeHeldLogAfter(epoch));
     return new Cut(streams);
   }
 
-  private Map<Long, Cut.StreamPosition> storeHeldLog() throws IOException {
+  /** Earlier entries are left out, since a row that was refused may win against a later body. */
+  private Map<Long, Cut.StreamPosition> storeHeldLogAfter(long complete) throws IOException {
     EpochPointer pointer = environment.storage().pointer();
     PublishedCut since =
         BackupState.read(pointer.requests()).oldestHold().orElse(PublishedCut.of(published));
@@ -182,10 +183,15 @@ public final class BackupRepair {
       }
     }
     cuts.add(PublishedCut.of(published));
+    Cut start =
+        cuts.stream()
+            .filter(it -> it.epoch() > since.epoch() && it.epoch() <= complete)
+            .reduce(since, (earlier, later) -> later)
+            .cut();
     IngestLog own = environment.storage().log();
     Set<Long> stored = own.streams();
     Map<Long, Cut.StreamPosition> streams = new TreeMap<>();
-    for (LogPiece piece : LogPiece.between(0, since.cut(), published.cut())) {
+    for (LogPiece piece : LogPiece.between(0, start, published.cut())) {
       if (stored.contains(piece.stream())) {
         List<LogEntry> entries = new ArrayList<>();
         own.readSurvivors(
