@@ -142,6 +142,10 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A part read its files otherwise than one client would](connectors/part-reads-its-files-otherwise.md)
 - [Parts that named their own prefixes sent only a share of them](connectors/parts-name-their-own-prefixes.md)
 - [Python changed a flat mention, and could not screen a filing](connectors/python-changes-what-it-sends-back.md)
+- [A token of one source could replace another feed's note](connectors/bound-token-replaces-a-note.md)
+- [Neither remedy ended a topic's conflict](connectors/kafka-conflict-fails-every-wait.md)
+- [A second `--wait` forgot whom a record had displaced](connectors/kafka-second-wait-forgets-the-displaced.md)
+- [A part refused an option that fitted another part's file](connectors/part-refuses-an-option-of-the-folder.md)
 
 ## Decisions
 
@@ -181,6 +185,10 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A merge that was undone by removals left its id with the other person](decisions/merge-undone-by-removal-misleads-an-id.md)
 - [A restore forgot whose mentions a retired id named](decisions/restore-between-revocations-misleads-an-id.md)
 - [A revocation gave a live id to the other side](decisions/revoked-merges-hand-a-live-id-to-a-stranger.md)
+- [A decision that was made again was overlooked while it waited](decisions/answer-made-again-is-overlooked.md)
+- [Mentions that arrive between two merges take an id to the other side](decisions/later-mentions-take-an-id-to-a-stranger.md)
+- [Revoking a `same` on two mentions does not give the id back](decisions/revoked-pair-hands-an-id-to-a-stranger.md)
+- [An id that survived one merge and was retired by the next stays with the other side](decisions/twice-merged-id-stays-with-a-stranger.md)
 
 ## Disks
 
@@ -213,6 +221,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A bookie went on writing to a deleted journal or entry log](disks/deleted-log-counts-as-whole.md)
 - [All copies stayed in one zone, with no warning](disks/full-disks-leave-one-zone.md)
 - [Full nodes went on serving shards whose files they could not fetch](disks/full-nodes-keep-their-shards.md)
+- [Nearly full nodes kept a purge from ending](disks/full-nodes-block-a-purge.md)
 
 ## Epochs
 
@@ -379,6 +388,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A restore to a time served the strangers that the service had refused](restores/restore-to-a-time-lets-strangers-win.md)
 - [After an export's restore, a feed replaced a table's rows](restores/restored-export-lets-a-feed-beat-a-table.md)
 - [A restored service refused its own command line](restores/restored-service-refuses-its-options.md)
+- [A restore to a time after a restart served refused strangers](restores/restore-across-a-restart-lets-strangers-win.md)
 
 ## Salvage
 
@@ -419,6 +429,12 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A lost file kept nodes from becoming ready](salvage/lost-file-keeps-nodes-unready.md)
 - [A salvage gave up mentions that its own log still had](salvage/salvage-ignores-its-own-log.md)
 - [After a salvage, a refused stranger kept the lost person out](salvage/salvage-serves-refused-strangers.md)
+- [An export forgot which mentions were substitutes](salvage/export-after-a-salvage-keeps-strangers.md)
+- [A salvage replaced an intact mention by a refused row](salvage/salvage-admits-a-refused-row.md)
+- [A salvage from the held log served refused strangers](salvage/salvage-from-the-log-lets-strangers-win.md)
+- [After a salvage, an erased person's id opened somebody else](salvage/salvage-leads-an-erased-id-to-a-stranger.md)
+- [After a salvage, a retired id no longer followed its mentions](salvage/salvaged-id-no-longer-follows-its-mentions.md)
+- [After a salvage, a refused stranger kept a feed out](salvage/salvaged-stranger-keeps-a-feed-out.md)
 
 ## Security
 
@@ -516,6 +532,13 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Screened rows were used up, and two kinds of value were misread](tables/slips-of-frames-and-markdown.md)
 - [Wrappers, null markers and no-break spaces were read as data](tables/slips-of-ids-and-wrappers.md)
 - [A table with revisions was not guarded against strangers](tables/strangers-with-revisions.md)
+- [A first address line let strangers pass](tables/first-address-line-passes-strangers.md)
+- [Frames accepted ids that the commands refuse](tables/frames-accept-null-ids.md)
+- [A lower revision that came late was a conflict](tables/late-revision-is-a-conflict.md)
+- [A frame with a prefix left its stored filings](tables/prefixed-frame-leaves-its-filing.md)
+- [A table with revisions hid a conflict](tables/revised-table-hides-a-conflict.md)
+- [A second address held a correction back](tables/second-address-holds-a-correction-back.md)
+- [Strangers with other e-mail addresses passed for corrections](tables/strangers-pass-with-other-emails.md)
 
 ## Upgrades
 
@@ -539,6 +562,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [An unchanged table made conflicts after an upgrade](upgrades/same-table-conflicts-after-an-upgrade.md)
 - [A restore that the older version had staged never ended](upgrades/upgrade-during-a-restore.md)
 - [An upgrade dropped the tuning of a lost model that a backup had](upgrades/upgrade-without-its-model-drops-the-tuning.md)
+- [A node of 0.2.0 joined a cluster that was being upgraded](upgrades/old-node-joins-a-conversion.md)
 
 ## Users
 
@@ -595,3 +619,4 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A voter with unreadable settings forgot its lists of voters](voters/unreadable-settings-forget-the-voters.md)
 - [The leader's death while a voter joins can stop the others](voters/leader-dies-while-a-voter-joins.md)
 - [The status did not name the newcomer that the voters waited for](voters/status-names-the-awaited-newcomer.md)
+- [A voter went on writing to a deleted log](voters/deleted-voter-log-counts-as-whole.md)
