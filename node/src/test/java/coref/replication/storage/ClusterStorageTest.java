@@ -759,13 +759,14 @@ class ClusterStorageTest extends StorageContract {
     try (Storage storage = open()) {
       long late = storage.blobs().write(new byte[1], 0);
       long kept = storage.blobs().write(new byte[] {7}, 1);
+      PurgeTracker tracker = storage.pointer().purges();
+      // Other tests count requests in the same cluster.
       ErasureState purged =
           ErasureState.NONE
-              .afterEpoch(1, 0, 0, 0)
+              .afterEpoch(1, tracker.erasureRequests(), 0, 0)
               .afterPurge(
                   new ErasureState.PurgeProgress(1, 0, 0, ErasureState.PurgePhase.COPYING, 1, 1),
                   1);
-      PurgeTracker tracker = storage.pointer().purges();
       Path cache = Files.createDirectories(fixture.node(0).segments());
       Path ofAnAbortedRestore =
           Files.createFile(cache.resolve(LedgerIds.blob(9_000, 0) + "-1.segment"));
