@@ -5,4 +5,4 @@
 - **Cause:** A service claimed its folder by writing the newest manifest again. That kept older builds off only if the manifest's own version had changed, and this time only other formats had.
 - **Fix:** Each manifest names the format of the build that wrote it, beside that of its snapshot, and a reader checks both. So any later change of a format guards the folder at once. Manifests now have version 7, which the builds that lack this check refuse. A marker file, as a node has, would not do: no released `coref serve` looks for one.
 - **Test:** `old-version-runs-during-a-conversion`, and `ManifestTest`.
-- **Cost:** Some 100 bytes in each manifest, before compression.
+- **Cost:** Some 100 bytes in each manifest during an upgrade, before compression. At first every manifest had them, and `ClusterStorageTest` then found 3% more bytes of pages than it allows.

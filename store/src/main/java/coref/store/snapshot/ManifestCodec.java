@@ -1,5 +1,6 @@
 package coref.store.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -33,9 +34,6 @@ import java.util.zip.GZIPOutputStream;
 final class ManifestCodec {
   private static final int VERSION = 7;
 
-  /** The first whose head names its writer. */
-  private static final int WRITER_VERSION = 7;
-
   /** The last without a form, a digest and sizes. Its reader has to know which form to expect. */
   private static final int UNLABELLED_VERSION = 4;
 
@@ -56,11 +54,12 @@ final class ManifestCodec {
   /**
    * All but the segments, which are too many for JSON.
    *
-   * @param writer the format of the build that wrote these bytes. During an upgrade it is newer
-   *     than the snapshot's, and keeps older builds from misreading the log and the backups' state
+   * @param writer the format of the build that wrote these bytes, or null if that is the
+   *     snapshot's. During an upgrade it is newer than the snapshot's, and keeps older builds from
+   *     misreading the log and the backups' state
    */
   private record Head(
-      FormatVersions writer,
+      @JsonInclude(JsonInclude.Include.NON_NULL) FormatVersions writer,
       long epoch,
       long publishedAt,
       Cut cut,
@@ -105,7 +104,9 @@ final class ManifestCodec {
   private static byte[] pack(Manifest manifest, Form form, ObjIntConsumer<ByteWriter> ofShard) {
     Head head =
         new Head(
-            FormatVersions.CURRENT,
+            FormatVersions.CURRENT.equals(manifest.provenance().format())
+                ? null
+                : FormatVersions.CURRENT,
             manifest.epoch(),
             manifest.publishedAt(),
             manifest.cut(),
@@ -196,7 +197,7 @@ final class ManifestCodec {
     if (version == FIRST_VERSION) {
       json.putObject("provenance").set("format", JSON.valueToTree(FormatVersions.FIRST));
     }
-    if (version >= WRITER_VERSION) {
+    if (json.has("writer")) {
       JSON.treeToValue(json.path("writer"), FormatVersions.class).requireReadable();
     }
     JSON.treeToValue(json.path("provenance").path("format"), FormatVersions.class)
