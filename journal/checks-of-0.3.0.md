@@ -6,8 +6,20 @@ An independent test recorded what clients sent to local clusters under load and 
 | --- | --- | --- | --- | --- | --- |
 | `3d7234a1`, before the fixes | 5 | 49 | 203,442 | none | the order of a search, matches, an erased entity's id, merges, the restores of backups and exports, a backup during an election, a rolling restart |
 | `e106fee7` | 2 | 29 | 70,512 | none | P240: [a watchlist misses a retired id that has moved](bugs/queries/watchlist-misses-a-revoked-merge.md) |
+| `47aac347` | 5 | not counted | about 145,000 | none in the records; [610 of 5,201 mentions](bugs/disks/full-disks-leave-one-zone.md) in a separate test of full disks in zones | P240 |
+| `17924c01` | 1 | 17 | 64,115 | none | none |
+| `be462d46` | 1 | 17 | 57,040 | none | none |
 
 The second check did not judge growth, zones, salvages, upgrades, Kafka, S3, Python, loads without `shared_ids`, or the order in which `same` decisions give way.
+
+The last two judged no growth, zones, salvages, upgrades or connectors. Their judge of P242 goes by the epochs that clients saw. By `published_at`, as before, it failed 3 of 25 times, because a time now names an epoch only once that could be read.
+
+## Checks that are laxer than they should be
+
+An independent review found these after [ids were redesigned](retired-ids.md):
+
+- `random-histories` and the checker's `the_largest_part_inherits_the_id` excuse any outcome around a revoked merge. They should demand that the id goes back to its own side.
+- The checker's `successors.py` lets missing and needless redirects pass. `check_successors` of `random-histories` has the strict rule.
 
 ## The cases outside the tests
 
@@ -19,8 +31,15 @@ With `SEED=7`, at `ec5ca48b`, 184 of 190 held in the themes backups, commands, d
 - `promises-of-a-cluster` and `wide-integers-of-polars` lacked a Python package.
 
 At `e106fee7`, ten cases on disks held, and so did seven on the data, exports and backups of `33ad79b8`.
-The other cases on disks and upgrades, and those on accuracy, clusters, epochs, security, Spark and voters, were not run as a whole.
+
+With `SEED=21`, at `47aac347`, 106 of 111 held in the themes accuracy, clusters, disks, epochs, security, spark and voters.
+
+- `former-name-in-two-sources` showed [a bug of the fit](bugs/accuracy/renamed-person-spoils-an-identifier.md), and `drains-at-once` [one of the drain](bugs/clusters/drain-loses-its-connection.md).
+- `kills-hide-a-placeholder` and `fourth-kill-hides-a-placeholder` [asked for too much](bugs/epochs/kills-hide-a-placeholder.md#the-case-on-another-seed).
+- `spark-in-cluster-mode` lacked a Spark.
+
+At `17924c01` and a load of 140, `dead-draining-node-vanishes` was once not judged, because the drain printed no progress. The cause is not known. The case now shows what the command said.
 
 ## Accuracy
 
-At `30a088c0`, B-cubed F1 equalled that of `33ad79b8` to three decimals on all 33 sets. Three sets were measured again at `4a859868`, with the same result.
+At `30a088c0`, B-cubed F1 equalled that of `33ad79b8` to three decimals on all 33 sets. Three sets were measured again at `4a859868`, with the same result. At `a32fef66` it equalled that of `47aac347` on all 33.
