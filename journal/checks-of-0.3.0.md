@@ -9,11 +9,13 @@ An independent test recorded what clients sent to local clusters under load and 
 | `47aac347` | 5 | not counted | about 145,000 | none in the records; [610 of 5,201 mentions](bugs/disks/full-disks-leave-one-zone.md) in a separate test of full disks in zones | P240 |
 | `17924c01` | 1 | 17 | 64,115 | none | none |
 | `be462d46` | 1 | 17 | 57,040 | none | none |
-| `7a15e1ea` | 1 | 17 | 50,268 | none | P242: [a time names a much earlier epoch](bugs/queries/time-names-an-earlier-epoch.md) |
+| `7a15e1ea` | 1 | 17 | 50,268 | none | P242 was flagged; see below |
 
 The second check did not judge growth, zones, salvages, upgrades, Kafka, S3, Python, loads without `shared_ids`, or the order in which `same` decisions give way.
 
 The last three judged no growth, zones, salvages, upgrades or connectors. Their judge of P242 goes by the epochs that clients saw. By `published_at`, as before, it failed 3 of 25 times, because a time now names an epoch only once that could be read.
+
+At `7a15e1ea` that judge flagged 32 of 33 times, which was first taken for a bug. But the machine's wall clock had jumped ahead by 19 s and by 16 s, which the judge does not allow for, and four of the times lay in the future. By the snapshots' own dates, 29 answers are exact and four name the epoch before. Two of those fell during a publish, and two within the first jump.
 
 ## Checks that are laxer than they should be
 

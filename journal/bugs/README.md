@@ -326,7 +326,6 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [More spellings of values missed their holder or found a stranger](queries/more-spellings-of-values.md)
 - [OpenRefine was offered only namesakes](queries/reconcile-misses-among-namesakes.md)
 - [A watchlist misses a retired id that has moved](queries/watchlist-misses-a-revoked-merge.md)
-- [A time names a much earlier epoch](queries/time-names-an-earlier-epoch.md)
 
 ## Refits
 
