@@ -8,7 +8,7 @@
 
 **Fix.** `RecoveryFiles` holds open all that the next start would read. After each fsync, and once a second, the voter checks that each is in its place and has not been cut. If not, it writes the deleted or replaced ones again from their descriptors, and restarts.
 
-A restart alone would lose everything if one job deleted the logs of all voters at once. A snapshot from memory would lack what is acknowledged and not yet applied. A file that was emptied in place cannot be put back, and a folder that was replaced is left alone. The voter then catches up as one with an old disk does.
+A restart alone would lose everything if one job deleted the logs of all voters at once. A snapshot from memory would lack what is acknowledged and not yet applied. A file that was emptied in place needed [a further fix](emptied-voter-log.md). A folder that was replaced is left alone. The voter then catches up as one with an old disk does.
 
 The check is `FileIdentity`. The file of rejects uses it too, and so does the bookie, which did not notice a journal or an entry log that was replaced. The log and the audit trail of `coref serve` do not need it, since each append opens the file by its name.
 

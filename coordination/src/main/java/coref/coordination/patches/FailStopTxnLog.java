@@ -1,5 +1,6 @@
 package coref.coordination.patches;
 
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -7,8 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.Adler32;
+import org.apache.jute.BinaryOutputArchive;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileHeader;
 import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -40,8 +44,8 @@ final class FailStopTxnLog extends FileTxnSnapLog {
 
   private final RecoveryFiles files;
 
-  /** Whether the next transaction begins a new file. */
-  private boolean rolled = true;
+  /** Null if the next transaction begins a new file. */
+  private File currentLog;
 
   /** A write to ZooKeeper's files of the current and the accepted term. */
   interface TermUpdate {
@@ -148,7 +152,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   public synchronized boolean truncateLog(long zxid) {
     checkFiles();
     forgetLogged();
-    rolled = true;
+    currentLog = null;
     return super.truncateLog(zxid);
   }
 
@@ -187,10 +191,12 @@ final class FailStopTxnLog extends FileTxnSnapLog {
       boolean logged = super.append(request);
       if (logged) {
         appended = request.getHdr().getZxid();
-        if (rolled) {
-          files.hold(new File(getDataLogDir(), Util.makeLogName(appended)));
-          rolled = false;
+        if (currentLog == null) {
+          currentLog = new File(getDataLogDir(), Util.makeLogName(appended));
+          files.holdNew(currentLog);
+          files.appended(currentLog, logHeader());
         }
+        files.appended(currentLog, logRecord(request));
       }
       return logged;
     } catch (IOException e) {
@@ -198,11 +204,32 @@ final class FailStopTxnLog extends FileTxnSnapLog {
     }
   }
 
+  /** What {@link FileTxnLog} begins a file with. */
+  private static byte[] logHeader() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    new FileHeader(FileTxnLog.TXNLOG_MAGIC, FileTxnLog.VERSION, 0)
+        .serialize(BinaryOutputArchive.getArchive(bytes), "header");
+    return bytes.toByteArray();
+  }
+
+  /** What {@link FileTxnLog} appends. It is not taken from the file, which may be cut already. */
+  private static byte[] logRecord(Request request) throws IOException {
+    byte[] transaction = request.getSerializeData();
+    Adler32 checksum = new Adler32();
+    checksum.update(transaction);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    BinaryOutputArchive archive = BinaryOutputArchive.getArchive(bytes);
+    archive.writeLong(checksum.getValue(), "checksum");
+    Util.writeTxnBytes(archive, transaction);
+    return bytes.toByteArray();
+  }
+
   @Override
   public synchronized void commit() {
     try {
       long last = appended;
       super.commit();
+      files.flushed();
       files.requireInPlace();
       synced.accumulateAndGet(last, Math::max);
       mustReplay = last;
@@ -215,7 +242,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   public synchronized void rollLog() {
     try {
       super.rollLog();
-      rolled = true;
+      currentLog = null;
     } catch (IOException e) {
       throw halt(e);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coref.store.DurableFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -96,6 +97,39 @@ final class FailStopTxnLogTest {
     Files.write(data().resolve("log.100000002"), new byte[0]);
     assertThatThrownBy(log.files()::requireInPlace).hasMessageContaining("log.100000002");
     log.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot.0", "log.100000001", "log.100000002", "currentEpoch"})
+  void aFileThatIsCutAndRegainsItsLengthIsMissedAndPutBack(String name) throws IOException {
+    FailStopTxnLog log = running();
+    try (RandomAccessFile file = new RandomAccessFile(data().resolve(name).toFile(), "rw")) {
+      long length = file.length();
+      file.setLength(Math.min(length - 1, 20));
+      file.setLength(length);
+    }
+
+    assertThatThrownBy(log.files()::requireInPlace).hasMessageContaining(name + " has been");
+    log.files().putBack();
+    log.close();
+
+    assertThat(replay()).isEqualTo(0x1_00000002L);
+    assertThat(data().resolve("currentEpoch")).hasContent("1");
+  }
+
+  @Test
+  void aLogThatIsOverwrittenWithItsOlderCopyIsMissedAndPutBack() throws IOException {
+    FailStopTxnLog log = running();
+    byte[] older = Files.readAllBytes(data().resolve("log.100000002"));
+    log.restore(new DataTree(), new HashMap<>(), (header, transaction, digest) -> {});
+    commit(log, 0x1_00000003L);
+    Files.write(data().resolve("log.100000002"), older);
+
+    assertThatThrownBy(log.files()::requireInPlace).hasMessageContaining("log.100000002");
+    log.files().putBack();
+    log.close();
+
+    assertThat(replay()).isEqualTo(0x1_00000003L);
   }
 
   @Test
