@@ -26,19 +26,6 @@ def copies(service: Nodes, nodes: Sequence[int]) -> dict[int, int]:
     return dict(collections.Counter(held.values()))
 
 
-def is_full(service, nodes, via=None):
-    """Fully replicated, as docs/operations.md defines it."""
-    storage = service.storage(nodes[0] if via is None else via)
-    addresses = sorted(service.address(n) for n in nodes)
-    return (
-        storage.get("short_of_copies") == 0
-        and not storage["refilling"]
-        and sorted(storage["bookies"]) == addresses
-        and len(storage["voters"]) == min(5, len(addresses))
-        and set(storage["voters"]) <= set(addresses)
-    )
-
-
 def holders(service, nodes):
     found = collections.defaultdict(list)
     for node in nodes:
