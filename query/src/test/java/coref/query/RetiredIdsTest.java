@@ -1,6 +1,8 @@
 package coref.query;
 
 import static coref.query.ScriptedCorpus.entity;
+import static java.util.Comparator.comparingLong;
+import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +14,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
 import coref.query.changes.Watchlist;
 import coref.query.index.EntityChange;
@@ -19,12 +22,14 @@ import coref.query.index.EntityChange.Kind;
 import coref.query.index.PassPosition;
 import coref.query.shard.ChangeLogQueries.Move;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +93,7 @@ final class RetiredIdsTest {
   }
 
   @Test
-  void aVeryLargeEntityIsFollowedByASample() {
+  void aVeryLargeEntityIsFollowedToItsLastMention() {
     SnapshotReader reader = null;
     for (int step = 1; step <= 3; step++) {
       for (int i = 0; i < 6000; i++) {
@@ -98,7 +103,54 @@ final class RetiredIdsTest {
     }
 
     assertThat(opened(reader, entity(1))).isEqualTo(entity(3));
-    assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSize(3 * 1024);
+    assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSize(6000);
+
+    String last = Collections.max(corpus.mentions.keySet(), comparingLong(ShardLookup::keyOf));
+    List.copyOf(corpus.mentions.keySet()).stream().filter(not(last::equals)).forEach(corpus::erase);
+
+    assertThat(opened(corpus.publish(), entity(1))).isEqualTo(corpus.entityOf.get(last));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdThatSurvivedAnAnalystsMergeFollowsItsOwnSide(boolean inPasses) {
+    put("a", entity(1));
+    put("b", entity(2));
+    corpus.publish();
+    corpus.constrain("b", true);
+    List.of("b", "b2").forEach(id -> put(id, entity(1)));
+    if (inPasses) {
+      corpus.end(PassPosition.EARLIER);
+    }
+    put("b3", entity(1));
+    corpus.end(inPasses ? PassPosition.LAST : PassPosition.ONLY);
+    corpus.constrain("b", false);
+    put("a", entity(3));
+    List.of("b", "b2", "b3").forEach(id -> put(id, entity(4)));
+    SnapshotReader reader = corpus.publish();
+
+    assertThat(opened(reader, entity(1))).isEqualTo(entity(3));
+    assertThat(opened(reader, entity(2))).isEqualTo(entity(4));
+    assertThat(reader.changes(ChangeFeed.of(0, 2, 3, List.of(Kind.MERGED)), 9).join().items())
+        .flatMap(EntityChange::into)
+        .map(EntityChange.Destination::entity)
+        .containsExactly(entity(3), entity(4));
+  }
+
+  @Test
+  void aMergeWithAVeryLargeEntityNotesASampleUntilItIsUndone() {
+    IntStream.range(0, 20_000).forEach(i -> put("a" + i, entity(1)));
+    IntStream.range(0, 100).forEach(i -> put("b" + i, entity(2)));
+    corpus.publish();
+    corpus.constrain("b0", true);
+    IntStream.range(0, 100).forEach(i -> put("b" + i, entity(1)));
+    corpus.publish();
+    assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSizeBetween(3800, 4600);
+
+    corpus.constrain("b0", false);
+    IntStream.range(0, 100).forEach(i -> put("b" + i, entity(3)));
+    corpus.publish();
+    assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSize(100);
   }
 
   private SnapshotReader publishRandomEpoch(Random random) {

@@ -14,6 +14,7 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
+import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
@@ -80,6 +81,13 @@ public final class ScriptedCorpus implements AutoCloseable {
   void erase(String id) {
     Assignment before = new Assignment(entityOf.remove(id), EntityIds.NONE);
     changes.put(id, new MentionChange(before, mentions.remove(id)));
+  }
+
+  /** Puts the mention under a "same", or frees it. */
+  void constrain(String id, boolean same) {
+    long[] ends = {ConstraintFactor.end(Hashes.of(id), /* same= */ true, /* first= */ true)};
+    byte[] row = same ? new ByteWriter().longs(ends).toBytes() : null;
+    writes.add(new Write(InferenceTables.CONSTRAINTS, ShardLookup.keyOf(id), row));
   }
 
   void redirect(long retired, long successor) {

@@ -74,11 +74,11 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
     deleteReplaced(stacks.stream().map(stack -> stack.stream().filter(wanted).toList()).toList());
   }
 
-  /** For a record that has none yet. */
-  void addFormerIds(ResolutionState resolution) {
+  /** For a record that has no sides of merges yet. */
+  void addIdHistories(ResolutionState resolution, boolean hasFormerIds) {
     run(
         pipeline -> {
-          FormerIdUpgrade.run(pipeline, resolution.generation());
+          FormerIdUpgrade.run(pipeline, resolution.generation(), hasFormerIds);
           return null;
         });
   }

@@ -70,6 +70,7 @@ final class Restorer {
   private final RebuildPassExecutor passes;
   private long lastTicket;
   private long erased;
+  private boolean hasMergeSides;
   private Tuning tuning = Tuning.NONE;
 
   Restorer(
@@ -113,8 +114,10 @@ final class Restorer {
     for (ExportFile kind : ExportFile.values()) {
       load(kind);
     }
-    if (slices.stream().allMatch(it -> it.chunksOf(ExportFile.FORMER_IDS.label()).isEmpty())) {
-      passes.addFormerIds(ResolutionState.EMPTY);
+    if (!hasMergeSides) {
+      passes.addIdHistories(
+          ResolutionState.EMPTY,
+          slices.stream().anyMatch(it -> !it.chunksOf(ExportFile.FORMER_IDS.label()).isEmpty()));
     }
     ResolutionState restored;
     try {
@@ -247,7 +250,7 @@ final class Restorer {
       }
       case FORMER_IDS -> {
         workers.run(new RowImporter.SendRowsStage(kind, staged));
-        FormerIdRecovery.importSent(workers);
+        hasMergeSides |= FormerIdRecovery.importSent(workers);
       }
       case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE, BINDINGS -> {
         workers.run(new RowImporter.SendRowsStage(kind, staged));

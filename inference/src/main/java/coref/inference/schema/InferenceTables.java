@@ -109,24 +109,22 @@ public record InferenceTables(
   /** The numbers of the decisions on entities that this epoch has still to check, under a hash. */
   public static final Table BINDINGS_TO_CHECK = new Table(55, "bindings to check", Kind.PACKED);
 
-  /**
-   * During an epoch: handle to the ids that named the mention before the merges that it revokes.
-   * Records before format 7 have other rows under this id and name, which an upgrade deletes.
-   */
-  public static final Table REVOKED_SIDES = new Table(56, "obstructed", Kind.PACKED);
+  /** Only records before format 7 have rows in it, which an upgrade deletes. */
+  public static final Table OBSOLETE = new Table(56, "obstructed", Kind.PACKED);
 
-  /** Handle to the mention's {@link FormerId}s. */
+  /** Handle to the mention's {@link IdHistory}. */
   public static final Table FORMER_IDS = new Table(61, "former ids", Kind.PACKED);
 
   /**
    * The sums of those. Retired id to the entities that have its mentions, and how many each has.
-   * Live id to how many of its mentions it has absorbed in merges.
+   * Live id to how many of its mentions it has absorbed in merges. Both count the mentions of each
+   * {@link MergeSide} too.
    */
   public static final Table ID_SHARES = new Table(62, "id shares", Kind.PACKED);
 
   /** They belong to the record, though their ids lie among those of the query index. */
   public static final List<Table> FURTHER_OF_RECORD =
-      List.of(BINDINGS, BINDINGS_TO_CHECK, REVOKED_SIDES, FORMER_IDS, ID_SHARES);
+      List.of(BINDINGS, BINDINGS_TO_CHECK, OBSOLETE, FORMER_IDS, ID_SHARES);
 
   private static final List<InferenceTables> GENERATIONS = List.of(declare(0), declare(1));
 

@@ -12,6 +12,7 @@ import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.ids.MergeSides;
 import coref.inference.stages.ids.RetiredIds;
 import coref.query.changelog.RedirectLog;
 import coref.query.index.EntityChange.Kind;
@@ -65,6 +66,7 @@ public final class ChangeHistory {
   private final RetiredIds retiredIds;
   private final long epoch;
   private final Map<Kind, List<EntityChange>> changes = new EnumMap<>(Kind.class);
+  private long changedSides;
 
   /** Writes every row again, as it is. */
   record RewriteHistoryStage() implements Stage {
@@ -122,7 +124,7 @@ public final class ChangeHistory {
       if (change.kind() == Kind.CREATED || change.kind() == Kind.SPLIT) {
         retired.remove(change.entity());
       } else if (shard.get(InferenceTables.REDIRECTS, change.entity()) == null) {
-        // Of one epoch's changes, the first has the largest share.
+        // Of one epoch's changes, the first names the successor.
         retired.merge(
             change.entity(), change, (one, next) -> one.epoch() < next.epoch() ? next : one);
       }
@@ -184,14 +186,13 @@ public final class ChangeHistory {
                       exchange.send(MessageChannels.MENTION_FLOWS, from).key(to).varint(mentions)));
     }
 
-    /** The largest share first, and of equal ones that of the preferred entity. */
-    private List<EntityChange.Destination> from(long entity, long preferred) {
+    /** The successor's share first, and then the largest. */
+    private List<EntityChange.Destination> from(long entity, long successor) {
       return bySource.get(entity).long2LongEntrySet().stream()
           .map(flow -> new EntityChange.Destination(flow.getLongKey(), flow.getLongValue()))
           .sorted(
-              Comparator.comparingLong(EntityChange.Destination::mentions)
-                  .reversed()
-                  .thenComparing(share -> share.entity() != preferred))
+              Comparator.comparing((EntityChange.Destination share) -> share.entity() != successor)
+                  .thenComparingLong(share -> -share.mentions()))
           .toList();
     }
   }
@@ -227,6 +228,9 @@ public final class ChangeHistory {
 
   /** Takes each entity of this shard whose mentions changed, with how many it had and has. */
   void record(long entity, long before, long now) {
+    if (before > 0 && now > 0 && retiredIds.survive(entity, before)) {
+      changedSides++;
+    }
     if (before == 0) {
       add(new EntityChange(epoch, Kind.CREATED, entity, now, List.of()));
     } else if (flows.bySource.containsKey(entity)) {
@@ -253,6 +257,7 @@ public final class ChangeHistory {
   }
 
   void save(Counters counters) {
+    counters.add(MergeSides.CHANGED, changedSides);
     changes.forEach((kind, all) -> counters.add(ChangeLogState.TOTAL + kind.label(), all.size()));
     changes.forEach(
         (kind, all) ->

@@ -11,7 +11,8 @@ import java.util.Locale;
  * What one epoch did to an entity.
  *
  * @param mentions how many it was created with, how many left it, or how many its new successor has
- * @param into where those that left went, the largest share first
+ * @param into where those that left went, a retired id's successor first, and then the largest
+ *     share
  * @param mention the id of the one that was erased, or null for the other kinds
  */
 public record EntityChange(

@@ -8,6 +8,7 @@ import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.ResolutionState;
+import coref.inference.stages.ids.MergeSides;
 import coref.inference.stages.ids.RetiredIds;
 import coref.model.mentions.Mention;
 import coref.query.changelog.EntityLog;
@@ -89,14 +90,19 @@ public final class QueryIndex {
       Stage flows = new MultiPassChanges.SendMentionFlowsStage(resolution);
       run(workers, update.then(flows).then(reportDepartures), totals);
       history = last.then(new MultiPassChanges.WriteHistoryStage(epoch));
-      afterHistory = afterHistory.then(new MultiPassChanges.ForgetOriginsStage());
     }
     if (ChangeDirectory.isKept(workers.sharding())) {
       history = history.then(new ChangeDirectory.ReportListsStage(epoch));
       afterHistory = afterHistory.then(new ChangeDirectory.WriteDirectoryStage(epoch));
     }
-    run(workers, history, totals);
+    long changedSides = run(workers, history, totals).get(MergeSides.CHANGED);
     workers.defer(afterHistory);
+    if (changedSides > 0) {
+      MergeSides.note(workers, resolution.generation());
+    }
+    if (position == PassPosition.LAST) {
+      workers.defer(new MultiPassChanges.ForgetOriginsStage());
+    }
     return behind;
   }
 

@@ -7,7 +7,7 @@ import coref.dataflow.Table;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
-import coref.inference.schema.FormerId;
+import coref.inference.schema.IdHistory;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ShardLookup;
@@ -109,7 +109,7 @@ public record ExportLinesQuery(
     return switch (file) {
       case ASSIGNMENTS -> columns(ShardLookup.idOf(row), shard.assignment(key).entity());
       case BINDINGS -> new BindingLine(shard.idAt(key), new ByteReader(row).longs()).toBytes();
-      case FORMER_IDS -> new FormerIdsLine(shard.idAt(key), FormerId.fromRow(row)).toBytes();
+      case FORMER_IDS -> new FormerIdsLine(shard.idAt(key), IdHistory.fromRow(row)).toBytes();
       case REDIRECTS -> columns(EntityIds.format(key), shard.successor(key));
       case QUARANTINE ->
           JsonNodeFactory.instance

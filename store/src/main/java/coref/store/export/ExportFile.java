@@ -28,7 +28,8 @@ public enum ExportFile {
   BINDINGS("tsv"),
   /**
    * A mention's id, a tab, and with commas each id that was retired while it named the mention,
-   * followed by {@code >} and the entity that the mention went to.
+   * followed by {@code >} and the entity that the mention went to. Its sides of merges follow: each
+   * an id, an at sign, and the number of a merge or "joined".
    */
   FORMER_IDS("tsv"),
   /**

@@ -5,7 +5,6 @@ import com.github.luben.zstd.Zstd;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.EntityIds;
-import coref.inference.schema.FormerId;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
@@ -135,7 +134,7 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
       }
       case FORMER_IDS -> {
         FormerIdsLine former = FormerIdsLine.parse(line.bytes());
-        out.string(former.mention()).bytes(FormerId.toRow(former.ids()));
+        out.string(former.mention()).bytes(former.history().toRow());
       }
       case REDIRECTS -> {
         String[] columns = columns(line);

@@ -23,7 +23,7 @@ import java.util.List;
 public record FormatVersions(
     int record, int tables, int model, long words, int generations, int directory)
     implements Serializable {
-  private static final int RECORD = 7;
+  private static final int RECORD = 8;
 
   // When a derived table changes, set its family's number to one above the higher of these two.
   private static final int GENERATIONS = 6;
@@ -70,6 +70,11 @@ public record FormatVersions(
   /** Whether the record says which mentions the retired ids named. */
   public boolean hasFormerIds() {
     return record >= 7;
+  }
+
+  /** Whether it says which mentions an id named before the merges that it has survived. */
+  public boolean hasMergeSides() {
+    return record >= 8;
   }
 
   private boolean isCurrent(TableFamily family) {

@@ -16,12 +16,10 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.ErasedBindings;
 import coref.inference.stages.decisions.MentionConstraints;
-import coref.inference.stages.ids.RevokedSides;
 import coref.model.Decision;
 import coref.model.factors.Bindings;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -148,7 +146,6 @@ final class BindMentions {
       if (!sides.isEmpty()) {
         bindMembers(sides, lookup, shard, exchange, counters);
       }
-      noteRevokedSides(shard);
       LongSet changed = LongOpenHashSet.toSet(changes.stream().mapToLong(Change::number));
       LongSet revoked =
           LongOpenHashSet.toSet(changes.stream().filter(Change::revokes).mapToLong(Change::number));
@@ -158,24 +155,6 @@ final class BindMentions {
         sender.rebind(handle, BoundMentions.unbind(shard, handle, revoked));
       }
       sender.flush();
-    }
-
-    private void noteRevokedSides(Shard shard) {
-      Map<Long, Long> entities =
-          sidesOf(changes, true).stream()
-              .filter(side -> Bindings.isOfSame(side.end))
-              .collect(Collectors.toMap(Side::end, Side::entity));
-      Long2LongOpenHashMap noted = new Long2LongOpenHashMap();
-      if (!entities.isEmpty()) {
-        BoundMentions.forEach(
-            shard,
-            entities::containsKey,
-            (handle, end) -> {
-              if (noted.addTo(end, 1) < RevokedSides.SAMPLED_MENTIONS) {
-                RevokedSides.add(handle, entities.get(end), shard);
-              }
-            });
-      }
     }
 
     private void bindMembers(

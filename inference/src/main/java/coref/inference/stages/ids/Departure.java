@@ -30,6 +30,17 @@ record Departure(long from, long to) {
                 || visit(MentionChange.fromRow(row).before().entity(), handle, shard, visitor));
   }
 
+  /** The id that the last snapshot gave a stored mention, or {@link EntityIds#NONE}. */
+  static long origin(ShardLookup shard, long handle) {
+    byte[] noted = shard.rows().get(IndexTables.PREVIOUS_ENTITIES, handle);
+    if (noted != null) {
+      return new ByteReader(noted).varint() - 1;
+    }
+    byte[] change = shard.rows().get(InferenceTables.CHANGES, handle);
+    return Assignment.entityOf(
+        change == null ? shard.assignment(handle) : MentionChange.fromRow(change).before());
+  }
+
   private static boolean visit(
       long from, long handle, ShardLookup shard, ObjLongConsumer<Departure> visitor) {
     if (from != EntityIds.NONE) {

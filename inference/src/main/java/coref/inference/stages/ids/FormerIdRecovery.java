@@ -6,7 +6,9 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
+import coref.inference.schema.IdHistory;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
@@ -16,6 +18,8 @@ import java.util.List;
 
 /** Makes what {@link RetiredIds} needs from the mentions' former ids, in a restore or a salvage. */
 public final class FormerIdRecovery {
+  private static final String SIDES = "merge_sides_imported";
+
   private FormerIdRecovery() {}
 
   /** Sends a line of an export to its mention. {@link #importSent} must follow. */
@@ -26,10 +30,14 @@ public final class FormerIdRecovery {
         .bytes(row);
   }
 
-  /** The export's assignments and redirects have to be stored already. */
-  public static void importSent(Workers workers) {
-    workers.run(new ImportFormerIdsStage());
-    workers.run(new StoreSharesStage(/* redirects= */ false));
+  /**
+   * The export's assignments and redirects have to be stored already. Returns whether any line has
+   * a side of a merge.
+   */
+  public static boolean importSent(Workers workers) {
+    Counters imported = workers.run(new ImportFormerIdsStage());
+    workers.run(new IdShareUpdates.StoreSharesStage());
+    return imported.get(SIDES) > 0;
   }
 
   /** Before the repair of a record: an id is retired if any mention still says so. */
@@ -44,7 +52,7 @@ public final class FormerIdRecovery {
    */
   public static void recount(Workers workers, int generation) {
     workers.run(new CountFormerIdsStage(generation));
-    workers.run(new StoreSharesStage(/* redirects= */ true));
+    workers.run(new RedirectStage());
   }
 
   private record ImportFormerIdsStage() implements Stage.MailDriven {
@@ -57,10 +65,11 @@ public final class FormerIdRecovery {
           (key, in) -> {
             long handle = lookup.handleOf(in.string());
             Assignment assignment = lookup.assignment(handle);
-            if (assignment != null && FormerId.of(shard, handle).isEmpty()) {
-              byte[] row = in.bytes();
-              shard.put(InferenceTables.FORMER_IDS, handle, row);
-              updates.count(FormerId.fromRow(row), assignment.entity(), 1);
+            if (assignment != null && IdHistory.of(shard, handle).isEmpty()) {
+              IdHistory history = IdHistory.fromRow(in.bytes());
+              history.store(shard, handle);
+              updates.count(history, assignment.entity(), 1);
+              counters.add(SIDES, history.sides().size());
             }
           });
       updates.flush();
@@ -73,7 +82,7 @@ public final class FormerIdRecovery {
       shard.scan(
           InferenceTables.FORMER_IDS,
           (handle, row) -> {
-            List<FormerId> former = FormerId.fromRow(row);
+            List<FormerId> former = IdHistory.fromRow(row).former();
             former.forEach(one -> exchange.send(MessageChannels.DEPARTURES, one.id()));
             return true;
           });
@@ -98,7 +107,7 @@ public final class FormerIdRecovery {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       IdShareUpdates updates = new IdShareUpdates(exchange);
-      LongList lost = new LongArrayList();
+      LongList outdated = new LongArrayList();
       shard.scan(
           InferenceTables.ID_SHARES,
           (id, row) -> {
@@ -110,27 +119,29 @@ public final class FormerIdRecovery {
       shard.scan(
           InferenceTables.FORMER_IDS,
           (handle, row) -> {
-            Assignment assignment = lookup.assignment(handle);
-            if (assignment == null) {
-              lost.add(handle);
-            } else {
-              updates.count(FormerId.fromRow(row), assignment.entity(), 1);
+            long entity = Assignment.entityOf(lookup.assignment(handle));
+            IdHistory history = IdHistory.fromRow(row);
+            if (entity == EntityIds.NONE || history.moveTo(entity)) {
+              outdated.add(handle);
             }
+            updates.count(history, entity, 1);
             return true;
           });
       updates.flush();
-      lost.forEach((long handle) -> shard.delete(InferenceTables.FORMER_IDS, handle));
+      for (long handle : outdated) {
+        long entity = Assignment.entityOf(lookup.assignment(handle));
+        IdHistory history =
+            entity == EntityIds.NONE ? new IdHistory() : IdHistory.of(shard, handle);
+        history.moveTo(entity);
+        history.store(shard, handle);
+      }
     }
   }
 
-  private record StoreSharesStage(boolean redirects) implements Stage.MailDriven {
+  private record RedirectStage() implements Stage.MailDriven {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      if (redirects) {
-        RetiredIds.follow(shard, exchange, redirect -> {});
-      } else {
-        IdShareUpdates.apply(shard, exchange, (id, shares) -> {});
-      }
+      RetiredIds.follow(shard, exchange, redirect -> {});
     }
   }
 }

@@ -9,34 +9,47 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
+import coref.inference.schema.IdHistory;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MergeSide;
 import coref.inference.schema.MessageChannels;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.Decision;
 import coref.model.factors.Bindings;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
- * Converts a record from before format 7, which has no former ids. The analysts' merges that stand
- * still bind the mentions of each side, so the ids that they retired get those. Any other retired
- * id keeps its successor.
+ * Converts a record from before format 8, which has no sides of merges, or from before 7, which has
+ * no former ids either. The analysts' merges of entities that stand still bind the mentions of each
+ * side, so their ids get those. Nothing says whom any other id named.
  */
 public final class FormerIdUpgrade {
   private FormerIdUpgrade() {}
 
-  /** The mentions with this end had the id in this epoch, and were merged with the other. */
-  private record Side(long end, long epoch, long id, long other) implements Serializable {
+  /**
+   * The mentions with this end had the id in this epoch, and were merged with the other.
+   *
+   * @param bound how many mentions both sides have
+   * @param last whether the id is retired, and this is the newest of its sides
+   */
+  private record Side(long end, long epoch, long id, long other, long bound, boolean last)
+      implements Serializable {
     static Side read(ByteReader in) {
-      return new Side(in.fixed64(), in.varint(), in.key(), in.key());
+      return new Side(in.fixed64(), in.varint(), in.key(), in.key(), in.varint(), in.count() == 1);
     }
 
     ByteWriter writeTo(ByteWriter out) {
-      return out.fixed64(end).varint(epoch).key(id).key(other);
+      return out.fixed64(end).varint(epoch).key(id).key(other).varint(bound).varint(last ? 1 : 0);
+    }
+
+    Side withLast(boolean last) {
+      return new Side(end, epoch, id, other, bound, last);
     }
 
     void send(Exchange exchange) {
@@ -44,15 +57,15 @@ public final class FormerIdUpgrade {
     }
   }
 
-  public static void run(Workers workers, int generation) {
+  public static void run(Workers workers, int generation, boolean hasFormerIds) {
     workers.run(new SendSidesStage());
     Map<Long, Side> byEnd = new HashMap<>();
-    for (byte[] payload : workers.run(new FindRetiredSidesStage()).payloads()) {
+    for (byte[] payload : workers.run(new FindLastSidesStage()).payloads()) {
       Side side = Side.read(new ByteReader(payload));
       byEnd.put(side.end, side);
     }
     if (!byEnd.isEmpty()) {
-      workers.run(new NoteSidesStage(byEnd));
+      workers.run(new NoteBoundSidesStage(byEnd, hasFormerIds));
       FormerIdRecovery.recount(workers, generation);
     }
   }
@@ -60,7 +73,7 @@ public final class FormerIdUpgrade {
   private record SendSidesStage() implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      shard.clear(InferenceTables.REVOKED_SIDES);
+      shard.clear(InferenceTables.OBSOLETE);
       shard.scan(
           InferenceTables.DECISION_STATES,
           (key, row) -> {
@@ -69,8 +82,10 @@ public final class FormerIdUpgrade {
             if (state.isActive() && merge.entities().size() == 2) {
               long first = EntityIds.parse(merge.entities().get(0));
               long second = EntityIds.parse(merge.entities().get(1));
-              new Side(merge.number(), merge.epoch(), first, second).send(exchange);
-              new Side(Bindings.secondSide(merge.number()), merge.epoch(), second, first)
+              long end = merge.number();
+              long bound = state.extent().mentions();
+              new Side(end, merge.epoch(), first, second, bound, false).send(exchange);
+              new Side(Bindings.otherSide(end), merge.epoch(), second, first, bound, false)
                   .send(exchange);
             }
             return true;
@@ -78,37 +93,52 @@ public final class FormerIdUpgrade {
     }
   }
 
-  /** Its payloads are the newest side of each retired id. */
-  private record FindRetiredSidesStage() implements Stage.MailDriven {
+  /** Its payloads are the sides. */
+  private record FindLastSidesStage() implements Stage.MailDriven {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
           MessageChannels.DEPARTURES,
           Side::read,
           (id, sides) -> {
-            if (shard.get(InferenceTables.REDIRECTS, id) != null) {
-              Side newest = Collections.max(sides, Comparator.comparingLong(Side::epoch));
-              counters.addPayload(newest.writeTo(new ByteWriter()).toBytes());
+            boolean retired = shard.get(InferenceTables.REDIRECTS, id) != null;
+            Side newest = Collections.max(sides, Comparator.comparingLong(Side::epoch));
+            for (Side side : sides) {
+              Side found = side.withLast(retired && side.equals(newest));
+              counters.addPayload(found.writeTo(new ByteWriter()).toBytes());
             }
           });
     }
   }
 
-  private record NoteSidesStage(Map<Long, Side> byEnd) implements Stage {
+  /** The recount that follows drops the sides of the ids that a mention has left. */
+  private record NoteBoundSidesStage(Map<Long, Side> byEnd, boolean hasFormerIds) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      Long2IntOpenHashMap sampled = new Long2IntOpenHashMap();
       shard.scan(
           InferenceTables.BINDINGS,
           (handle, row) -> {
-            for (long end : new ByteReader(row).longs()) {
-              Side side = byEnd.get(end);
-              if (side != null && sampled.addTo(end, 1) < RetiredIds.SAMPLED_MENTIONS) {
-                new FormerId(side.id, side.other).addTo(shard, handle);
-              }
+            IdHistory history = IdHistory.of(shard, handle);
+            Arrays.stream(new ByteReader(row).longs())
+                .mapToObj(byEnd::get)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(Side::epoch))
+                .forEach(side -> note(side, handle, history));
+            if (!history.isEmpty()) {
+              history.store(shard, handle);
             }
             return true;
           });
+    }
+
+    private void note(Side side, long handle, IdHistory history) {
+      if (side.last && !hasFormerIds) {
+        history.add(new FormerId(side.id, side.other));
+      }
+      if (MergeSides.isSampled(handle, side.bound)) {
+        history.add(new MergeSide(side.id, side.epoch));
+        history.add(new MergeSide(side.other, MergeSide.JOINED));
+      }
     }
   }
 }

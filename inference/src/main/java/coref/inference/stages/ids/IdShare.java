@@ -4,7 +4,7 @@ import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.inference.schema.FormerId;
+import coref.inference.schema.IdHistory;
 import coref.inference.schema.InferenceTables;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,23 +16,44 @@ import java.util.TreeMap;
  * The part of an id's mentions that one entity has, or a change to it.
  *
  * @param absorbed how many of them had come to the id by a merge
+ * @param sides how many of them are on each side of the analysts' merges that the id has survived
  */
-record IdShare(long entity, long mentions, long absorbed) {
-  /** Of equal parts, the id belongs to the one that had it before they were merged. */
+record IdShare(long entity, long mentions, long absorbed, SideCounts sides) {
+  /**
+   * Which part an id belongs to, live or retired: its own side of the analysts' merges, or else the
+   * largest. Of equal parts, it is the one that had the id before they were merged.
+   */
   static final Comparator<IdShare> STRONGEST_FIRST =
-      Comparator.comparingLong(IdShare::mentions).reversed().thenComparingLong(IdShare::absorbed);
+      Comparator.comparing(IdShare::sides, SideCounts.OWN_SIDE_FIRST)
+          .thenComparing(Comparator.comparingLong(IdShare::mentions).reversed())
+          .thenComparingLong(IdShare::absorbed);
 
-  /** One mention of the id, which has these former ids and is in this entity. */
-  static IdShare ofMention(long id, List<FormerId> former, long entity) {
-    return new IdShare(entity, 1, former.stream().filter(it -> it.into() == id).count());
+  /** In a row, in place of an entity: a merge and its count follow, of the share before. */
+  private static final long SIDE = Long.MAX_VALUE;
+
+  /** One mention of the id, which has this history and is in this entity. */
+  static IdShare ofMention(long id, IdHistory history, long entity) {
+    long absorbed = history.former().stream().filter(it -> it.into() == id).count();
+    return new IdShare(entity, 1, absorbed, SideCounts.ofMention(id, history));
+  }
+
+  /** So many mentions without a history. */
+  static IdShare of(long entity, long mentions) {
+    return new IdShare(entity, mentions, 0, SideCounts.NONE);
+  }
+
+  /** What the home of a live id keeps, which is all but the number of its mentions. */
+  static IdShare ofLiveId(RowReader home, long id) {
+    return load(home, id).stream().reduce(of(id, 0), IdShare::plus);
   }
 
   IdShare plus(IdShare other) {
-    return new IdShare(entity, mentions + other.mentions, absorbed + other.absorbed);
+    return new IdShare(
+        entity, mentions + other.mentions, absorbed + other.absorbed, sides.plus(other.sides));
   }
 
   IdShare times(int factor) {
-    return new IdShare(entity, factor * mentions, factor * absorbed);
+    return new IdShare(entity, factor * mentions, factor * absorbed, sides.times(factor));
   }
 
   /** One for each entity that is left with any, the strongest first. */
@@ -43,15 +64,15 @@ record IdShare(long entity, long mentions, long absorbed) {
   }
 
   boolean isEmpty() {
-    return mentions == 0 && absorbed == 0;
+    return mentions == 0 && absorbed == 0 && sides.isEmpty();
   }
 
   static IdShare read(ByteReader in) {
-    return new IdShare(in.signed(), in.signed(), in.signed());
+    return new IdShare(in.signed(), in.signed(), in.signed(), SideCounts.read(in));
   }
 
   void writeTo(ByteWriter out) {
-    out.signed(entity).signed(mentions).signed(absorbed);
+    sides.writeTo(out.signed(entity).signed(mentions).signed(absorbed));
   }
 
   /** The id's row of {@link InferenceTables#ID_SHARES}. */
@@ -63,7 +84,13 @@ record IdShare(long entity, long mentions, long absorbed) {
   static List<IdShare> fromRow(byte[] row) {
     List<IdShare> shares = new ArrayList<>();
     for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
-      shares.add(new IdShare(in.key(), in.signed(), in.signed()));
+      long entity = in.key();
+      if (entity == SIDE) {
+        IdShare side = new IdShare(SIDE, 0, 0, SideCounts.of(in.varint(), in.signed()));
+        shares.add(shares.remove(shares.size() - 1).plus(side));
+      } else {
+        shares.add(new IdShare(entity, in.signed(), in.signed(), SideCounts.NONE));
+      }
     }
     return shares;
   }
@@ -74,7 +101,10 @@ record IdShare(long entity, long mentions, long absorbed) {
       return;
     }
     ByteWriter row = new ByteWriter();
-    shares.forEach(share -> row.key(share.entity).signed(share.mentions).signed(share.absorbed));
+    for (IdShare share : shares) {
+      row.key(share.entity).signed(share.mentions).signed(share.absorbed);
+      share.sides.byMerge().forEach((merge, count) -> row.key(SIDE).varint(merge).signed(count));
+    }
     home.put(InferenceTables.ID_SHARES, id, row.toBytes());
   }
 }

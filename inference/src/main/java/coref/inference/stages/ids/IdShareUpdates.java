@@ -1,16 +1,19 @@
 package coref.inference.stages.ids;
 
+import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
+import coref.dataflow.Stage;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
+import coref.inference.schema.IdHistory;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Keeps {@link InferenceTables#ID_SHARES} equal to a count over the mentions' former ids. */
+/** Keeps {@link InferenceTables#ID_SHARES} equal to a count over each {@link IdHistory}. */
 final class IdShareUpdates {
   private static final int MAX_COMBINED = 1 << 12;
 
@@ -23,22 +26,32 @@ final class IdShareUpdates {
     this.exchange = exchange;
   }
 
-  /** Counts a mention with these former ids as in the entity or, with -1, as no longer in it. */
-  void count(List<FormerId> former, long entity, int sign) {
-    if (entity == EntityIds.NONE) {
-      return;
-    }
-    for (FormerId one : former) {
-      add(one.id(), IdShare.ofMention(one.id(), former, entity).times(sign));
-      if (one.into() == entity) {
-        absorb(entity, sign);
-      }
+  /** Stores what the stage before has sent, and redirects no id. */
+  record StoreSharesStage() implements Stage.MailDriven {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      apply(shard, exchange, (id, shares) -> {});
     }
   }
 
-  /** Counts so many more of a live entity's mentions as absorbed. */
-  void absorb(long entity, long mentions) {
-    add(entity, new IdShare(entity, 0, mentions));
+  /** Counts a mention with this history as in the entity or, with -1, as no longer in it. */
+  void count(IdHistory history, long entity, int sign) {
+    if (entity == EntityIds.NONE || history.isEmpty()) {
+      return;
+    }
+    for (FormerId one : history.former()) {
+      add(one.id(), IdShare.ofMention(one.id(), history, entity).times(sign));
+    }
+    IdShare own = IdShare.ofMention(entity, history, entity).times(sign);
+    addToLiveId(entity, own.absorbed(), own.sides());
+  }
+
+  /** Changes what {@link IdShare#ofLiveId} gives. */
+  void addToLiveId(long id, long absorbed, SideCounts sides) {
+    IdShare change = new IdShare(id, 0, absorbed, sides);
+    if (!change.isEmpty()) {
+      add(id, change);
+    }
   }
 
   void add(long id, IdShare change) {

@@ -6,12 +6,16 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
+import coref.inference.schema.IdHistory;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,8 +23,9 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Leads each retired id to the entity that has most of the mentions which the id last named, and
- * nowhere once they are all erased. It does not matter why they move.
+ * Leads each retired id to the entity that has the {@linkplain IdShare#STRONGEST_FIRST strongest
+ * part} of the mentions which the id last named, and nowhere once they are all erased. It does not
+ * matter why they move.
  *
  * <p>Each of those mentions keeps the id as a {@link FormerId}, and the id's home counts them by
  * entity. So an epoch works only on the mentions that it moves, in three steps: {@link
@@ -28,8 +33,8 @@ import java.util.function.Consumer;
  * They run once every entity has its final id. See journal/retired-ids.md.
  */
 public final class RetiredIds {
-  /** So many mentions of an id on each shard stand for all of them. */
-  static final int SAMPLED_MENTIONS = 1024;
+  private static final int LIVES = 0;
+  private static final int RETIRED = 1;
 
   /**
    * A retired id that leads elsewhere than before.
@@ -44,11 +49,13 @@ public final class RetiredIds {
   private final Shard shard;
   private final Exchange exchange;
   private final Long2ObjectMap<List<Report>> departures = new Long2ObjectOpenHashMap<>();
+  private final MergeSides sides;
 
   /** Takes the reports, and redirects the ids that were retired in earlier epochs. */
   public RetiredIds(Shard shard, Exchange exchange, Consumer<Redirect> redirected) {
     this.shard = shard;
     this.exchange = exchange;
+    sides = new MergeSides(shard, exchange);
     follow(shard, exchange, redirected);
     // The reports themselves change nothing, since a pass may turn out not to be the last.
     exchange.forEach(
@@ -73,7 +80,7 @@ public final class RetiredIds {
           if (previous == EntityIds.NONE) {
             return;
           }
-          IdShare best = shares.isEmpty() ? new IdShare(id, 0, 0) : shares.get(0);
+          IdShare best = shares.isEmpty() ? IdShare.of(id, 0) : shares.get(0);
           if (shares.stream()
               .noneMatch(
                   it ->
@@ -93,13 +100,34 @@ public final class RetiredIds {
     List<IdShare> shares = IdShare.sum(reports.stream().map(Report::share).toList());
     IdShare.store(shard, id, shares);
     IdShareUpdates updates = new IdShareUpdates(exchange);
-    shares.forEach(share -> updates.absorb(share.entity(), share.mentions()));
+    shares.forEach(share -> updates.addToLiveId(share.entity(), share.mentions(), SideCounts.NONE));
     updates.flush();
-    reports.stream()
+    answer(id, RETIRED);
+    return shares.get(0).entity();
+  }
+
+  /**
+   * Takes an id whose mentions have changed, and that lives on. Returns whether it needs {@link
+   * MergeSides#note}.
+   *
+   * @param published how many mentions it had
+   */
+  public boolean survive(long id, long published) {
+    SideCounts departed =
+        departures.getOrDefault(id, List.of()).stream()
+            .map(report -> report.share.sides())
+            .reduce(SideCounts.NONE, SideCounts::plus);
+    if (!departed.isEmpty()) {
+      answer(id, LIVES);
+    }
+    return sides.update(id, published, departed);
+  }
+
+  private void answer(long id, int fate) {
+    departures.get(id).stream()
         .mapToLong(report -> shard.sharding().firstKey(report.shard))
         .distinct()
-        .forEach(sender -> exchange.send(MessageChannels.DEPARTURES, sender).key(id));
-    return shares.get(0).entity();
+        .forEach(sender -> exchange.send(MessageChannels.DEPARTURES, sender).key(id).varint(fate));
   }
 
   /** Tells the former ids of each mention that has moved, and the id that it has left. */
@@ -107,20 +135,22 @@ public final class RetiredIds {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       IdShareUpdates updates = new IdShareUpdates(exchange);
-      Long2IntOpenHashMap sampled = new Long2IntOpenHashMap();
+      LongSet merged = new LongOpenHashSet();
       Map<Departure, IdShare> shares = new LinkedHashMap<>();
       Departure.forEach(
           new ShardLookup(shard, InferenceTables.of(generation)),
           (move, handle) -> {
-            List<FormerId> former = FormerId.of(shard, handle);
-            updates.count(former, move.from(), -1);
-            updates.count(former, move.to(), 1);
-            if (move.to() == EntityIds.NONE) {
-              if (!former.isEmpty()) {
-                exchange.send(MessageChannels.ERASED_MENTIONS, handle);
+            IdHistory history = IdHistory.of(shard, handle);
+            updates.count(history, move.from(), -1);
+            updates.count(history, move.to(), 1);
+            if (move.to() != EntityIds.NONE) {
+              shares.merge(move, IdShare.ofMention(move.from(), history, move.to()), IdShare::plus);
+              if (!merged.contains(move.to()) && MergeSides.isUnderSame(shard, handle)) {
+                merged.add(move.to());
+                MergeSides.reportArrival(move.to(), exchange);
               }
-            } else if (sampled.addTo(move.from(), 1) < SAMPLED_MENTIONS) {
-              shares.merge(move, IdShare.ofMention(move.from(), former, move.to()), IdShare::plus);
+            } else if (!history.isEmpty()) {
+              exchange.send(MessageChannels.ERASED_MENTIONS, handle);
             }
           });
       updates.flush();
@@ -131,23 +161,28 @@ public final class RetiredIds {
     }
   }
 
-  /** Gives the ids that were retired to the same mentions that the reports have counted. */
+  /** Gives each retired id to its mentions. Those that have left a live id lose its sides. */
   public record NoteFormerIdsStage(int generation) implements Stage.MailDriven {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       IdShareUpdates.apply(shard, exchange, (id, shares) -> {});
-      Long2IntOpenHashMap sampled = new Long2IntOpenHashMap();
-      exchange.forEach(MessageChannels.DEPARTURES, (first, in) -> sampled.put(in.key(), 0));
-      if (sampled.isEmpty()) {
+      Long2IntMap fates = new Long2IntOpenHashMap();
+      exchange.forEach(MessageChannels.DEPARTURES, (first, in) -> fates.put(in.key(), in.count()));
+      if (fates.isEmpty()) {
         return;
       }
       Departure.forEach(
           new ShardLookup(shard, InferenceTables.of(generation)),
           (move, handle) -> {
-            if (move.to() != EntityIds.NONE
-                && sampled.containsKey(move.from())
-                && sampled.addTo(move.from(), 1) < SAMPLED_MENTIONS) {
-              new FormerId(move.from(), move.to()).addTo(shard, handle);
+            if (move.to() != EntityIds.NONE && fates.containsKey(move.from())) {
+              IdHistory history = IdHistory.of(shard, handle);
+              boolean changed =
+                  fates.get(move.from()) == RETIRED
+                      ? history.add(new FormerId(move.from(), move.to()))
+                      : history.moveTo(move.to());
+              if (changed) {
+                history.store(shard, handle);
+              }
             }
           });
     }

@@ -1,2 +1,2 @@
-/** The last step of an epoch's search, which gives each entity id to its largest part. */
+/** Decides which entity each id names or leads to, once the search of an epoch has ended. */
 package coref.inference.stages.ids;

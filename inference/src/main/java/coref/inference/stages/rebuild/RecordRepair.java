@@ -15,6 +15,7 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.FormerId;
+import coref.inference.schema.IdHistory;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
@@ -419,7 +420,9 @@ public record RecordRepair(
             long stored = lookup.assignment(handle).entity();
             long id = in.key();
             if (id != stored) {
-              new FormerId(stored, id).addTo(shard, handle);
+              IdHistory history = IdHistory.of(shard, handle);
+              history.add(new FormerId(stored, id));
+              history.store(shard, handle);
               repair.assignNewEntity(handle, id, shard, lost);
             } else if (inDoubt[0]++ < most) {
               lost.add(

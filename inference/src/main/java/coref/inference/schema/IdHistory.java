@@ -1,0 +1,84 @@
+package coref.inference.schema;
+
+import coref.dataflow.RowReader;
+import coref.dataflow.Shard;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The ids that follow a mention: its row of {@link InferenceTables#FORMER_IDS}. Whoever changes it
+ * sees to {@link InferenceTables#ID_SHARES}.
+ *
+ * <pre>
+ * row    = (former | side)*
+ * former = the id (key), the entity that absorbed the mention (key)
+ * side   = the id (key), the id again (key), the merge (varint)
+ * </pre>
+ *
+ * @param sides only of the former ids and of the mention's present one
+ */
+public record IdHistory(List<FormerId> former, List<MergeSide> sides) {
+  public IdHistory() {
+    this(new ArrayList<>(), new ArrayList<>());
+  }
+
+  public static IdHistory of(RowReader rows, long handle) {
+    byte[] row = rows.get(InferenceTables.FORMER_IDS, handle);
+    return row == null ? new IdHistory() : fromRow(row);
+  }
+
+  public static IdHistory fromRow(byte[] row) {
+    IdHistory history = new IdHistory();
+    for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
+      long id = in.key();
+      long into = in.key();
+      if (into == id) {
+        history.sides.add(new MergeSide(id, in.varint()));
+      } else {
+        history.former.add(new FormerId(id, into));
+      }
+    }
+    return history;
+  }
+
+  public byte[] toRow() {
+    ByteWriter row = new ByteWriter();
+    former.forEach(one -> row.key(one.id()).key(one.into()));
+    sides.forEach(side -> row.key(side.id()).key(side.id()).varint(side.merge()));
+    return row.toBytes();
+  }
+
+  public void store(Shard shard, long handle) {
+    if (isEmpty()) {
+      shard.delete(InferenceTables.FORMER_IDS, handle);
+    } else {
+      shard.put(InferenceTables.FORMER_IDS, handle, toRow());
+    }
+  }
+
+  public boolean isEmpty() {
+    return former.isEmpty() && sides.isEmpty();
+  }
+
+  /** Adds it unless the mention has that former id. Returns whether it did. */
+  public boolean add(FormerId one) {
+    return !hadId(one.id()) && former.add(one);
+  }
+
+  /** Adds it unless the mention is on that side already, by any merge. Returns whether it did. */
+  public boolean add(MergeSide side) {
+    return sides.stream().noneMatch(it -> it.id() == side.id() && it.isJoined() == side.isJoined())
+        && sides.add(side);
+  }
+
+  /** Drops the sides of the live ids that the mention has left. Returns whether it had any. */
+  public boolean moveTo(long entity) {
+    return sides.removeIf(side -> side.id() != entity && !hadId(side.id()));
+  }
+
+  private boolean hadId(long id) {
+    return former.stream().anyMatch(one -> one.id() == id);
+  }
+}
