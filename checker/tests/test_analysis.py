@@ -290,11 +290,11 @@ class Successors(AnalysisTest):
 
     def test_the_largest_share_is_followed_from_merge_to_merge(self):
         self.assertIn(successors.retired_ids_lead_to_most_of_their_mentions, analysis.CHECKS)
-        for epoch, answered in [(1, "e8"), (2, "e9"), (3, "e1"), (3, "e2")]:
+        for epoch, answered in [(1, "e8"), (2, "e9"), (3, "e1")]:
             self.assertFalse(self.noticed(epoch, answered))
 
     def test_a_smaller_share_or_a_retired_successor(self):
-        for epoch, answered in [(1, "e9"), (2, "e2"), (2, "e8"), (3, "e9")]:
+        for epoch, answered in [(1, "e9"), (2, "e2"), (2, "e8"), (3, "e9"), (3, "e2")]:
             self.assertTrue(self.noticed(epoch, answered))
 
     def redirect(self, *targets):
@@ -319,6 +319,20 @@ class Successors(AnalysisTest):
     def test_a_redirect_to_where_no_mention_can_be(self):
         self.assertIn(successors.redirects_lead_where_mentions_went, analysis.CHECKS)
         self.assertTrue(self.redirect("e7"))
+
+    def test_a_needless_redirect(self):
+        self.redirect("e5")
+        self.assertFalse(list(successors.no_redirect_is_needless(self.record.history())))
+        self.redirect("e9")
+        self.noticed_by(successors.no_redirect_is_needless)
+
+    def test_a_missing_redirect(self):
+        self.redirect("e5")
+        self.record.stream("former ids 5", "former_ids", 5, "a\te8>e9,e8@1\nb\te8>e9,e9>e1\nc\te8>e9,e9>e1\n")
+        self.record.stream("assignments 5", "assignments", 5, "a\te5\nb\te1\nc\te1\n")
+        self.assertFalse(list(successors.no_redirect_is_missing(self.record.history())))
+        self.record.stream("assignments 5", "assignments", 5, "a\te1\nb\te5\nc\te1\n")
+        self.noticed_by(successors.no_redirect_is_missing)
 
     def test_a_redirect_to_nowhere_without_an_erasure(self):
         self.assertTrue(self.redirect())

@@ -1,6 +1,6 @@
 """The checks of entity ids, and of what entities show, can fail."""
 
-from corefcheck.analysis import answers, shown, successors
+from corefcheck.analysis import answers, inheritance, shown, successors
 from corefcheck.record import Version
 
 from .test_analysis import AnalysisTest
@@ -43,14 +43,27 @@ class Ids(AnalysisTest):
     def splits(self, assignments):
         self.record.stream("assignments 5", "assignments", 5, "a\te1\nb\te1\nc\te1\n")
         self.record.stream("assignments 6", "assignments", 6, assignments)
-        return list(answers.the_largest_part_inherits_the_id(self.record.history()))
+        return list(inheritance.the_largest_part_inherits_the_id(self.record.history()))
 
     def test_the_larger_part_keeps_the_id(self):
         self.assertFalse(self.splits("a\te1\nb\te1\nc\te7\n"))
 
     def test_the_smaller_part_keeps_the_id(self):
         self.splits("a\te7\nb\te7\nc\te1\n")
-        self.noticed_by(answers.the_largest_part_inherits_the_id)
+        self.noticed_by(inheritance.the_largest_part_inherits_the_id)
+
+    def test_its_own_side_of_a_merge_keeps_the_id_however_small(self):
+        self.record.stream("former ids 5", "former_ids", 5, "c\te1@1\na\te1@joined\n")
+        self.assertFalse(self.splits("a\te7\nb\te7\nc\te1\n"))
+        self.assertTrue(self.splits("a\te1\nb\te1\nc\te7\n"))
+
+    def test_a_side_that_is_forgotten(self):
+        self.splits("a\te1\nb\te1\nc\te1\n")
+        for epoch in (5, 6):
+            self.record.stream(f"former ids {epoch}", "former_ids", epoch, "c\te1@1\na\te1@joined\n")
+        self.assertFalse(list(inheritance.ids_note_whom_they_named(self.record.history())))
+        self.record.stream("former ids 6", "former_ids", 6, "a\te1@joined\n")
+        self.noticed_by(inheritance.ids_note_whom_they_named)
 
     def test_a_retired_id_that_is_used_again(self):
         change = {"epoch": 2, "kind": "merged", "entity": "e2", "into": [{"entity": "e1", "mentions": 1}]}

@@ -4,7 +4,7 @@ import collections
 
 from ..clients.mentions import HUGE
 from ..record import Version
-from .history import REFUSED, History, Violation, is_from_a_snapshot
+from .history import Violation, is_from_a_snapshot
 from .successors import leads_to_an_erased_entity
 
 SEARCH_PAGE = 10
@@ -32,6 +32,7 @@ ALSO_ALLOWED = {
     "mentions": {404, 410, 429},
     "superseded": {404, 410, 429},
     "redirects": {404, 410, 429},
+    "former_ids": {404, 410, 429},
     "mention-changes": {410, 429},
     "mention-history": {404, 410},
     "watch": {410},
@@ -134,31 +135,6 @@ def unchanged_entities_keep_their_ids(history):
                 yield Violation("entity-ids", f"{ids[members]} became {entity}, with the same mentions", stream.event)
 
 
-def the_largest_part_inherits_the_id(history):
-    """It may go without only if it joins an entity that brings at least as many mentions, or its merge is revoked."""
-    for (_, before), (stream, after) in history.consecutive_partitions():
-        now_in = {mention: entity for entity, members in after.items() for mention in members}
-        for entity, members in before.items():
-            parts = collections.Counter(now_in[mention] for mention in members if mention in now_in)
-            most = max(parts.values(), default=0)
-            largest = [part for part, count in parts.items() if count == most]
-            inherits = any(len(after[part] & before.get(part, frozenset())) >= most for part in largest)
-            if parts and not inherits and not _may_revoke_a_merge(history, stream.epoch, entity):
-                yield Violation("entity-ids", f"in epoch {stream.epoch}, {entity} went to {dict(parts)}", stream.event)
-
-
-def _may_revoke_a_merge(history: History, epoch: int, entity: str) -> bool:
-    """One that was acknowledged before the third last epoch was seen has taken effect already."""
-    return any(
-        request["binding"]["kind"] == "same"
-        and entity in request["binding"]["entities"]
-        and request["start"] <= history.first_seen[epoch]
-        and (request["status"] != 200 or request["end"] >= history.first_seen.get(epoch - 3, 0))
-        for request in history.requests("revoke-entities")
-        if request["status"] not in REFUSED
-    )
-
-
 def searches_are_ordered_and_filtered(history):
     for exchange in history.answers("search"):
         entities = exchange["body"]["entities"]
@@ -217,7 +193,6 @@ CHECKS = [
     acknowledgements_count_the_mentions,
     entity_ids_keep_answering,
     unchanged_entities_keep_their_ids,
-    the_largest_part_inherits_the_id,
     searches_are_ordered_and_filtered,
     searches_find_the_very_name,
     conflicts_are_real,

@@ -1,6 +1,6 @@
-"""A retired id leads to the entity that took most of its mentions, until the feed of changes redirects it.
+"""A retired id leads where the feed of changes has last said, and that is the strongest part of its mentions.
 
-A redirect may lead only to an entity that the id's mentions can have reached, by the same feed.
+In an epoch whose streams were not read, a redirect may lead only to an entity that the id's mentions can have reached.
 """
 
 import collections
@@ -8,17 +8,43 @@ from collections.abc import Callable, Iterator
 
 from .explanations_and_changes import whole_changes
 from .history import History, Violation
+from .inheritance import id_histories
 
 ERASED = None
 """The successor of an entity whose mentions were all erased."""
 
 
 def retired_ids_lead_to_most_of_their_mentions(history):
-    read, successors = _allowed_successors(history)
+    read, successors = _told_successors(history)
     for exchange in history.answers("entity"):
         wanted, epoch, answered = exchange["id"], exchange["epoch"], exchange["body"]["id"]
-        if epoch in read and answered not in (allowed := successors(wanted, epoch)):
+        if epoch in read and answered != (allowed := successors(wanted, epoch)):
             yield Violation("entity-ids", f"{wanted} leads to {answered} in epoch {epoch}, not to {allowed}", exchange)
+
+
+def no_redirect_is_missing(history: History) -> Iterator[Violation]:
+    read, retired = _feed(history)
+    successors = _told_successors(history)[1]
+    for epoch, stream in {it.epoch: it for it in history.streams if it.op == "assignments"}.items():
+        if epoch in read and (known := id_histories(history, epoch)):
+            now_in = {line.id: line.entity for line in history.read(stream)}
+            for entity in (entity for entity, epochs in retired.items() if min(epochs) <= epoch):
+                heirs, told = known.heirs(entity, known.last_named[entity], now_in), successors(entity, epoch)
+                if told not in (heirs or {ERASED}):
+                    detail = f"in epoch {epoch}, the feed leads {entity} to {told}, and not to {heirs}"
+                    yield Violation("entity-ids", detail, stream.event)
+
+
+def no_redirect_is_needless(history: History) -> Iterator[Violation]:
+    told: dict[str, tuple[int, str | None]] = {}
+    read = _feed(history)[0]
+    for change in _listed(history, "merges", "splits"):
+        if change.get("kind") != "split" and change["epoch"] in read:
+            since, successor = told.get(change["entity"], (0, change["entity"]))
+            told[change["entity"]] = change["epoch"], _successor(change)
+            if since < change["epoch"] and successor == _successor(change):
+                event = history.answers("splits", "merges")[-1]
+                yield Violation("entity-ids", f"it has led there since epoch {since}: {change}", event)
 
 
 def retired_ids_are_never_used_again(history):
@@ -55,23 +81,27 @@ def _reached(moves: dict[str, list[tuple[int, str]]], entity: str, until: int) -
 
 def leads_to_an_erased_entity(history):
     """A test of a request for an entity. A run that got stuck may not have read the feed up to its epoch."""
-    read, successors = _allowed_successors(history)
+    read, successors = _told_successors(history)
 
     def test(exchange):
         if exchange["epoch"] not in read:
             return bool(history.erasures) and history.last_epoch is None
-        return ERASED in successors(exchange["id"], exchange["epoch"])
+        return successors(exchange["id"], exchange["epoch"]) is ERASED
 
     return test
 
 
-def _allowed_successors(history: History) -> tuple[set[int], Callable[[str, int], set]]:
-    """The epochs read, and where an id may lead in an epoch."""
+def _told_successors(history: History) -> tuple[set[int], Callable[[str, int], str | None]]:
+    """The epochs read, and where an id leads in an epoch."""
     read, merges = _feed(history)
     for change in _listed(history, "splits"):
         if change.get("kind") == "redirected":
-            merges[change["entity"]][change["epoch"]] = [share["entity"] for share in change["into"]] or [ERASED]
-    return read, lambda entity, epoch: _successors(merges, entity, 0, epoch)
+            merges[change["entity"]][change["epoch"]] = _successor(change)
+    return read, lambda entity, epoch: _follow(merges, entity, 0, epoch)
+
+
+def _successor(change: dict) -> str | None:
+    return change["into"][0]["entity"] if change["into"] else ERASED
 
 
 def _listed(history: History, *listings: str) -> list[dict]:
@@ -86,22 +116,19 @@ def _feed(history):
         if pages[-1]["body"]["next"] is None:
             read.update(range(pages[0]["body"]["from"], pages[0]["body"]["to"] + 1))
             for change in whole_changes(pages):
-                most = max((share["mentions"] for share in change["into"]), default=0)
-                targets = [share["entity"] for share in change["into"] if share["mentions"] == most]
-                merges[change["entity"]][change["epoch"]] = [ERASED] if change.get("kind") == "erased" else targets
+                merges[change["entity"]][change["epoch"]] = _successor(change)
     return read, merges
 
 
-def _successors(merges, entity, after, until):
-    """Several, where shares were equal."""
+def _follow(merges, entity, after, until):
     retired = max((epoch for epoch in merges.get(entity, ()) if after < epoch <= until), default=None)
-    if retired is None:
-        return {entity}
-    return {last for target in merges[entity][retired] for last in _successors(merges, target, retired, until)}
+    return entity if retired is None else _follow(merges, merges[entity][retired], retired, until)
 
 
 CHECKS = [
     retired_ids_lead_to_most_of_their_mentions,
     redirects_lead_where_mentions_went,
+    no_redirect_is_missing,
+    no_redirect_is_needless,
     retired_ids_are_never_used_again,
 ]

@@ -96,6 +96,8 @@ class Readers:
             notes = {"pinned": epoch, "listing": listing, "parts": parts}
             if self._api.call(rng.choice(self._urls), what, path, timeout=30, stream=True, **notes)["status"] != 200:
                 return False
+        if what == "assignments":
+            self.stream(rng, "former_ids", epoch)
         return True
 
     def _snapshot(self, rng, url):
