@@ -5,4 +5,4 @@
 - **Cause:** The salvage took cuts only from retained snapshots, and replayed all earlier entries as one epoch.
 - **Fix:** It also reads [the saved cuts](../restores/restore-across-a-restart-lets-strangers-win.md).
 - **Test:** The case.
-- **Cost:** Where cuts are still missing, a salvage replays those epochs as one. Leaving them out would lose their mentions.
+- **Cost:** None. Where cuts are still missing, [the order of the log decides](salvage-without-cuts-lets-strangers-win.md).

@@ -2,18 +2,9 @@ package coref.distributor.backup;
 
 import static java.util.stream.Collectors.toSet;
 
-import coref.distributor.backup.OwnBackups.SavedPiece;
 import coref.store.backup.Backup;
-import coref.store.backup.BackupPoint.PublishedCut;
-import coref.store.backup.BackupState;
 import coref.store.backup.DownloadStage;
-import coref.store.backup.LogPiece;
-import coref.store.backup.ReplayedLog;
-import coref.store.log.Cut;
-import coref.store.log.IngestLog;
-import coref.store.log.LogEntry;
 import coref.store.snapshot.DataLoss;
-import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.worker.BlobModelStore;
@@ -27,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -130,80 +120,6 @@ public final class BackupRepair {
   public List<Segment> withCopies(List<Segment> stack) throws IOException {
     copy(stack.stream().filter(it -> holders.containsKey(it.blob())).toList());
     return copied.substitutedIn(List.of(stack)).get(0);
-  }
-
-  /**
-   * Stores the mentions that the snapshot has taken from the log since that epoch, and maybe
-   * earlier ones, as far as the backups have them or the log is held for them. Returns their
-   * streams, as {@link ReplayedLog} reads them.
-   *
-   * @param cut of the log as it is now. A stream that it lacks was trimmed, and so was taken whole
-   */
-  public Cut mentionsPublishedAfter(long epoch, Cut cut) throws IOException {
-    SortedMap<Long, Cut.StreamPosition> streams = new TreeMap<>();
-    for (SavedPiece saved : backups.logAfter(epoch)) {
-      LogPiece piece = saved.piece();
-      long end =
-          cut.streams().containsKey(piece.stream())
-              ? Math.min(piece.end(), published.cut().of(piece.stream()).entries())
-              : piece.end();
-      OwnBackups.Read<List<LogEntry>> fetch =
-          () -> {
-            List<LogEntry> entries = new ArrayList<>();
-            ReplayedLog.fetch(
-                piece,
-                saved.backup(),
-                piece.first(),
-                end,
-                environment.segments(),
-                ReplayedLog.markingEpochs(piece, saved.point().epochs(), entries::add));
-            return entries;
-          };
-      if (piece.first() < end) {
-        List<LogEntry> entries = backups.read(saved.backup(), fetch).orElse(List.of());
-        streams.putAll(ReplayedLog.store(entries, environment, published.epoch() + 1));
-      }
-    }
-    streams.putAll(storeHeldLogAfter(epoch));
-    return new Cut(streams);
-  }
-
-  /** Earlier entries are left out, since a row that was refused may win against a later body. */
-  private Map<Long, Cut.StreamPosition> storeHeldLogAfter(long complete) throws IOException {
-    EpochPointer pointer = environment.storage().pointer();
-    PublishedCut since =
-        BackupState.read(pointer.requests()).oldestHold().orElse(PublishedCut.of(published));
-    long oldest = pointer.oldest();
-    List<PublishedCut> cuts = new ArrayList<>(HeldHistory.savedCutsBefore(oldest, pointer));
-    for (long epoch = Math.max(since.epoch() + 1, oldest); epoch < published.epoch(); epoch++) {
-      try {
-        pointer.at(epoch).map(PublishedCut::of).ifPresent(cuts::add);
-      } catch (IOException e) {
-        LOG.debug("The mentions of epoch {} count among those of the next", epoch, e);
-      }
-    }
-    cuts.add(PublishedCut.of(published));
-    Cut start =
-        cuts.stream()
-            .filter(it -> it.epoch() > since.epoch() && it.epoch() <= complete)
-            .reduce(since, (earlier, later) -> later)
-            .cut();
-    IngestLog own = environment.storage().log();
-    Set<Long> stored = own.streams();
-    Map<Long, Cut.StreamPosition> streams = new TreeMap<>();
-    for (LogPiece piece : LogPiece.between(0, start, published.cut())) {
-      if (stored.contains(piece.stream())) {
-        List<LogEntry> entries = new ArrayList<>();
-        own.readSurvivors(
-            piece.stream(),
-            piece.first(),
-            piece.end(),
-            loss.awaitedNodes(),
-            ReplayedLog.markingEpochs(piece, cuts, entries::add));
-        streams.putAll(ReplayedLog.store(entries, environment, published.epoch() + 1));
-      }
-    }
-    return streams;
   }
 
   /** Stores those of the segments that a backup has. */

@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public final class OwnBackups {
   private static final Logger LOG = LoggerFactory.getLogger(OwnBackups.class);
 
+  /** What waited at one epoch is in the snapshot so many epochs later. */
+  static final int MAX_EPOCHS_OF_WAITING = 2;
+
   /** A piece of the log, and the backup that lists it. */
   record SavedPiece(Backup backup, BackupPoint point, LogPiece piece) {}
 
@@ -143,10 +146,7 @@ public final class OwnBackups {
   List<SavedPiece> logAfter(long epoch) {
     List<SavedPiece> pieces = new ArrayList<>();
     for (Backup backup : backups) {
-      // What waited at one epoch is in the snapshot two epochs later.
-      points(backup, BackupCatalog::points).stream()
-          .filter(name -> name.epoch() + 2 > epoch)
-          .flatMap(name -> read(backup, () -> backup.point(name)).stream())
+      pointsBeyond(backup, epoch)
           .forEach(
               point -> {
                 boolean onlyWaiting =
@@ -158,6 +158,21 @@ public final class OwnBackups {
               });
     }
     return pieces;
+  }
+
+  /** Those of that epoch and later ones that any point has, and maybe earlier ones. */
+  List<BackupPoint.PublishedCut> cutsFrom(long epoch) {
+    return backups.stream()
+        .flatMap(backup -> pointsBeyond(backup, epoch))
+        .flatMap(point -> point.epochs().stream())
+        .toList();
+  }
+
+  /** The points whose log may reach beyond that epoch. */
+  private Stream<BackupPoint> pointsBeyond(Backup backup, long epoch) {
+    return points(backup, BackupCatalog::points).stream()
+        .filter(name -> name.epoch() + MAX_EPOCHS_OF_WAITING > epoch)
+        .flatMap(name -> read(backup, () -> backup.point(name)).stream());
   }
 
   /** Adds the erasures, decisions and revocations of the backups, for a trail that has gaps. */

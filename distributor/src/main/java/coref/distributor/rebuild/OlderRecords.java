@@ -1,7 +1,10 @@
 package coref.distributor.rebuild;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -13,6 +16,7 @@ import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
+import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,12 +49,23 @@ final class OlderRecords {
     boolean isIntact(Segment segment) throws IOException;
   }
 
+  /** A snapshot's segments for the keys of a lost one, oldest first. */
+  record OlderSnapshot(long epoch, List<Segment> intact, List<Segment> damaged)
+      implements Serializable {
+    boolean isIntactAt(long key) {
+      return damaged.stream().noneMatch(it -> keysOf(it).contains(key));
+    }
+  }
+
   /** The search for one lost segment. */
   private final class Search {
     private final DataLoss.LostLedger ledger;
 
     /** Its keys that no snapshot has given whole so far. */
     private final RangeSet<Long> open = TreeRangeSet.create();
+
+    /** Those that were the first to give any of its keys whole, the newest first. */
+    private final List<OlderSnapshot> snapshots = new ArrayList<>();
 
     /** One stack of all the snapshots that were taken, or null before the first. */
     private List<Segment> stack;
@@ -72,6 +87,10 @@ final class OlderRecords {
         }
       }
       List<Segment> both = stack == null ? record : withOlder(stack, record, open);
+      if (!damaged.enclosesAll(open)) {
+        var parts = record.stream().collect(partitioningBy(it -> intact.get(it.blob())));
+        snapshots.add(new OlderSnapshot(older.epoch(), parts.get(true), parts.get(false)));
+      }
       open.removeAll(damaged.complement());
       boolean addsRows =
           stack == null
@@ -168,6 +187,11 @@ final class OlderRecords {
                 blob,
                 new LostSegment(it.ledger.downNodes(), it.stack == null ? List.of() : it.stack)));
     return found;
+  }
+
+  /** By lost blob. For each key, the first that is intact there is the last to have it whole. */
+  Map<Long, List<OlderSnapshot>> snapshots() {
+    return Maps.transformValues(searches, it -> it.snapshots);
   }
 
   /** The oldest epoch whose rows may come back. */

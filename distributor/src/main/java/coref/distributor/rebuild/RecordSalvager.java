@@ -7,14 +7,16 @@ import coref.dataflow.Sharding;
 import coref.dataflow.Table;
 import coref.distributor.backup.BackupRepair;
 import coref.distributor.backup.OwnBackups;
+import coref.distributor.backup.PublishedLog;
 import coref.distributor.backup.ReplayedMentions;
+import coref.distributor.rebuild.OlderRecords.OlderSnapshot;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.admission.ReadMentionsStage;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStore;
-import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.ErasureRepair;
 import coref.inference.stages.rebuild.RecordRepair;
 import coref.query.index.QueryIndex;
@@ -71,7 +73,9 @@ final class RecordSalvager {
     OwnBackups backups = fromBackups.backups();
     OlderRecords older = new OlderRecords(published, dataLoss, this::isIntact);
     older.search(environment.storage().pointer(), backups.epochs(), backups::snapshot);
-    Cut savedMentions = fromBackups.mentionsPublishedAfter(older.completeEpoch(), cut);
+    Cut savedMentions =
+        new PublishedLog(environment, backups, published, dataLoss)
+            .storeAfter(older.completeEpoch(), cut);
     backups.requireAllRead();
 
     boolean allEntitiesSurvive = true;
@@ -109,8 +113,9 @@ final class RecordSalvager {
               .toList());
     }
 
-    List<List<Segment>> rewritten =
-        rewrite(published.withSegments(stacks), damaged, older, listParts);
+    RewriteRecordStage rewriting =
+        new RewriteRecordStage(published.epoch() + 1, damaged, lostSegments(older), Set.of());
+    List<List<Segment>> rewritten = rewrite(published.withSegments(stacks), rewriting, listParts);
     List<List<Segment>> whole =
         IntStream.range(0, stacks.size())
             .mapToObj(
@@ -125,7 +130,13 @@ final class RecordSalvager {
         new RebuildPassExecutor(environment, workers, settings, published.withSegments(whole));
     RecordRepair repair =
         new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()), liveIds);
-    admit(savedMentions, published.sharding(), repair.damaged(), passes);
+    if (!savedMentions.streams().isEmpty()) {
+      var admission = new ResumeAdmissionStage(rewriting, olderSnapshots(older));
+      listParts.add(admit(savedMentions, published.sharding(), admission, passes));
+    }
+    if (!environment.storage().blobs().hasAll(retained.stream().map(List::of).toList())) {
+      throw new IOException("An older snapshot has expired, so the salvage begins again");
+    }
     Set<String> requested = new TreeSet<>(orders.requestedErasures());
     requested.removeAll(orders.erasures());
     ErasureRepair erasures =
@@ -181,44 +192,66 @@ final class RecordSalvager {
     }
   }
 
-  /** For each shard, the segments that replace its record, or none if that is not damaged. */
-  private List<List<Segment>> rewrite(
-      Manifest readable,
-      Map<Integer, List<Segment>> damaged,
-      OlderRecords older,
-      Counters listParts)
-      throws IOException {
+  /** By blob, with copies of the older segments that only a backup has. */
+  private Map<Long, LostSegment> lostSegments(OlderRecords older) throws IOException {
     Map<Long, LostSegment> lost = older.found();
     for (var one : lost.entrySet()) {
       one.setValue(
           new LostSegment(
               one.getValue().goneNodes(), fromBackups.withCopies(one.getValue().before())));
     }
+    return lost;
+  }
+
+  /** With the same copies. */
+  private Map<Long, List<OlderSnapshot>> olderSnapshots(OlderRecords older) throws IOException {
+    Map<Long, List<OlderSnapshot>> all = new TreeMap<>();
+    for (var lost : older.snapshots().entrySet()) {
+      List<OlderSnapshot> copies = new ArrayList<>();
+      for (OlderSnapshot it : lost.getValue()) {
+        copies.add(
+            new OlderSnapshot(it.epoch(), fromBackups.withCopies(it.intact()), it.damaged()));
+      }
+      all.put(lost.getKey(), copies);
+    }
+    return all;
+  }
+
+  /** For each shard, the segments that replace its record, or none if that is not damaged. */
+  private List<List<Segment>> rewrite(
+      Manifest readable, RewriteRecordStage stage, Counters listParts) throws IOException {
     Counters notes;
     try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
-      notes = running.run(new RewriteRecordStage(readable.epoch() + 1, damaged, lost, Set.of()));
-    }
-    if (!environment.storage().blobs().hasAll(retained.stream().map(List::of).toList())) {
-      throw new IOException("An older snapshot has expired, so the salvage begins again");
+      notes = running.run(stage);
     }
     notes.payloads().forEach(note -> listParts.addPayload(RewriteRecordStage.listIn(note)));
     return WriteSegmentsStage.rewrittenStacks(notes);
   }
 
-  /** Stores the damaged shards' mentions. Erasures are left out, since the orders have them. */
-  private void admit(
-      Cut saved, Sharding sharding, Set<Integer> damaged, RebuildPassExecutor passes) {
+  /**
+   * Stores the damaged shards' mentions, and returns parts of the list. Erasures are left out,
+   * since the orders have them.
+   */
+  private Counters admit(
+      Cut saved, Sharding sharding, ResumeAdmissionStage admission, RebuildPassExecutor passes) {
+    Set<Integer> damaged = Set.copyOf(admission.rewritten().records().keySet());
     ReplayedMentions mentions =
         new ReplayedMentions(
             saved,
             it -> !it.isTombstone() && damaged.contains(sharding.shardOf(MentionInput.keyOf(it))));
-    int shares =
-        saved.streams().isEmpty()
-            ? 0
-            : settings.passes(saved.mentionsSince(Cut.EMPTY), sharding.shards());
+    int shares = settings.passes(saved.mentionsSince(Cut.EMPTY), sharding.shards());
+    Counters listParts = new Counters();
     for (int share = 0; share < shares; share++) {
-      MentionInput input = mentions.shareOfIds(share, shares);
-      passes.run(pipeline -> new BodyImporter(pipeline, settings).mentions(input));
+      var read =
+          new ReadMentionsStage(
+              mentions.shareOfIds(share, shares), settings.taskBytes(), /* modelToCheck= */ null);
+      listParts.add(
+          passes.run(
+              pipeline -> {
+                read.runOn(pipeline);
+                return pipeline.run(admission);
+              }));
     }
+    return listParts;
   }
 }

@@ -53,8 +53,7 @@ record RewriteRecordStage(
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ByteWriter payload = new ByteWriter();
     SegmentCache folder = TaskEnvironment.current().segments();
-    try (SurvivingRows rows =
-        new SurvivingRows(records.getOrDefault(shard.index(), List.of()), lost, omitted, folder)) {
+    try (SurvivingRows rows = open(shard.index())) {
       Segment.write(
           SurvivingRowRewriter.rewrite(
               rows, TableFamily.RECORD, folder, epoch, shard.sharding(), shard.index()),
@@ -64,6 +63,15 @@ record RewriteRecordStage(
       throw new UncheckedIOException(e);
     }
     counters.addPayload(payload.toBytes());
+  }
+
+  /** It has to be called in a task. */
+  SurvivingRows open(int shard) throws IOException {
+    return new SurvivingRows(
+        records.getOrDefault(shard, List.of()),
+        lost,
+        omitted,
+        TaskEnvironment.current().segments());
   }
 
   private byte[] listInDoubt(SurvivingRows rows, int shard) {

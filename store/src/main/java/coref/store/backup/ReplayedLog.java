@@ -1,5 +1,8 @@
 package coref.store.backup;
 
+import java.util.function.LongUnaryOperator;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.store.BlobStore;
 import coref.store.backup.BackupPoint.PublishedCut;
@@ -20,11 +23,14 @@ import java.util.function.ObjLongConsumer;
 /**
  * Entries that a restored epoch reads beside the service's own log. They are blobs of that epoch,
  * and are never appended to the log, so a restore that is aborted leaves none of them behind. Each
- * blob passes for a stream with a negative id. An entry without bytes gives, as its count, the
- * epoch that first took the entries after it.
+ * blob passes for a stream with a negative id. A <em>mark</em> gives the epoch that first took the
+ * entries after it, or another number that puts them in that order.
  */
 public final class ReplayedLog {
   private static final int ENTRIES_PER_BLOB = 4096;
+
+  /** What a mark has in place of a count of mentions. */
+  private static final int MARK = -1;
 
   private ReplayedLog() {}
 
@@ -54,9 +60,10 @@ public final class ReplayedLog {
         end,
         entry -> {
           if (isMark(entry)) {
-            epoch[0] = entry.mentions();
+            epoch[0] = new ByteReader(entry.bytes()).varint();
+          } else {
+            entry.forEach(mention -> consumer.accept(mention, epoch[0]), event -> {});
           }
-          entry.forEach(mention -> consumer.accept(mention, epoch[0]), event -> {});
         });
   }
 
@@ -77,13 +84,13 @@ public final class ReplayedLog {
     }
   }
 
-  /** Takes a piece's entries from its start, and hands each on after one that names its epoch. */
-  public static Consumer<LogEntry> markingEpochs(
-      LogPiece piece, List<PublishedCut> cuts, Consumer<LogEntry> out) {
-    long[] next = {piece.first()};
+  /** Takes a stream's entries from the first on, and hands each on after a mark. */
+  public static Consumer<LogEntry> marking(
+      long first, LongUnaryOperator markOfEntry, Consumer<LogEntry> out) {
+    long[] next = {first};
     return entry -> {
-      out.accept(
-          new LogEntry(Math.toIntExact(epochOf(cuts, piece.stream(), next[0]++)), new byte[0]));
+      long mark = markOfEntry.applyAsLong(next[0]++);
+      out.accept(new LogEntry(MARK, new ByteWriter().varint(mark).toBytes()));
       out.accept(entry);
     };
   }
@@ -98,7 +105,7 @@ public final class ReplayedLog {
   }
 
   private static boolean isMark(LogEntry entry) {
-    return entry.bytes().length == 0;
+    return entry.mentions() == MARK;
   }
 
   private static long mentionsIn(LogEntry entry) {
@@ -122,9 +129,9 @@ public final class ReplayedLog {
                 piece.first(),
                 piece.end(),
                 environment.segments(),
-                markingEpochs(
-                    piece,
-                    point.epochs(),
+                marking(
+                    piece.first(),
+                    entry -> epochOf(point.epochs(), piece.stream(), entry),
                     entry -> {
                       if (entry.hasMentions() || isMark(entry)) {
                         stored.accept(mentionsIn(entry));

@@ -1,5 +1,6 @@
 package coref.store.compaction;
 
+import java.io.UncheckedIOException;
 import coref.dataflow.RowReader;
 import coref.dataflow.Table;
 import coref.store.lsm.LayerStack;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -30,6 +32,7 @@ import java.util.stream.Stream;
  * the row that it applies to is known.
  */
 public final class SurvivingRows implements AutoCloseable {
+  private final List<Segment> record;
   private final SegmentCache folder;
   private final Set<Table> omitted;
   private final Map<Segment, Layer> opened = new HashMap<>();
@@ -45,6 +48,7 @@ public final class SurvivingRows implements AutoCloseable {
   public SurvivingRows(
       List<Segment> record, Map<Long, LostSegment> lost, Set<Table> omitted, SegmentCache folder)
       throws IOException {
+    this.record = record;
     this.folder = folder;
     this.omitted = omitted;
     try {
@@ -101,11 +105,48 @@ public final class SurvivingRows implements AutoCloseable {
     }
   }
 
+  /**
+   * The blob of the newest lost segment that may have had a later row than the one that is left.
+   */
+  public Optional<Long> holeAbove(Table table, long key) {
+    for (int i = stored.size() - 1; i >= 0; i--) {
+      if (isInDoubt(stored.get(i), table.id(), key)) {
+        return Optional.of(record.get(i).blob());
+      }
+      if (rowOf(stored.get(i), table.id(), key) != null) {
+        break;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** What intact segments of an older snapshot have, or null. The table must have no patches. */
+  public byte[] rowIn(List<Segment> older, Table table, long key) {
+    try {
+      for (int i = older.size() - 1; i >= 0; i--) {
+        Segment segment = older.get(i);
+        if (segment.firstKey() <= key && key <= segment.lastKey()) {
+          LayerRow row = rowOf(open(segment, null), table.id(), key);
+          if (row != null) {
+            return row.row();
+          }
+        }
+      }
+      return null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Whether it has the key's row, or has the key listed itself. */
   private static boolean decides(Layer layer, int table, long key) {
+    return isInDoubt(layer, table, key) || rowOf(layer, table, key) != null;
+  }
+
+  private static boolean isInDoubt(Layer layer, int table, long key) {
     return layer instanceof DamagedSegment damaged && !damaged.isIdentified()
         ? damaged.firstKey() <= key && key <= damaged.lastKey()
-        : isHole(layer, table, key) || rowOf(layer, table, key) != null;
+        : isHole(layer, table, key);
   }
 
   /**

@@ -1,0 +1,135 @@
+package coref.distributor.backup;
+
+import coref.distributor.backup.OwnBackups.SavedPiece;
+import coref.store.backup.BackupPoint.PublishedCut;
+import coref.store.backup.BackupState;
+import coref.store.backup.LogPiece;
+import coref.store.backup.ReplayedLog;
+import coref.store.log.Cut;
+import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
+import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.TaskEnvironment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The entries that a snapshot has taken from the log, as far as the backups have them or the log is
+ * held for the next backup. A salvage replays them.
+ */
+public record PublishedLog(
+    TaskEnvironment environment, OwnBackups backups, Manifest published, DataLoss loss) {
+  private static final Logger LOG = LoggerFactory.getLogger(PublishedLog.class);
+
+  /**
+   * Stores those since that epoch, and maybe earlier ones, with their {@link ArrivalOrder}. Returns
+   * their streams, as {@link ReplayedLog} reads them.
+   *
+   * @param now the log's cut. A stream that it lacks was trimmed, and so was taken whole
+   */
+  public Cut storeAfter(long epoch, Cut now) throws IOException {
+    PublishedCut hold =
+        BackupState.read(environment.storage().pointer().requests())
+            .oldestHold()
+            .orElse(PublishedCut.of(published));
+    NavigableMap<Long, Cut> cuts = knownCuts(epoch, hold);
+    List<SavedPiece> saved = backups.logAfter(epoch);
+    Set<Long> stored = environment.storage().log().streams();
+    Cut start = cuts.floorEntry(Math.max(epoch, hold.epoch())).getValue();
+    List<LogPiece> held =
+        LogPiece.between(0, start, published.cut()).stream()
+            .filter(it -> stored.contains(it.stream()))
+            .toList();
+    ArrivalOrder order =
+        new ArrivalOrder(
+            cuts, Stream.concat(saved.stream().map(SavedPiece::piece), held.stream()).toList());
+
+    SortedMap<Long, Cut.StreamPosition> streams = new TreeMap<>();
+    long next = published.epoch() + 1;
+    for (SavedPiece piece : saved) {
+      streams.putAll(ReplayedLog.store(fetch(piece, order, now), environment, next));
+    }
+    for (LogPiece piece : held) {
+      streams.putAll(ReplayedLog.store(read(piece, order), environment, next));
+    }
+    return new Cut(streams);
+  }
+
+  /** One list serves all pieces, since an entry may be in several. */
+  private NavigableMap<Long, Cut> knownCuts(long after, PublishedCut hold) throws IOException {
+    EpochPointer pointer = environment.storage().pointer();
+    long oldest = pointer.oldest();
+    List<PublishedCut> known = new ArrayList<>(List.of(hold, PublishedCut.of(published)));
+    known.addAll(backups.cutsFrom(after));
+    known.addAll(HeldHistory.savedCutsBefore(oldest, pointer));
+    for (long epoch = Math.max(hold.epoch() + 1, oldest); epoch < published.epoch(); epoch++) {
+      try {
+        pointer.at(epoch).map(PublishedCut::of).ifPresent(known::add);
+      } catch (IOException e) {
+        LOG.debug("The cut of epoch {} is not known", epoch, e);
+      }
+    }
+    NavigableMap<Long, Cut> cuts = new TreeMap<>();
+    known.forEach(it -> cuts.put(it.epoch(), it.cut()));
+    return cuts;
+  }
+
+  private List<LogEntry> fetch(SavedPiece saved, ArrivalOrder order, Cut now) {
+    LogPiece piece = saved.piece();
+    long end =
+        now.streams().containsKey(piece.stream())
+            ? Math.min(piece.end(), published.cut().of(piece.stream()).entries())
+            : piece.end();
+    long takenBy = saved.point().name().epoch() + OwnBackups.MAX_EPOCHS_OF_WAITING;
+    OwnBackups.Read<List<LogEntry>> fetch =
+        () -> {
+          List<LogEntry> entries = new ArrayList<>();
+          ReplayedLog.fetch(
+              piece,
+              saved.backup(),
+              piece.first(),
+              end,
+              environment.segments(),
+              ReplayedLog.marking(
+                  piece.first(), entry -> order.of(piece.stream(), entry, takenBy), entries::add));
+          return entries;
+        };
+    return piece.first() < end ? backups.read(saved.backup(), fetch).orElse(List.of()) : List.of();
+  }
+
+  private List<LogEntry> read(LogPiece piece, ArrivalOrder order) throws IOException {
+    return read(
+        piece.stream(),
+        piece.first(),
+        piece.end(),
+        entry -> order.of(piece.stream(), entry, published.epoch()));
+  }
+
+  /** The log does not say which entries it has skipped, so a range that lacks some is halved. */
+  private List<LogEntry> read(long stream, long first, long end, LongUnaryOperator order)
+      throws IOException {
+    IngestLog log = environment.storage().log();
+    List<LogEntry> survivors = new ArrayList<>();
+    log.readSurvivors(stream, first, end, loss.awaitedNodes(), survivors::add);
+    List<LogEntry> marked = new ArrayList<>();
+    if (survivors.isEmpty() || survivors.size() >= end - first) {
+      survivors.forEach(ReplayedLog.marking(first, order, marked::add));
+    } else {
+      long middle = (first + end) / 2;
+      marked.addAll(read(stream, first, middle, order));
+      marked.addAll(read(stream, middle, end, order));
+    }
+    return marked;
+  }
+}
