@@ -51,3 +51,27 @@ After the fixes for [colleagues](bugs/tables/colleagues-replace-each-other.md), 
 | historical_50k | 2.78% of 107,405 | 18.5% of 45,355 | 0.20% of 50,494 | 15% |
 | ofac_sanctions | 11.48% of 17,619 | 29.1% of 11,723 | 0.03% of 20,008 | 8% |
 | patstat_companies | 2.99% of 7,550 | 12.7% of 2,277 | 0.28% of 2,127 | 5% |
+
+Before the fix for [near names](bugs/tables/strangers-with-near-names.md), with other random strangers:
+
+| set | one field: held back | whole row: held back | random strangers that pass | neighbours that pass |
+| --- | --- | --- | --- | --- |
+| aminer_authors | 0.00% of 18,067 | 0.00% of 5,982 | 1.14% of 7,464 | 97.59% of 4,396 |
+| febrl3 | 0.00% of 6,943 | 1.90% of 2,995 | 0.00% of 4,990 | 0.33% of 3,006 |
+| fec_committees | 0.01% of 59,115 | 7.69% of 22,908 | 0.04% of 50,932 | 14.39% of 30,565 |
+| historical_50k | 2.78% of 107,405 | 18.47% of 45,355 | 0.20% of 50,494 | 14.58% of 23,048 |
+| ofac_sanctions | 11.48% of 17,619 | 29.11% of 11,723 | 0.03% of 20,008 | 8.38% of 14,594 |
+| patstat_companies | 2.99% of 7,550 | 12.82% of 2,277 | 0.28% of 2,127 | 4.95% of 202 |
+
+And after it:
+
+| set | one field: held back | whole row: held back | random strangers that pass | neighbours that pass |
+| --- | --- | --- | --- | --- |
+| aminer_authors | 0.00% of 18,067 | 0.00% of 5,982 | 1.14% of 7,464 | 97.59% of 4,396 |
+| febrl3 | 0.00% of 6,943 | 2.17% of 2,995 | 0.00% of 4,990 | 0.23% of 3,006 |
+| fec_committees | 0.01% of 59,115 | 7.70% of 22,908 | 0.03% of 50,932 | 14.37% of 30,565 |
+| historical_50k | 2.98% of 107,405 | 20.09% of 45,355 | 0.17% of 50,494 | 14.23% of 23,048 |
+| ofac_sanctions | 12.27% of 17,619 | 31.09% of 11,723 | 0.02% of 20,008 | 7.65% of 14,594 |
+| patstat_companies | 3.18% of 7,550 | 12.82% of 2,277 | 0.28% of 2,127 | 4.95% of 202 |
+
+In a sample of the newly held rows, most of `historical_50k` change a given name, as "joan" for "john" does, and most of `ofac_sanctions` are aliases in which several words differ.

@@ -14,7 +14,7 @@ import java.util.Set;
  * and Export. The fit learns that only of given names, and only from a large corpus. See
  * journal/words-that-look-alike.md.
  */
-final class DistinctWords {
+public final class DistinctWords {
   /** What turns a man's name into a woman's, in place of a last o if it has one. */
   private static final Set<String> FEMININE_ENDINGS =
       Set.of("a", "ia", "ina", "ine", "ette", "etta", "ka");
@@ -48,9 +48,14 @@ final class DistinctWords {
   }
 
   /** Whether they are two usual given names, or a man's and the woman's that is made of it. */
-  static boolean areGivenNames(String one, String other) {
+  public static boolean areGivenNames(String one, String other) {
     return (differIn(GIVEN_NAMES, one, other) || isFeminine(one, other) || isFeminine(other, one))
         && !Nicknames.related(one, other);
+  }
+
+  /** Whether it is a usual given name of men alone. */
+  public static boolean isMansName(String word) {
+    return MEN.containsKey(word);
   }
 
   private static boolean isFeminine(String name, String ofMan) {

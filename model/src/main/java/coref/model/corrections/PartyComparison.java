@@ -1,5 +1,6 @@
 package coref.model.corrections;
 
+import coref.model.comparison.DistinctWords;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
 import coref.model.features.Features;
@@ -111,7 +112,8 @@ public final class PartyComparison {
     // Two aliases prove nothing: both may be "None known".
     NameOverlap best =
         syllabic
-            ? NameOverlap.ofSyllables(features.name(), other.features.name())
+            ? NameOverlap.ofSyllables(
+                features.name(), mention.name(), other.features.name(), other.mention.name())
             : Stream.concat(
                     names().map(mine -> NameOverlap.of(mine, other.features.name(), person)),
                     other.names().map(theirs -> NameOverlap.of(features.name(), theirs, person)))
@@ -119,8 +121,9 @@ public final class PartyComparison {
                 .orElseThrow();
     return switch (best) {
       case WHOLE -> 4;
+      case RESPELLED -> 3;
       case FIRST_WORD -> 0;
-      case COMMON_FIRST_WORD -> -1;
+      case WEAK -> -1;
       case LATER_WORD -> person ? -3 : -2;
       case NONE -> person ? -5 : -2;
     };
@@ -191,7 +194,12 @@ public final class PartyComparison {
             .filter(key -> agrees(key, other) && !(key.equals("address") && isElsewhere(other)))
             .toList();
     if (!agreeing.isEmpty()
-        || contacts.stream().anyMatch(key -> !key.equals("email") || !emailFollowsName(other))) {
+        || contacts.stream()
+            .anyMatch(
+                key ->
+                    !key.equals("email")
+                        || !emailFollowsName(other)
+                        || isManWithOtherSurname(other))) {
       boolean moved = contacts.contains("address") && !agreeing.contains("address");
       return agreeing.isEmpty() ? -1 : moved || agreeing.equals(List.of("postcode")) ? 1 : 2;
     }
@@ -219,6 +227,14 @@ public final class PartyComparison {
                 key -> address.hasPart(key) && other.address.hasPart(key) && !agrees(key, other))
             .count();
     return differing >= (address.isFirstLine() || other.address.isFirstLine() ? 1 : 2);
+  }
+
+  /** Few men take a new surname, so john.smith and john.okafor are rather two colleagues. */
+  private boolean isManWithOtherSurname(PartyComparison other) {
+    return mention.type() == Mention.Type.PERSON
+        && Stream.of(this, other)
+            .allMatch(it -> DistinctWords.isMansName(it.features.name().words().get(0)))
+        && name(other) <= 0;
   }
 
   /** Whether two e-mail addresses of one domain differ only in the words of the names. */

@@ -137,7 +137,8 @@ public final class SyllabicNames {
     return UScript.getScript(c) == UScript.HAN;
   }
 
-  private static String simplified(String text) {
+  /** The text with each Chinese character in its simplified form. */
+  public static String simplified(String text) {
     StringBuilder simple = new StringBuilder();
     text.codePoints().forEach(c -> simple.appendCodePoint(isHan(c) ? simplified(c) : c));
     return simple.toString();

@@ -38,6 +38,18 @@ final class PartyComparisonTest {
           COMPANY | Quill/address=1 A/mailing_address=Box 1 | Nib/address=1 A/mailing_address=Box 7
           COMPANY | Quill/address_1=Unit 1/zip=LS1    | Nib/address_1=Unit 1/zip=LS1
           COMPANY | Quill/registered_office_address=1 A | Nib/registered_office_address=1 A
+          PERSON  | Jhon Smith/address=1 Mill St      | John Smith/address=9 High Rd
+          PERSON  | Yevgeniy Chaikovsky/zip=LS1       | Evgeny Tchaikovski/zip=YO2
+          PERSON  | Mark Lee/dob=1971-04-09           | Mary Lee/dob=1971-04-09
+          PERSON  | John Smiht/email=john.smiht@x.org | John Smith/email=john.smith@x.org
+          PERSON  | John Lee/email=lee@x.org/dob=1971-04-09 | John Orr/email=orr@x.org/dob=1971-04-09
+          PERSON  | 李丽/address=1 Mill St            | 李莉/address=1 Mill St
+          PERSON  | 王小丽                            | 王小莉
+          PERSON  | 王小明/zip=LS1                    | 小明 王/zip=YO2
+          PERSON  | Jon Smith                         | John Smith
+          PERSON  | Ann Lee                           | Anna Lee
+          PERSON  | Steven Lee                        | Stephen Lee
+          COMPANY | Acne Ltd                          | Acme Ltd
           PERSON  | Unknown                           | Ann Lee
           COMPANY | Quill Ltd/city=York               | Quill Holdings Limited/city=Hull
           COMPANY | Quill Ltd/company_number=04471123 | Nib plc/company_number=04471123
@@ -85,6 +97,22 @@ final class PartyComparisonTest {
           COMPANY | Quill/street=1 A/city=York/zip=YO2 | Nib/street=1 A/city=Hull/zip=HU1
           COMPANY | Quill/address=1 A/mailing_address=Box 1 | Nib/address=2 B/mailing_address=Box 1
           COMPANY | Global Foods/founded=1971-04-09   | Global Motors/founded=1999-12-01
+          PERSON  | Ann Quill                         | Yan Yorn
+          PERSON  | Ann Quill/address=1 Mill St       | Yan Yorn/address=1 Mill St
+          PERSON  | Marta Quill                       | Marla Yorn
+          PERSON  | Mark Lee/address=1 Mill St        | Mary Lee/address=1 Mill St
+          PERSON  | Paul Marsh                        | Paula Marsh
+          PERSON  | Tim Marsh                         | Tom Marsh
+          PERSON  | Ann Marsh                         | Ian Marsh
+          PERSON  | Ann Moore                         | Yan Mora
+          PERSON  | Ann Hall/dob=1950-01-02           | Ann Hill/dob=1984-11-23
+          PERSON  | John Smith/email=john.smith@x.org | John Okafor/email=john.okafor@x.org
+          PERSON  | 李丽                              | 李莉
+          PERSON  | 王敏                              | 王明
+          PERSON  | 张小伟                            | 章小伟
+          PERSON  | 王丽                              | 李旺
+          PERSON  | 王小丽/address=1 Mill St          | 王小莉/address=9 High Rd
+          COMPANY | Bell Foods Ltd                    | Pool Motors Ltd
           PERSON  | Kim Minjun                        | Kim Seoyeon
           PERSON  | Cllr Ann Lee                      | Cllr Tom Orr
           COMPANY | Quill Ltd/naics_code=541110       | Nib Ltd/naics_code=541110
