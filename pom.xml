@@ -45,6 +45,7 @@
     <recordBuilder.version>47</recordBuilder.version>
     <!-- That of BookKeeper. -->
     <guava.version>32.0.1-jre</guava.version>
+    <icu.version>78.3</icu.version>
   </properties>
 
   <dependencyManagement>

@@ -30,6 +30,13 @@
       <artifactId>coref-batch</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Encodings that a cut-down Java lacks, such as windows-1256 in that of the Python package. -->
+    <dependency>
+      <groupId>com.ibm.icu</groupId>
+      <artifactId>icu4j-charset</artifactId>
+      <version>${icu.version}</version>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>

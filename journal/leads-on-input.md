@@ -12,8 +12,8 @@ Independent tests of files, connectors and S3 left these leads without a case.
 | a feed without partitions never notices that the brokers are away | read, not run: each commit first asks for the topic's id, with a timeout |
 | formulas without a result, variants, 16-digit ids, commas in a TSV's header, quotes after a space, a row of dashes, `group.protocol=consumer` | read: earlier fixes cover them |
 | `ingest` after `match` in Python; rounded floats in flat dicts; a Markdown table's underline | [fixed](bugs/tables/slips-of-frames-and-markdown.md) |
-| `1, "Bud" Ray` under a header with spaces | not changed: the refusal names `--quotes off` |
-| a last row with only an ignored formula that has no result | not changed: it is refused as a bad row, which `--skip-bad-rows` leaves out |
-| a Java runtime without the encoding windows-1256 | not tried |
+| `1, "Bud" Ray` under a header with spaces | [fixed](bugs/tables/quoted-words-and-rows-of-formulas.md) |
+| a last row with only an ignored formula that has no result | [fixed](bugs/tables/quoted-words-and-rows-of-formulas.md) |
+| a Java runtime without the encoding windows-1256 | [fixed](bugs/tables/slips-of-encodings-dates-and-profiles.md) |
 
 69 variants of `docs/officers.csv`, as people save or type it, were also read. None lost a row, and the eight refusals named their causes. An id that is written as `12.0` stays so.

@@ -22,7 +22,7 @@
     <dependency>
       <groupId>com.ibm.icu</groupId>
       <artifactId>icu4j</artifactId>
-      <version>78.3</version>
+      <version>${icu.version}</version>
     </dependency>
     <dependency>
       <groupId>org.jsoup</groupId>

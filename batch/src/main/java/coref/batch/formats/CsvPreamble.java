@@ -3,6 +3,7 @@ package coref.batch.formats;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import coref.batch.csv.CsvQuotes;
 import coref.model.mentions.BadInputException;
 import java.io.BufferedReader;
 import java.io.IOException;

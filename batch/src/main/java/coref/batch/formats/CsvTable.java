@@ -6,6 +6,8 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import coref.batch.csv.CsvQuotes;
+import coref.batch.csv.QuotedWordReader;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import java.io.IOException;
@@ -57,7 +59,11 @@ final class CsvTable implements InputTable {
       linesAboveHeader = preamble.lines();
       nextNumber = linesAboveHeader + 1;
       spaced = preamble.isSpaced();
-      parser = parser(spaced ? SPACED_CSV : CSV, file.text(), separator, quotes);
+      Reader text =
+          quotes == CsvQuotes.AUTO
+              ? new QuotedWordReader(file.text(), separator, spaced)
+              : file.text();
+      parser = parser(spaced ? SPACED_CSV : CSV, text, separator, quotes);
     } catch (IOException e) {
       throw explained(e);
     }

@@ -48,6 +48,11 @@ public interface InputTable extends Closeable {
   /** Where the row last read begins: its line or its row, and in Parquet its count from 1. */
   long number();
 
+  /** Whether the row last read has only formulas, and nothing that was typed. */
+  default boolean isComputed() {
+    return false;
+  }
+
   /** For the user: which parts of the file are not read as rows. */
   default List<String> omissions() {
     return List.of();

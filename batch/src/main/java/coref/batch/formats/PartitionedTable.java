@@ -81,6 +81,11 @@ public final class PartitionedTable implements InputTable {
   }
 
   @Override
+  public boolean isComputed() {
+    return file.isComputed();
+  }
+
+  @Override
   public List<String> omissions() {
     return file.omissions();
   }

@@ -2,6 +2,7 @@ package coref.batch.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.batch.csv.CsvQuotes;
 import coref.inference.batch.InputFile;
 import java.io.IOException;
 import java.nio.charset.Charset;

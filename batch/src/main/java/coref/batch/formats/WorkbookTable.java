@@ -33,6 +33,7 @@ final class WorkbookTable implements InputTable {
   private final SheetStructure structure;
   private final List<String> omissions = new ArrayList<>();
   private long number = 1;
+  private List<Cell> current = List.of();
 
   /** Without a name, it is the only visible sheet that has more than a few notes. */
   WorkbookTable(InputFile file, String sheetName, Predicate<List<String>> isHeader)
@@ -138,6 +139,7 @@ final class WorkbookTable implements InputTable {
             cells.stream().allMatch(String::isBlank)
                 && merged.stream().noneMatch(cell -> cell != null && structure.lacksResult(cell));
         if (!empty && !headers.isPartOfHeader(cells)) {
+          current = merged;
           return row(merged, Reading.VALUE);
         }
       }
@@ -190,6 +192,12 @@ final class WorkbookTable implements InputTable {
   @Override
   public long number() {
     return number;
+  }
+
+  @Override
+  public boolean isComputed() {
+    return current.stream()
+        .allMatch(cell -> cell == null || cell.getFormula() != null || text.of(cell).isBlank());
   }
 
   @Override

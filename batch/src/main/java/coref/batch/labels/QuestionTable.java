@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import coref.batch.formats.CsvQuotes;
+import coref.batch.csv.CsvQuotes;
 import coref.batch.formats.InputTable;
 import coref.batch.formats.TableFormat;
 import coref.batch.formats.TableSyntax;

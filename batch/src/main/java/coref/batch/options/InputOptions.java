@@ -2,7 +2,7 @@ package coref.batch.options;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.batch.formats.CsvQuotes;
+import coref.batch.csv.CsvQuotes;
 import coref.batch.formats.TableFormat;
 import coref.batch.formats.TableSyntax;
 import coref.batch.profile.InputProfile;

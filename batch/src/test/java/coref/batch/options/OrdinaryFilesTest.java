@@ -181,6 +181,41 @@ final class OrdinaryFilesTest {
         .hasMessageContaining("slow down");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",", ", ", "\t"})
+  void aValueMayBeginWithAQuotedWord(String separator) throws IOException {
+    StringBuilder table = new StringBuilder("id|name|note\n");
+    for (int row = 0; row < 2000; row++) {
+      table.append(row).append("|'Bud' Ray|'a; ''b'' c\n''d'' e'\n");
+    }
+    assertThat(read("t.csv", table.toString().replace("|", separator).replace('\'', '"')))
+        .hasSize(2000)
+        .extracting(it -> (it.name() + "|" + it.attrs().get("note")).replace('"', '\''))
+        .containsOnly("'Bud' Ray|a; 'b' c\n'd' e");
+  }
+
+  @Test
+  void quotesThatAreNotDoubledInsideAQuotedValueAreRefused() {
+    assertThatThrownBy(() -> read("t.csv", "id,name,note\n1,\"Al \"Bud\" Ray, Jr\"\n"))
+        .hasMessageContaining("broken CSV");
+  }
+
+  @Test
+  void aRowOfFormulasThatNamesNobodyIsNoMention() throws IOException {
+    assertThat(read("t.xlsx", workbook(sheet -> sheet.formula(4, 2, "SUM(C2:C4)")))).hasSize(3);
+    assertThatThrownBy(() -> read("t.xlsx", workbook(sheet -> sheet.value(4, 2, "typed"))))
+        .isInstanceOf(BadInputException.class);
+    assertThatThrownBy(() -> read("t.xlsx", workbook(sheet -> sheet.formula(4, 1, "B2"))))
+        .hasMessageContaining("never been computed");
+  }
+
+  @Test
+  void aMappedDateKeepsItsMonthAndDayApart() throws IOException {
+    String json = "[{'id':1,'name':'Al','b':{'month':4,'day':9,'year':1971}}]".replace('\'', '"');
+    assertThat(read("t.json", json.getBytes(UTF_8), "--map=birth_date=b").get(0).attrs())
+        .containsEntry("birth_date", "1971 4 9");
+  }
+
   /** Three people, with an empty column "note". */
   private static byte[] workbook(Consumer<Worksheet> change) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import coref.batch.formats.CsvQuotes;
+import coref.batch.csv.CsvQuotes;
 import coref.batch.formats.TableFormat;
 import coref.batch.formats.TableSyntax;
 import coref.inference.batch.LocalFile;

@@ -1,4 +1,4 @@
-package coref.batch.formats;
+package coref.batch.csv;
 
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +17,8 @@ public enum CsvQuotes {
    * ditto marks. Commas are common in real values, so with them the lines have to line up as well.
    * Prose has a space after its commas, and a row has none unless the table is {@code spaced}.
    */
-  static boolean swallowsRows(List<String> cells, int columns, char separator, boolean spaced) {
+  public static boolean swallowsRows(
+      List<String> cells, int columns, char separator, boolean spaced) {
     for (int column = 0; column < cells.size(); column++) {
       String cell = cells.get(column);
       if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {

@@ -1,0 +1,109 @@
+package coref.batch.csv;
+
+import coref.model.mentions.LineReader;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+
+/**
+ * Puts quotes around each value that only begins with a quoted word, as {@code "Bud" Ray} does, for
+ * which the parser has no option. Its quotes have to pair up before the next separator, so that it
+ * has only one reading. Text that follows RFC 4180 is left as it is.
+ */
+public final class QuotedWordReader extends Reader {
+  private enum Place {
+    BEFORE_VALUE,
+    IN_PLAIN_VALUE,
+    IN_QUOTES,
+    AFTER_QUOTE
+  }
+
+  private final BufferedReader text;
+  private final char separator;
+  private final boolean spaced;
+  private final char[] buffer = new char[4096];
+  private final StringBuilder ready = new StringBuilder();
+  private int given;
+  private Place place = Place.BEFORE_VALUE;
+
+  /** In a {@code spaced} table, a value begins after its spaces. */
+  public QuotedWordReader(BufferedReader text, char separator, boolean spaced) {
+    this.text = text;
+    this.separator = separator;
+    this.spaced = spaced;
+  }
+
+  @Override
+  public int read(char[] into, int offset, int length) throws IOException {
+    if (given == ready.length() && !fill()) {
+      return -1;
+    }
+    int count = Math.min(length, ready.length() - given);
+    ready.getChars(given, given + count, into, offset);
+    given += count;
+    return count;
+  }
+
+  private boolean fill() throws IOException {
+    String lines = nextLines();
+    ready.setLength(0);
+    given = 0;
+    for (int at = 0; at < lines.length(); ) {
+      char c = lines.charAt(at);
+      int end = c == '"' && place == Place.BEFORE_VALUE ? endOfPlainValue(lines, at) : at;
+      if (end > at) {
+        ready.append('"').append(lines.substring(at, end).replace("\"", "\"\"")).append('"');
+        at = end;
+      } else {
+        ready.append(c);
+        place = after(c);
+        at++;
+      }
+    }
+    return !lines.isEmpty();
+  }
+
+  /** They end with a line, unless that is too long to be a row. */
+  private String nextLines() throws IOException {
+    StringBuilder lines = new StringBuilder().append(buffer, 0, Math.max(0, text.read(buffer)));
+    for (int c; lines.length() < 2 * LineReader.MAX_LINE_BYTES && (c = text.read()) >= 0; ) {
+      lines.append((char) c);
+      if (c == '\n' || c == '\r') {
+        break;
+      }
+    }
+    return lines.toString();
+  }
+
+  /** Returns {@code start} if the quote there may enclose the value. */
+  private int endOfPlainValue(String lines, int start) {
+    int end = start;
+    int quotes = 0;
+    char last = ' ';
+    for (; end < lines.length() && !endsValue(lines.charAt(end)); end++) {
+      char c = lines.charAt(end);
+      quotes += c == '"' ? 1 : 0;
+      last = c > ' ' ? c : last;
+    }
+    return quotes % 2 == 0 && last != '"' ? end : start;
+  }
+
+  private Place after(char c) {
+    if (place == Place.IN_QUOTES) {
+      return c == '"' ? Place.AFTER_QUOTE : place;
+    }
+    if (endsValue(c) || (spaced && c <= ' ' && place == Place.BEFORE_VALUE)) {
+      return Place.BEFORE_VALUE;
+    }
+    return c == '"' && place != Place.IN_PLAIN_VALUE ? Place.IN_QUOTES : Place.IN_PLAIN_VALUE;
+  }
+
+  private boolean endsValue(char c) {
+    return c == separator || c == '\n' || c == '\r';
+  }
+
+  @Override
+  public void close() throws IOException {
+    text.close();
+  }
+}

@@ -1,0 +1,2 @@
+/** What double quotes mean in a table of text. */
+package coref.batch.csv;
