@@ -26,5 +26,5 @@ A path would not do: one folder has several mount points, and one path is anothe
 | if another part has not listed these files | |
 | --- | --- |
 | send its share too | chosen for a base, whose clients start together and may name their own files. Sending twice only costs time |
-| the same without `--base` | those parts may run one after the other, and the first would send everything |
+| the same without `--base` | rejected at first, since parts may run one after the other, and the first sends everything. [Chosen later](bugs/connectors/early-part-leaves-files-unsent.md) for parts that have not begun, with a note that claims each share |
 | exit 1 if its latest listing is one that this part never had | chosen without `--base`. Two different folders that are loaded at once, with the same number of parts, can cause a false alarm, and so can an abandoned load. Running the command again, once all parts have begun, clears it |

@@ -11,6 +11,37 @@ public final class Barrier {
 
   private Barrier() {}
 
+  /** The service's whole answer, with a new barrier. */
+  public static JsonNode take(CorefClient client) throws IOException, InterruptedException {
+    return client.get("/v1/barrier", "state");
+  }
+
+  /** Returns a new barrier, or throws if the earlier one is lost. */
+  public static String renew(String earlier, CorefClient client)
+      throws IOException, InterruptedException {
+    // In this order, no restore can fall unseen between the two.
+    String newer = take(client).path("barrier").asText();
+    if (isLost(earlier, client)) {
+      throw lost();
+    }
+    return newer;
+  }
+
+  /** Whether the service has been restored or salvaged since, or is not the one that gave it. */
+  public static boolean isLost(String barrier, CorefClient client)
+      throws IOException, InterruptedException {
+    return isLost(state(barrier, client));
+  }
+
+  private static boolean isLost(JsonNode answer) {
+    return answer.path("state").asText().equals("lost");
+  }
+
+  private static JsonNode state(String barrier, CorefClient client)
+      throws IOException, InterruptedException {
+    return client.get("/v1/barrier?barrier=" + barrier, "state");
+  }
+
   /** For a client that has sent nothing yet, and so can have lost nothing. */
   public static void awaitHeld(CorefClient client, EpochFailureMonitor failures)
       throws IOException, InterruptedException {
@@ -38,16 +69,12 @@ public final class Barrier {
   private static JsonNode await(
       CorefClient client, EpochFailureMonitor failures, Set<String> wanted)
       throws IOException, InterruptedException {
-    JsonNode answer = client.get("/v1/barrier", "state");
+    JsonNode answer = take(client);
     while (!isLost(answer) && !wanted.contains(answer.path("state").asText())) {
       failures.check();
       Thread.sleep(POLL_INTERVAL.toMillis());
-      answer = client.get("/v1/barrier?barrier=" + answer.path("barrier").asText(), "state");
+      answer = state(answer.path("barrier").asText(), client);
     }
     return answer;
-  }
-
-  private static boolean isLost(JsonNode answer) {
-    return answer.path("state").asText().equals("lost");
   }
 }

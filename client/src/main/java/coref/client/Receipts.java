@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** The receipts of a client's requests, by which the service finds its mentions' conflicts. */
@@ -46,8 +47,8 @@ public final class Receipts implements Closeable {
   }
 
   /**
-   * Says whether the next receipts are of records that a topic gives again. Their sender cannot
-   * take them back, so any higher revision corrects their conflicts.
+   * Says whether the next receipts are of records whose conflicts an earlier run has reported.
+   * Their sender cannot take them back, so any higher revision corrects their conflicts.
    */
   public synchronized void setReplaying(boolean replaying) {
     isReplaying = replaying;
@@ -57,8 +58,11 @@ public final class Receipts implements Closeable {
     (isReplaying ? replayedLines : lines).write((receipt + "\n").getBytes(US_ASCII));
   }
 
-  /** Throws if a mention is lost or in a conflict. Call it once a snapshot holds them all. */
-  public synchronized void requireAllResolved(CorefClient client)
+  /**
+   * Tells the user of the mentions' conflicts, if any. Throws if a mention is lost. Call it once a
+   * snapshot holds them all.
+   */
+  public synchronized Optional<String> describeConflicts(CorefClient client)
       throws IOException, InterruptedException {
     List<JsonNode> answers = new ArrayList<>(check(lines, "conflicts=true", client));
     answers.addAll(check(replayedLines, "conflicts=true&replayed=true", client));
@@ -69,12 +73,13 @@ public final class Receipts implements Closeable {
       example = example == null ? answer.path("example").textValue() : example;
     }
     if (conflicts > 0) {
-      throw new IOException(
+      return Optional.of(
           ("%d mentions are left out, since a different one has the same id, such as \"%s\";"
                   + " /v1/conflicts lists them. Send other people with a --source of their own, and"
                   + " corrections with a higher \"revision\" or, for a table, with --shared-ids.")
               .formatted(conflicts, example));
     }
+    return Optional.empty();
   }
 
   private List<JsonNode> check(FileBackedOutputStream receipts, String query, CorefClient client)

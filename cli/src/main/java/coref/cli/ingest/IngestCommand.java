@@ -32,6 +32,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -140,15 +141,12 @@ public final class IngestCommand implements Callable<Integer> {
         Receipts receipts = await ? new Receipts() : null) {
       ingestClient.sendTablesAs(load);
       ingestClient.keepReceiptsIn(receipts);
-      ingest(client, ingestClient, receipts);
+      return ingest(client, ingestClient, receipts);
     }
-    if (part != null) {
-      part.requireNoOtherFolder();
-    }
-    return 0;
   }
 
-  private void ingest(CorefClient client, IngestClient ingestClient, Receipts receipts)
+  /** Returns the exit code. */
+  private int ingest(CorefClient client, IngestClient ingestClient, Receipts receipts)
       throws IOException, InterruptedException {
     if (!readsTopic()) {
       listFiles(client);
@@ -163,18 +161,53 @@ public final class IngestCommand implements Callable<Integer> {
         } else {
           sendFiles(client, ingestClient, progress);
         }
+        out.println(ingestClient.acknowledged() + " mentions acknowledged.");
+        if (part != null) {
+          sendSharesOfAbsentParts(client, ingestClient, progress);
+        }
       }
-      out.println(ingestClient.acknowledged() + " mentions acknowledged.");
       if (rejects != null) {
         out.println(rejects.count() + " bad lines are in " + rejectsPath + ".");
       }
       if (await) {
         awaitSettled(client, ingestClient, progress);
-        receipts.requireAllResolved(client);
-        if (topic != null) {
-          topic.confirm();
-        }
+        return reportConflicts(receipts.describeConflicts(client), topic);
       }
+      return 0;
+    }
+  }
+
+  /** The message comes before the topic's mark, so that no kill can hide a conflict. */
+  private int reportConflicts(Optional<String> conflicts, TopicReader topic)
+      throws IOException, InterruptedException {
+    conflicts.ifPresent(
+        it -> spec.commandLine().getErr().println(spec.qualifiedName() + ": " + it));
+    if (topic != null && conflicts.isPresent()) {
+      topic.markReported();
+    } else if (topic != null) {
+      kafka.confirm(topic);
+    }
+    return conflicts.isPresent() ? 1 : 0;
+  }
+
+  private void sendSharesOfAbsentParts(
+      CorefClient client, IngestClient ingestClient, ProgressReporter progress)
+      throws IOException, InterruptedException {
+    long own = ingestClient.acknowledged();
+    progress.setActivity("waiting for the other parts to begin");
+    for (List<InputFile> share; !(share = part.claimShare()).isEmpty(); ) {
+      files.clear();
+      files.addAll(share);
+      input.check(part.allFiles(), files);
+      sendFiles(client, ingestClient, progress);
+    }
+    if (ingestClient.acknowledged() > own) {
+      spec.commandLine()
+          .getOut()
+          .println(
+              ingestClient.acknowledged()
+                  - own
+                  + " more acknowledged for parts that have not begun on these files.");
     }
   }
 
@@ -373,7 +406,11 @@ public final class IngestCommand implements Callable<Integer> {
         ids.requireNoStrangers(client, spec.commandLine().getErr()::println);
       }
     } catch (BadInputException e) {
-      throw new BadInputException(e.getMessage() + ". Nothing was stored.");
+      throw new BadInputException(
+          e.getMessage()
+              + (ingestClient.acknowledged() == 0
+                  ? ". Nothing was stored."
+                  : ". Nothing of that part's share was stored."));
     }
   }
 

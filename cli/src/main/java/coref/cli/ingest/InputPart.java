@@ -1,5 +1,7 @@
 package coref.cli.ingest;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import coref.cli.options.OptionChecks;
 import coref.client.CorefClient;
 import coref.inference.batch.InputFile;
@@ -36,6 +38,11 @@ final class InputPart {
   /** Null in a base, and if no folder is divided. */
   private PartListings listings;
 
+  private List<InputFile> allFiles;
+
+  /** By part, the files that this client leaves to others so far. */
+  private final ListMultimap<Integer, InputFile> otherShares = ArrayListMultimap.create();
+
   void check() {
     OptionChecks.check("--parts", count, 1, StagedSurvey.MAX_PARTS);
     OptionChecks.check("--part", index, 0, count - 1);
@@ -55,6 +62,10 @@ final class InputPart {
         shares.addAll(others.awaitOthers());
       } else {
         listings = others;
+        allFiles = divided;
+        divided.stream()
+            .filter(file -> partOf(file.shortName()) != index)
+            .forEach(file -> otherShares.put(partOf(file.shortName()), file));
       }
     }
     return all.stream()
@@ -62,11 +73,19 @@ final class InputPart {
         .toList();
   }
 
-  /** Throws if the shares that this client has left to others will evidently not be sent. */
-  void requireNoOtherFolder() throws IOException, InterruptedException {
-    if (listings != null) {
-      listings.requireNoOtherFolder();
-    }
+  /**
+   * The files of a further part, which nobody else is known to send. Empty once there is none. Call
+   * it when the last ones are sent.
+   */
+  List<InputFile> claimShare() throws IOException, InterruptedException {
+    return listings == null
+        ? List.of()
+        : listings.claimOneOf(otherShares.keySet()).map(otherShares::removeAll).orElse(List.of());
+  }
+
+  /** Those of all parts, if {@link #claimShare} has given any. */
+  List<InputFile> allFiles() {
+    return allFiles;
   }
 
   /** Refuses an input that could be this client's own as well as that of all. */

@@ -13,8 +13,10 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -24,10 +26,14 @@ import java.util.stream.IntStream;
  */
 final class PartListings {
   private static final String KIND = "parts";
+
+  /** Begins the key of a share that another part sends. The value is that part. */
+  private static final String CLAIM = "c";
+
   private static final int SAMPLED_FILES = 5;
   private static final int SAMPLED_BYTES = 64 << 10;
 
-  /** How long the clients of a base wait for a further one to begin. */
+  /** How long a client waits for a further one to begin. */
   private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
 
   /**
@@ -60,24 +66,68 @@ final class PartListings {
   /** What each part has listed in all its runs, the latest last. */
   private final ListMultimap<Integer, Sample> listed = ArrayListMultimap.create();
 
+  /** The parts whose shares of these files another client has undertaken to send. */
+  private final Set<Integer> claimed = new HashSet<>();
+
+  private final long begun = System.nanoTime();
+
   /** Tells the other parts that this one has listed these files. */
   PartListings(CorefClient client, InputPart part, List<InputFile> files)
       throws IOException, InterruptedException {
     this.client = client;
     this.part = part;
     this.own = Sample.of(files);
-    String key = part.count + "." + part.index + "." + String.join(".", own.hashes);
-    read(client.note(KIND, key, "listed", /* replaces= */ false));
+    read(client.note(KIND, keyOf(part.index), "listed", /* replaces= */ false));
+  }
+
+  private String keyOf(int index) {
+    return part.count + "." + index + "." + String.join(".", own.hashes);
   }
 
   private void read(Map<String, String> notes) {
     listed.clear();
-    for (String key : notes.keySet()) {
-      if (key.matches(part.count + "\\.\\d{1,9}\\..+")) {
-        List<String> words = List.of(key.split("\\.", -1));
-        listed.put(Integer.valueOf(words.get(1)), new Sample(words.subList(2, words.size())));
+    notes.forEach(
+        (key, value) -> {
+          if (key.matches(CLAIM + "?" + part.count + "\\.\\d{1,9}\\..+")) {
+            List<String> words = List.of(key.split("\\.", -1));
+            int index = Integer.parseInt(words.get(1));
+            if (!key.startsWith(CLAIM)) {
+              listed.put(index, new Sample(words.subList(2, words.size())));
+            } else if (key.equals(CLAIM + keyOf(index))
+                && !value.equals(Integer.toString(part.index))) {
+              claimed.add(index);
+            }
+          }
+        });
+  }
+
+  /**
+   * Undertakes to send the share of one of these parts that has not listed the files, even after a
+   * wait. Empty if each has, or if other clients send the rest.
+   */
+  Optional<Integer> claimOneOf(Set<Integer> others) throws IOException, InterruptedException {
+    while (true) {
+      read(client.notes(KIND));
+      requireNoOtherFolder();
+      Optional<Integer> open =
+          absent().boxed().filter(it -> others.contains(it) && !claimed.contains(it)).findFirst();
+      if (open.isEmpty()) {
+        return open;
+      }
+      if (System.nanoTime() - begun < START_TIMEOUT.toNanos()) {
+        pause();
+        continue;
+      }
+      String claim = CLAIM + keyOf(open.get());
+      read(client.note(KIND, claim, Integer.toString(part.index), /* replaces= */ false));
+      if (!claimed.contains(open.get())) {
+        return open;
       }
     }
+  }
+
+  private void pause() throws InterruptedException {
+    Thread.sleep(500 + 5L * part.count);
   }
 
   /** Waits for the other parts to begin, and returns those that have not listed these files. */
@@ -90,7 +140,7 @@ final class PartListings {
       } else if (System.nanoTime() - deadline > 0) {
         break;
       }
-      Thread.sleep(500 + 5L * part.count);
+      pause();
     }
     return absent().boxed().collect(toSet());
   }
@@ -105,8 +155,7 @@ final class PartListings {
   }
 
   /** A part that is only behind is at files which this one has listed before. */
-  void requireNoOtherFolder() throws IOException, InterruptedException {
-    read(client.notes(KIND));
+  private void requireNoOtherFolder() throws IOException {
     for (int other : absent().filter(listed::containsKey).toArray()) {
       if (!hasListed(part.index, Iterables.getLast(listed.get(other)))) {
         throw new IOException(

@@ -3,8 +3,8 @@ package coref.cli.ingest;
 import coref.client.CorefClient;
 import coref.client.IngestClient;
 import coref.client.Receipts;
-import coref.dataflow.codec.Hashes;
 import coref.feeds.kafka.TopicReader;
+import coref.feeds.kafka.TopicReader.Delivery;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
@@ -30,7 +30,10 @@ final class TopicIngest {
 
   private static final int MAX_REPLAYED_BYTES = 16 << 20;
 
-  /** A window's mentions that an earlier run has committed. They need receipts of their own. */
+  /**
+   * A window's mentions whose conflicts an earlier run has reported. They need receipts of their
+   * own.
+   */
   private static final class Replayed {
     @SuppressWarnings("ArrayRecordComponent") // Lines are never compared.
     private record Line(byte[] json, long offset) {}
@@ -85,8 +88,10 @@ final class TopicIngest {
   @Option(
       names = "--from-oldest",
       description =
-          "Starts a group without offsets although Kafka has deleted the topic's first records, or an earlier topic of its name. For one run only.")
+          "Starts a group without offsets although Kafka has deleted the topic's first records, or an earlier topic of its name. After a restore or a salvage, reads the topic again. For one run only.")
   boolean fromOldest;
+
+  private RemoteFedService service;
 
   /** With {@code receipts}, records come again until a run has found them free of conflicts. */
   TopicReader open(String address, Duration timeout, Receipts receipts, CorefClient client)
@@ -101,15 +106,19 @@ final class TopicIngest {
     if (group != null) {
       settings.put("group.id", group);
     }
+    service = new RemoteFedService(client);
     return TopicReader.open(
         address,
         settings,
         new TopicReader.Options(
             timeout, fromOldest, receipts == null ? null : receipts.begin(client)),
-        (feed, topicId, replaces) -> {
-          String key = Long.toHexString(Hashes.of(feed));
-          return client.note("topics", key, topicId, replaces).get(key);
-        });
+        service);
+  }
+
+  /** Call it once a snapshot holds all that was read, with no conflict. */
+  void confirm(TopicReader topic) throws IOException, InterruptedException {
+    var unused = service.renewBarrier();
+    topic.confirm();
   }
 
   /**
@@ -152,8 +161,8 @@ final class TopicIngest {
     // The run that committed a bad record has kept it.
     MentionLines repeated = unread.discardingRejects();
     TopicReader.RecordConsumer records =
-        (partition, offset, value, isRepeat) -> {
-          MentionLines mentions = isRepeat ? repeated : unread;
+        (partition, offset, value, delivery) -> {
+          MentionLines mentions = delivery == Delivery.NEW ? unread : repeated;
           if (value == null) {
             mentions.reject(
                 partition,
@@ -163,7 +172,7 @@ final class TopicIngest {
             return;
           }
           for (byte[] mention : mentions.checked(partition, offset, value)) {
-            if (isRepeat) {
+            if (delivery == Delivery.REPORTED) {
               replayed.add(onOneLine(mention), offset);
             } else {
               lines.accept(onOneLine(mention), offset);

@@ -13,10 +13,15 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  *     has asked, or there is none
  * @param receipt the service's, from before that record was first sent. Null if there is no such
  *     record, or if an earlier release has set the mark
+ * @param reported the unconfirmed records before this one have had their conflicts reported
+ * @param barrier of the service that has the committed records. Null if an earlier release has set
+ *     the mark
  */
-record OffsetMark(String topicId, Long unconfirmed, String receipt) {
+record OffsetMark(String topicId, Long unconfirmed, String receipt, long reported, String barrier) {
   private static final Pattern TEXT =
-      Pattern.compile("coref topic (\\S+)(?: unconfirmed (\\d{1,18})(?: since ([\\w-]+))?)?");
+      Pattern.compile(
+          "coref topic (\\S+)(?: unconfirmed (\\d{1,18})(?: since ([\\w-]+))?)?"
+              + "(?: reported (\\d{1,18}))?(?: barrier ([\\w-]+))?");
 
   /** Empty if there is no offset, or if another program has set it. */
   static Optional<OffsetMark> of(OffsetAndMetadata committed) {
@@ -28,13 +33,18 @@ record OffsetMark(String topicId, Long unconfirmed, String receipt) {
                 new OffsetMark(
                     text.group(1),
                     text.group(2) == null ? null : Long.valueOf(text.group(2)),
-                    text.group(3)));
+                    text.group(3),
+                    text.group(4) == null ? 0 : Long.parseLong(text.group(4)),
+                    text.group(5)));
   }
 
   String text() {
     return "coref topic "
         + topicId
         + (unconfirmed == null ? "" : " unconfirmed " + unconfirmed)
-        + (receipt == null ? "" : " since " + receipt);
+        + (receipt == null ? "" : " since " + receipt)
+        + (reported == 0 ? "" : " reported " + reported)
+        + " barrier "
+        + barrier;
   }
 }

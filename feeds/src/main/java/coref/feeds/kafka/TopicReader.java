@@ -2,12 +2,14 @@ package coref.feeds.kafka;
 
 import static java.util.stream.Collectors.toMap;
 
+import coref.feeds.kafka.FedService.EarlierTopic;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +45,7 @@ public final class TopicReader implements AutoCloseable {
   /**
    * @param timeout how long a commit is tried while the brokers do not answer, and an open
    *     transaction is waited for
-   * @param fromOldest whether a group without offsets may start although records have been deleted
+   * @param fromOldest whether a group without valid offsets may start although records may be gone
    * @param receipt the service's, from before this run sends anything, or null. With one, committed
    *     records come again in each run, until one calls {@link #confirm}
    */
@@ -54,32 +56,43 @@ public final class TopicReader implements AutoCloseable {
   }
 
   /**
-   * Which topic each feed has read. Kafka cannot keep that, since it deletes the offsets with a
-   * topic.
-   */
-  public interface TopicIds {
-    /**
-     * Returns the id that the feed has afterwards. One that it had stays, unless this replaces it.
-     */
-    String put(String feed, String topicId, boolean replaces)
-        throws IOException, InterruptedException;
-  }
-
-  /**
    * How far this member has come in one of its partitions.
    *
    * @param receipt from before any run sent the record {@code first}
+   * @param reported as in {@link OffsetMark}
    */
   private record Progress(
-      long first, String receipt, long committedBefore, OffsetAndMetadata next) {}
+      long first, String receipt, long reported, long committedBefore, OffsetAndMetadata next) {
+    Progress at(OffsetAndMetadata later) {
+      return new Progress(first, receipt, reported, committedBefore, later);
+    }
+
+    Progress allReported() {
+      return new Progress(first, receipt, next.offset(), committedBefore, next);
+    }
+
+    Delivery deliveryOf(long offset) {
+      if (offset >= committedBefore) {
+        return Delivery.NEW;
+      }
+      return offset < reported ? Delivery.REPORTED : Delivery.COMMITTED;
+    }
+  }
+
+  /** How far earlier runs have come with a record. */
+  public enum Delivery {
+    NEW,
+    COMMITTED,
+    /** It is committed, and the user was told if it is in a conflict. */
+    REPORTED
+  }
 
   public interface RecordConsumer {
     /**
      * @param partition as messages name it: kafka://BROKER/TOPIC/NUMBER
      * @param value null for a tombstone
-     * @param isRepeat whether the record was committed before
      */
-    void accept(String partition, long offset, byte[] value, boolean isRepeat)
+    void accept(String partition, long offset, byte[] value, Delivery delivery)
         throws IOException, InterruptedException;
   }
 
@@ -88,6 +101,7 @@ public final class TopicReader implements AutoCloseable {
 
   private final TopicMetadata metadata;
   private final Options options;
+  private final FedService service;
   private final long opened = System.nanoTime();
 
   /** Where the partitions ended when this began. Those that never had a record are left out. */
@@ -100,13 +114,15 @@ public final class TopicReader implements AutoCloseable {
 
   private String topicId;
 
-  /** Whether the group's last run has read another topic of this name. */
-  private boolean isRecreated;
+  /** What the group's last run has read, until it is accepted. */
+  private final Set<EarlierTopic> earlierTopics = EnumSet.noneOf(EarlierTopic.class);
 
   /** Whether unconfirmed records wait, and it is not known yet which are this member's. */
   private boolean awaitsAssignment;
 
-  private TopicReader(String address, String topic, Properties settings, Options options) {
+  private TopicReader(
+      String address, String topic, Properties settings, Options options, FedService service) {
+    this.service = service;
     this.address = address;
     this.options = options;
     try {
@@ -126,7 +142,8 @@ public final class TopicReader implements AutoCloseable {
    * @param address such as kafka://one:9092,two:9092/filings
    * @param own the user's settings of the client, with the group's id
    */
-  public static TopicReader open(String address, Properties own, Options options, TopicIds known)
+  public static TopicReader open(
+      String address, Properties own, Options options, FedService service)
       throws IOException, InterruptedException {
     Matcher parts = ADDRESS.matcher(address);
     if (!parts.matches()) {
@@ -145,9 +162,10 @@ public final class TopicReader implements AutoCloseable {
     settings.put("enable.auto.commit", "false");
     settings.put("auto.offset.reset", "none");
     TopicReader reader =
-        new TopicReader(address.substring(0, parts.end(2)), parts.group(2), settings, options);
+        new TopicReader(
+            address.substring(0, parts.end(2)), parts.group(2), settings, options, service);
     try {
-      reader.subscribe(parts.group(2), settings.getProperty("group.id"), known);
+      reader.subscribe(parts.group(2), settings.getProperty("group.id"));
       return reader;
     } catch (IOException | InterruptedException | RuntimeException e) {
       reader.close();
@@ -168,8 +186,7 @@ public final class TopicReader implements AutoCloseable {
     return settings;
   }
 
-  private void subscribe(String topic, String group, TopicIds known)
-      throws IOException, InterruptedException {
+  private void subscribe(String topic, String group) throws IOException, InterruptedException {
     List<TopicPartition> partitions;
     try {
       partitions =
@@ -190,17 +207,17 @@ public final class TopicReader implements AutoCloseable {
     List<String> feeds =
         List.of(metadata.clusterId() + "/" + topic + " " + group, address + " " + group);
     for (String feed : feeds) {
-      isRecreated |= !known.put(feed, topicId, /* replaces= */ false).equals(topicId);
+      earlierTopics.add(service.compareTopic(feed, topicId));
     }
     awaitsAssignment =
         consumer.committed(startsOf(Set.copyOf(partitions)).keySet()).values().stream()
             .flatMap(offset -> OffsetMark.of(offset).stream())
             .anyMatch(mark -> mark.unconfirmed() != null);
-    if (isRecreated) {
+    if (!earlierTopics.equals(Set.of(EarlierTopic.SAME_OR_NONE))) {
       for (String feed : feeds) {
-        known.put(feed, topicId, /* replaces= */ true);
+        service.replaceTopic(feed, topicId);
       }
-      isRecreated = false;
+      earlierTopics.clear();
     }
     ends.putAll(metadata.ends(Set.copyOf(partitions)));
     ends.values().removeIf(end -> end == 0);
@@ -238,7 +255,7 @@ public final class TopicReader implements AutoCloseable {
   private Map<TopicPartition, Progress> startsOf(Set<TopicPartition> partitions) {
     // All three only grow, so in this order a running member causes no false alarm.
     Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
-    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(partitions);
+    Map<TopicPartition, OffsetAndMetadata> committed = committed(partitions);
     Map<TopicPartition, Long> newEnds = metadata.ends(partitions);
     List<String> gaps = new ArrayList<>();
     for (TopicPartition partition : partitions) {
@@ -249,8 +266,23 @@ public final class TopicReader implements AutoCloseable {
       Collections.sort(gaps);
       throw new KafkaException(lacksRecords(String.join("; ", gaps)));
     }
+    requireNotLost(committed);
     return partitions.stream()
         .collect(toMap(it -> it, it -> startOf(starts.get(it), committed.get(it))));
+  }
+
+  /** The group's offsets. With {@code fromOldest}, one whose records may be lost counts as none. */
+  private Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(consumer.committed(partitions));
+    offsets.values().removeIf(offset -> options.fromOldest && isLost(offset));
+    return offsets;
+  }
+
+  private boolean isLost(OffsetAndMetadata committed) {
+    return OffsetMark.of(committed)
+        .map(OffsetMark::barrier)
+        .filter(barrier -> committed.offset() > 0 && service.isLost(barrier))
+        .isPresent();
   }
 
   private Progress startOf(long oldest, OffsetAndMetadata committed) {
@@ -258,13 +290,20 @@ public final class TopicReader implements AutoCloseable {
     Optional<OffsetMark> mark = OffsetMark.of(committed).filter(it -> options.confirms());
     long first = mark.map(OffsetMark::unconfirmed).orElse(next.offset());
     String receipt = mark.map(OffsetMark::receipt).orElse(options.receipt);
-    return new Progress(Math.max(oldest, first), receipt, next.offset(), next);
+    long reported = mark.map(OffsetMark::reported).orElse(0L);
+    return new Progress(Math.max(oldest, first), receipt, reported, next.offset(), next);
   }
 
   private Optional<String> gap(long start, OffsetAndMetadata committed, long end) {
-    if (committed == null && isRecreated && !options.fromOldest) {
+    if (committed == null && earlierTopics.contains(EarlierTopic.OTHER) && !options.fromOldest) {
       return Optional.of(
           "the topic was deleted and created again, so whatever was unread of the old one is gone (to go on, pass --from-oldest once)");
+    }
+    if (committed == null
+        && earlierTopics.equals(Set.of(EarlierTopic.UNKNOWN))
+        && !options.fromOldest) {
+      return Optional.of(
+          "the group has no offset, and a restored service cannot tell whether the topic was created again (if the group is new, or to go on, pass --from-oldest once)");
     }
     if (committed == null) {
       return start == 0 || options.fromOldest
@@ -284,6 +323,23 @@ public final class TopicReader implements AutoCloseable {
         ? Optional.of(
             "the records %d to %d were deleted unread".formatted(committed.offset(), start - 1))
         : Optional.empty();
+  }
+
+  private void requireNotLost(Map<TopicPartition, OffsetAndMetadata> committed) {
+    List<String> lost =
+        committed.entrySet().stream()
+            .filter(it -> isLost(it.getValue()))
+            .map(
+                it ->
+                    "before %d in partition %d"
+                        .formatted(it.getValue().offset(), it.getKey().partition()))
+            .sorted()
+            .toList();
+    if (!lost.isEmpty()) {
+      throw new KafkaException(
+          "%s: the service may lack records %s. It was restored or salvaged since the group sent them, or is another service. Pass --from-oldest once to read the topic again, or set the offsets with kafka-consumer-groups --reset-offsets."
+              .formatted(address, String.join(", ", lost)));
+    }
   }
 
   private String lacksRecords(Object which) {
@@ -307,9 +363,9 @@ public final class TopicReader implements AutoCloseable {
     newlyAssigned.clear();
     for (TopicPartition partition : polled.partitions()) {
       String name = address + "/" + partition.partition();
-      long committed = assigned.get(partition).committedBefore;
+      Progress progress = assigned.get(partition);
       for (ConsumerRecord<byte[], byte[]> one : polled.records(partition)) {
-        records.accept(name, one.offset(), one.value(), one.offset() < committed);
+        records.accept(name, one.offset(), one.value(), progress.deliveryOf(one.offset()));
       }
     }
     polled
@@ -318,10 +374,7 @@ public final class TopicReader implements AutoCloseable {
             (partition, next) ->
                 assigned.computeIfPresent(
                     partition,
-                    (same, was) ->
-                        next.offset() > was.committedBefore
-                            ? new Progress(was.first, was.receipt, was.committedBefore, next)
-                            : was));
+                    (same, was) -> next.offset() > was.committedBefore ? was.at(next) : was));
     return !polled.isEmpty();
   }
 
@@ -336,14 +389,16 @@ public final class TopicReader implements AutoCloseable {
           address
               + " was deleted and created again. Send what was unread of the old topic from another source, and pass --from-oldest once to read the new one.");
     }
+    String barrier = service.barrier();
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     assigned.forEach(
         (partition, progress) -> {
           OffsetAndMetadata next = progress.next;
           OffsetMark mark =
               isUnconfirmed
-                  ? new OffsetMark(topicId, progress.first, progress.receipt)
-                  : new OffsetMark(topicId, null, null);
+                  ? new OffsetMark(
+                      topicId, progress.first, progress.receipt, progress.reported, barrier)
+                  : new OffsetMark(topicId, null, null, 0, barrier);
           offsets.put(
               partition, new OffsetAndMetadata(next.offset(), next.leaderEpoch(), mark.text()));
         });
@@ -360,6 +415,12 @@ public final class TopicReader implements AutoCloseable {
     commit(assigned.keySet(), /* isUnconfirmed= */ false);
   }
 
+  /** Notes that the user was told of the conflicts of all that was polled. It comes again. */
+  public void markReported() {
+    assigned.replaceAll((partition, progress) -> progress.allReported());
+    commit();
+  }
+
   /** The receipts from before the records that {@link #confirm} would cover were first sent. */
   public List<String> startingReceipts() {
     return assigned.values().stream().map(Progress::receipt).toList();
@@ -372,7 +433,7 @@ public final class TopicReader implements AutoCloseable {
             .anyMatch(it -> consumer.position(it.getKey()) < it.getValue().committedBefore)) {
       return false;
     }
-    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(ends.keySet());
+    Map<TopicPartition, OffsetAndMetadata> committed = committed(ends.keySet());
     Set<TopicPartition> behind = new HashSet<>(ends.keySet());
     behind.removeIf(it -> committed.get(it) != null && committed.get(it).offset() >= ends.get(it));
     if (!behind.isEmpty() && System.nanoTime() - opened > options.timeout.toNanos()) {

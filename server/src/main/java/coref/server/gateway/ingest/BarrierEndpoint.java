@@ -86,6 +86,7 @@ public final class BarrierEndpoint implements AutoCloseable {
                   "barrier", new Lineage.Token(barrier.lineage, certain).encode());
               json.writeStringField("receipt", ReceiptEndpoint.issue(snapshot, LongList.of()));
               json.writeStringField("state", label(barrier, snapshot));
+              json.writeBooleanField("restored", snapshot.provenance().restore() != null);
               json.writeObjectFieldStart("snapshot");
               ApiJson.writeFigures(snapshot, json);
               json.writeEndObject();

@@ -1,0 +1,92 @@
+package coref.cli.ingest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.client.Barrier;
+import coref.client.CorefClient;
+import coref.dataflow.codec.Hashes;
+import coref.feeds.kafka.FedService;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Answers a topic's reader from the service's notes and barriers. For one thread. */
+final class RemoteFedService implements FedService {
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+  private static final String UNKNOWN_ID = "unknown";
+
+  private interface Request<T> {
+    T send() throws IOException, InterruptedException;
+  }
+
+  private final CorefClient client;
+
+  /** Empty unless the service was restored. Notes from before a restore do not count. */
+  private final String restoredHistory;
+
+  private final Map<String, Boolean> lostByBarrier = new HashMap<>();
+  private String barrier;
+  private long renewed = System.nanoTime();
+
+  RemoteFedService(CorefClient client) throws IOException, InterruptedException {
+    this.client = client;
+    JsonNode now = Barrier.take(client);
+    barrier = now.path("barrier").asText();
+    restoredHistory = now.path("restored").asBoolean() ? now.at("/snapshot/history").asText() : "";
+  }
+
+  @Override
+  public EarlierTopic compareTopic(String feed, String topicId)
+      throws IOException, InterruptedException {
+    String noted =
+        note(feed, restoredHistory.isEmpty() ? topicId : UNKNOWN_ID, /* replaces= */ false);
+    if (noted.equals(topicId)) {
+      return EarlierTopic.SAME_OR_NONE;
+    }
+    return noted.equals(UNKNOWN_ID) ? EarlierTopic.UNKNOWN : EarlierTopic.OTHER;
+  }
+
+  @Override
+  public void replaceTopic(String feed, String topicId) throws IOException, InterruptedException {
+    var unused = note(feed, topicId, /* replaces= */ true);
+  }
+
+  private String note(String feed, String topicId, boolean replaces)
+      throws IOException, InterruptedException {
+    String key = Long.toHexString(Hashes.of(feed + restoredHistory));
+    return client.note("topics", key, topicId, replaces).get(key);
+  }
+
+  @Override
+  public String barrier() {
+    return System.nanoTime() - renewed < RENEWAL_INTERVAL.toNanos()
+        ? barrier
+        : unchecked(this::renewBarrier);
+  }
+
+  /** A newer barrier also shows that the service was started on an older copy of its disks. */
+  String renewBarrier() throws IOException, InterruptedException {
+    barrier = Barrier.renew(barrier, client);
+    renewed = System.nanoTime();
+    return barrier;
+  }
+
+  @Override
+  public boolean isLost(String earlier) {
+    return lostByBarrier.computeIfAbsent(
+        earlier, same -> unchecked(() -> Barrier.isLost(earlier, client)));
+  }
+
+  /** Kafka's callbacks take no checked exception. */
+  private static <T> T unchecked(Request<T> request) {
+    try {
+      return request.send();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException(e);
+    }
+  }
+}

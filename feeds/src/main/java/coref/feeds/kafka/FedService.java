@@ -1,0 +1,25 @@
+package coref.feeds.kafka;
+
+import java.io.IOException;
+
+/** What a {@link TopicReader} asks of the service, since Kafka's offsets cannot tell it. */
+public interface FedService {
+  /** Which topic a feed has read before. Kafka deletes the offsets with a topic. */
+  enum EarlierTopic {
+    SAME_OR_NONE,
+    OTHER,
+    /** The service was restored, and the feed has not run since. */
+    UNKNOWN
+  }
+
+  /** Notes the topic's id if the feed is known to have had none. */
+  EarlierTopic compareTopic(String feed, String topicId) throws IOException, InterruptedException;
+
+  void replaceTopic(String feed, String topicId) throws IOException, InterruptedException;
+
+  /** A recent barrier, to be committed with the offsets. Throws if an earlier one is lost. */
+  String barrier();
+
+  /** Whether the service may lack what was acknowledged before this barrier. */
+  boolean isLost(String barrier);
+}
