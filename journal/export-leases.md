@@ -22,4 +22,4 @@ By construction that makes about two writes to ZooKeeper in each round of 5 s, h
 
 Streams alone were not enough for `coref export`: it checks its files after the last stream, which takes long for a large slice, and the next slice may follow on the same machine. So it also asks for `?hold=true` every 3 s.
 
-**What is left.** A stream that begins just as its epoch expires can lose the race with the collector, and breaks. A reader who never stops keeps one copy of the record for as long.
+**What is left.** A stream that begins just as its epoch expires can lose the race with the collector, and breaks, unless [`hold=true`](bugs/backups/hold-answers-before-its-lease.md) was answered first. A reader who never stops keeps one copy of the record for as long.

@@ -243,6 +243,23 @@ public abstract class StorageContract {
   }
 
   @Test
+  void aLeaseHoldsFromItsFirstMomentOrSaysThatItIsTooLate() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      storage.pointer().publish(following(cutNow()));
+    }
+    long leased = storage.pointer().latest().epoch() - 2;
+    Set<Long> knownToCollector = storage.pointer().leases().age(1, 10);
+    assertThat(storage.pointer().leases().renew(leased)).isTrue();
+    reopen();
+    storage.pointer().retireBefore(leased + 2, knownToCollector, 0);
+
+    assertThat(storage.pointer().at(leased)).isPresent();
+    assertThat(storage.pointer().leases().renew(leased + 1)).isFalse();
+    storage.pointer().retireBefore(leased + 2);
+    assertThat(storage.pointer().at(leased)).as("after a purge").isEmpty();
+  }
+
+  @Test
   void aLeaseEndsOnceItHasBeenIdleForTheLimitWhoeverCounts() throws Exception {
     storage.pointer().leases().renew(77);
     assertThat(storage.pointer().leases().age(1000, 10)).contains(77L);

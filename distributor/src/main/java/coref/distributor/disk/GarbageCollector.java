@@ -207,7 +207,7 @@ public final class GarbageCollector implements AutoCloseable {
       long oldest = storage.pointer().oldest();
       if (released || (expired > retired && expired > oldest)) {
         backups.saveCutsBefore(expired);
-        storage.pointer().retireBefore(Math.max(expired, oldest), leased);
+        storage.pointer().retireBefore(Math.max(expired, oldest), leased, roomNeededBefore);
       }
       index(latest);
       referenced.stripBefore(dated, SPARE_BYTES_PER_SHARD * latest.sharding().shards());

@@ -294,24 +294,27 @@ final class ZooKeeperEpochPointer implements EpochPointer {
 
   /** Never between the two steps of a publish, whose second step it would make fail. */
   @Override
-  public synchronized void retireBefore(long epoch, Set<Long> kept)
+  public synchronized void retireBefore(long epoch, Set<Long> kept, long leasedFrom)
       throws IOException, DeposedException {
     Stat stat = new Stat();
     EpochPointerState now = readAsLeader(stat);
+    ZooKeeperEpochLeases.Listing leased = new ZooKeeperEpochLeases(curator).list();
+    Set<Long> staying = new HashSet<>(kept);
+    leased.epochs().stream().filter(it -> it >= leasedFrom).forEach(staying::add);
     long target = Math.min(epoch, now.epoch());
     int version = stat.getVersion();
     long oldest = now.oldest();
     Set<Long> held = new HashSet<>(now.held());
     List<Long> due =
         Stream.concat(
-                held.stream().filter(it -> it < target && !kept.contains(it)),
+                held.stream().filter(it -> it < target && !staying.contains(it)),
                 LongStream.range(oldest, target).boxed())
             .toList();
     for (List<Long> batch : Lists.partition(due, RETIRE_BATCH_SIZE)) {
-      List<Op> ops = new ArrayList<>();
+      List<Op> ops = new ArrayList<>(List.of(leased.isComplete()));
       for (long old : batch) {
         oldest = Math.max(oldest, old + 1);
-        if (kept.contains(old)) {
+        if (staying.contains(old)) {
           held.add(old);
         } else {
           held.remove(old);

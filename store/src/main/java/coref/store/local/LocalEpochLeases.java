@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,9 +17,11 @@ final class LocalEpochLeases implements EpochLeases {
   private static final Logger LOG = LoggerFactory.getLogger(LocalEpochLeases.class);
 
   private final Path file;
+  private final LongPredicate isRetained;
   private final Map<Long, Long> idleNanos = new TreeMap<>();
 
-  LocalEpochLeases(Path file) {
+  LocalEpochLeases(Path file, LongPredicate isRetained) {
+    this.isRetained = isRetained;
     this.file = file;
     try {
       DurableFiles.readChecked(file)
@@ -33,21 +36,30 @@ final class LocalEpochLeases implements EpochLeases {
   }
 
   @Override
-  public synchronized void renew(long epoch) {
-    idleNanos.put(epoch, RENEWED);
+  public boolean renew(long epoch) {
+    synchronized (this) {
+      if (!Long.valueOf(RENEWED).equals(idleNanos.put(epoch, RENEWED))) {
+        save();
+      }
+    }
+    return isRetained.test(epoch);
   }
 
-  /** A full disk must not fail this, since the collector has to go on and make room. */
+  /** A full disk must fail neither an export, nor the collector that has to make room. */
+  private void save() {
+    try {
+      DurableFiles.replaceChecked(file, new EpochAges(idleNanos).toText());
+    } catch (IOException e) {
+      LOG.debug("{} stays behind for now: {}", file, e.toString());
+    }
+  }
+
   @Override
   public synchronized Set<Long> age(long elapsedNanos, long limitNanos) {
     if (!idleNanos.isEmpty()) {
       idleNanos.replaceAll((epoch, idle) -> EpochLeases.idleAfter(idle, elapsedNanos));
       idleNanos.values().removeIf(idle -> idle > limitNanos);
-      try {
-        DurableFiles.replaceChecked(file, new EpochAges(idleNanos).toText());
-      } catch (IOException e) {
-        LOG.debug("{} stays behind for now: {}", file, e.toString());
-      }
+      save();
     }
     return Set.copyOf(idleNanos.keySet());
   }

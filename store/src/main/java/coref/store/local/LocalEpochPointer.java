@@ -38,7 +38,7 @@ final class LocalEpochPointer implements EpochPointer {
       throws IOException {
     this.purges = purges;
     this.folder = folder;
-    this.leases = new LocalEpochLeases(folder.resolve("leases"));
+    this.leases = new LocalEpochLeases(folder.resolve("leases"), this::retains);
     long[] epochs = DurableFiles.numbers(folder, "manifest");
     if (epochs.length > 0) {
       requireNewest(epochs[epochs.length - 1]);
@@ -116,6 +116,11 @@ final class LocalEpochPointer implements EpochPointer {
     }
   }
 
+  /** It waits for a retirement that is under way. */
+  private synchronized boolean retains(long epoch) {
+    return epoch >= oldest || held.contains(epoch);
+  }
+
   @Override
   public long oldest() {
     return oldest;
@@ -146,15 +151,16 @@ final class LocalEpochPointer implements EpochPointer {
   }
 
   @Override
-  public synchronized void retireBefore(long epoch, Set<Long> kept) throws IOException {
+  public synchronized void retireBefore(long epoch, Set<Long> kept, long leasedFrom)
+      throws IOException {
     long first = Math.max(oldest, Math.min(epoch, latest.epoch()));
     Set<Long> stillHeld = new HashSet<>();
     for (long stored : DurableFiles.numbers(folder, "manifest")) {
       if (stored >= first) {
         break;
       }
-      boolean retained = stored >= oldest || held.contains(stored);
-      if (retained && (stored >= epoch || kept.contains(stored))) {
+      boolean leased = stored >= leasedFrom && leases.has(stored);
+      if (retains(stored) && (stored >= epoch || kept.contains(stored) || leased)) {
         stillHeld.add(stored);
       } else {
         Files.delete(fileOf(stored));

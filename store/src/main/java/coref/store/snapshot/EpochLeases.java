@@ -16,8 +16,13 @@ public interface EpochLeases {
   /** The idle time of a lease that was renewed since it was last {@linkplain #age aged}. */
   long RENEWED = -1;
 
-  /** Takes or renews the lease. It writes nothing if another renewal has not been noticed yet. */
-  void renew(long epoch) throws IOException;
+  /**
+   * Takes or renews the lease. It writes nothing if another renewal has not been noticed yet.
+   *
+   * @return whether the epoch is still retained. If so, it stays while the lease stands, even if a
+   *     collector was about to retire it
+   */
+  boolean renew(long epoch) throws IOException;
 
   /**
    * Counts more idle time for each lease, and ends those that have passed the limit.

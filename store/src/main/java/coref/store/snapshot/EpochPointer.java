@@ -58,7 +58,13 @@ public interface EpochPointer {
   }
 
   /** The same, but those of {@code kept} that are still retained become or stay {@link #held}. */
-  void retireBefore(long epoch, Set<Long> kept) throws IOException, DeposedException;
+  default void retireBefore(long epoch, Set<Long> kept) throws IOException, DeposedException {
+    retireBefore(epoch, kept, Long.MAX_VALUE);
+  }
+
+  /** It also keeps those from {@code leasedFrom} on that have a lease at that very moment. */
+  void retireBefore(long epoch, Set<Long> kept, long leasedFrom)
+      throws IOException, DeposedException;
 
   /**
    * The blobs in which the pointer keeps retained manifests. One that is written for an epoch is

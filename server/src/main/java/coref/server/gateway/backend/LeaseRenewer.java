@@ -7,7 +7,10 @@ import com.google.common.collect.Multiset;
 import coref.store.ThreadPools;
 import coref.store.snapshot.EpochLeases;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -15,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Renews the lease of each epoch that is being exported through this gateway: at once for the first
- * request, and then once in each interval, however many requests there are.
+ * Renews the lease of each epoch that is being exported through this gateway: when a request
+ * begins, and then once in each interval. Requests that begin together share a renewal.
  */
 public final class LeaseRenewer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaseRenewer.class);
@@ -27,6 +30,9 @@ public final class LeaseRenewer implements AutoCloseable {
   /** The epochs that had a request open at some time since the last round. */
   private final Set<Long> recent = ConcurrentHashMap.newKeySet();
 
+  /** By epoch, the renewal that has not begun yet. */
+  private final Map<Long, CompletableFuture<Boolean>> queued = new ConcurrentHashMap<>();
+
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(ThreadPools.background("leases"));
 
@@ -36,12 +42,28 @@ public final class LeaseRenewer implements AutoCloseable {
     var unused = thread.scheduleWithFixedDelay(this::renewAll, millis, millis, MILLISECONDS);
   }
 
-  /** Holds the epoch until {@link #release} is called as often. It never blocks. */
-  public void hold(long epoch) {
+  /**
+   * Holds the epoch until {@link #release} is called as often.
+   *
+   * @return whether it is still retained, once the lease is stored
+   */
+  public CompletableFuture<Boolean> hold(long epoch) {
     openRequests.add(epoch);
-    if (recent.add(epoch)) {
-      thread.execute(() -> renew(epoch));
-    }
+    recent.add(epoch);
+    return queued.computeIfAbsent(epoch, this::queue).copy();
+  }
+
+  private CompletableFuture<Boolean> queue(long epoch) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          var unused = queued.remove(epoch);
+          try {
+            return leases.renew(epoch);
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        thread);
   }
 
   public void release(long epoch) {
