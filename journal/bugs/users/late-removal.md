@@ -10,7 +10,7 @@
 ## What is left
 
 A `DELETE` without a ticket cannot be told from a new one: [the proof for decisions](late-request-undoes.md#why-no-fix-is-possible) holds for it too.
-And if another administrator's grant races the command, its second try is delayed, and another administrator grants again, that try undoes the grant. Those are the very requests of somebody who holds a removal off.
+And if another administrator's grant races the command, its second try is delayed, and another administrator grants again, that try undid the grant. [A pause of the grants](late-second-try-of-a-removal.md) has since replaced `overrule`.
 
 ## What failed first
 

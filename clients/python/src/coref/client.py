@@ -34,6 +34,8 @@ from .review import Review
 from .screening import Screening
 from .transport import Answer, Transport
 
+_MAX_REMOVAL_TRIES = 12  # More than a user has rights, since each that is taken away can make a try fail.
+
 
 class Client(Analysis, Backups, Following, Review, Screening):
     """A running service. Threads may share one.
@@ -199,14 +201,16 @@ class Client(Analysis, Backups, Following, Review, Screening):
     def remove_user(self, user: str) -> None:
         """Takes all their rights, and revokes their tokens."""
         path = f"/v1/users/{segment(user)}"
-        try:
-            self._transport.send("DELETE", path, {"ticket": self._ticket("users")}).confirm("rights")
-        except Refused as refusal:
-            if refusal.status != HTTPStatus.CONFLICT:
-                raise
+        pause: dict[str, str] = {}
+        for tries_left in reversed(range(_MAX_REMOVAL_TRIES)):
+            try:
+                self._transport.send("DELETE", path, {"ticket": self._ticket("users"), **pause}).confirm("rights")
+                return
+            except Refused as refusal:
+                if refusal.status != HTTPStatus.CONFLICT or not tries_left:
+                    raise
             # Somebody has granted them something meanwhile, perhaps to hold the removal off.
-            query = {"ticket": self._ticket("users"), "overrule": "true"}
-            self._transport.send("DELETE", path, query).confirm("rights")
+            pause = {"pause_grants": "true"}
 
     def create_token(self, user: str, *, read_only: bool = False, source: str | None = None) -> Token:
         """With `source`, the token sends only ids of that source, and may at most read besides."""

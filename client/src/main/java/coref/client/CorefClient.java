@@ -23,6 +23,8 @@ import java.util.function.Consumer;
  * this class checks that the answer is one of coref's. Thread-safe.
  */
 public final class CorefClient {
+  /** More than a user has rights, since each that is taken away can make a try fail. */
+  private static final int MAX_REMOVAL_TRIES = 12;
 
   /** Who acknowledged a request: the URL, and which run of the gateway behind it. */
   public record AcknowledgingGateway(URI url, String gateway) {}
@@ -244,13 +246,15 @@ public final class CorefClient {
   /** A try that arrives late undoes no later grant, and no other administrator can hold it off. */
   public void removeUser(String name) throws IOException, InterruptedException {
     String path = "/v1/users/" + encode(name);
-    try {
-      confirm(delete(withTicket(path)), "rights");
-    } catch (ErrorResponseException e) {
-      if (!e.is(409)) {
-        throw e;
+    for (int tries = 1; ; tries++) {
+      try {
+        confirm(delete(withTicket(path) + (tries > 1 ? "&pause_grants=true" : "")), "rights");
+        return;
+      } catch (ErrorResponseException e) {
+        if (!e.is(409) || tries == MAX_REMOVAL_TRIES) {
+          throw e;
+        }
       }
-      confirm(delete(withTicket(path) + "&overrule=true"), "rights");
     }
   }
 

@@ -13,6 +13,7 @@ import coref.rpc.EventLoop;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.access.Authenticator;
+import coref.server.gateway.access.GrantPause;
 import coref.server.gateway.access.UserCache;
 import coref.server.gateway.analysis.LinkEndpoints;
 import coref.server.gateway.analysis.MatchEndpoint;
@@ -104,7 +105,7 @@ public final class Gateway implements AutoCloseable {
     users = new UserCache(access);
     audit = new AuditTrail(access, deployment::forwardLoggedRead);
     Tickets tickets = new Tickets(deployment, blocking);
-    UserEndpoints userEndpoints = new UserEndpoints(users, uploads, tickets);
+    UserEndpoints userEndpoints = new UserEndpoints(users, uploads, tickets, new GrantPause());
     ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics, audit);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     queries = new QueryEndpoints(deployment, epochs, metrics);

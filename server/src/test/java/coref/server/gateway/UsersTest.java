@@ -332,22 +332,48 @@ class UsersTest {
   }
 
   @Test
-  void aLateRemovalUndoesNoGrantAndOverrulesOnlyThoseOfOthers() throws Exception {
+  void aLateRemovalUndoesNoGrantAndNobodyHoldsOneOff() throws Exception {
     String ana = tokenOfNewUser("ana", "admin");
     String eve = tokenOfNewUser("eve", "admin");
+    String admin = "{\"rights\":[\"admin\"]}";
     String removal = "/v1/users/eve?ticket=" + ticket("users");
     send(ana, "POST", "/v1/tokens", "{\"user\":\"eve\"}");
     problem(send(ana, "DELETE", removal, ""), 409);
-    problem(send(ana, "DELETE", removal + "&overrule=true", ""), 409);
 
     removal = "/v1/users/eve?ticket=" + ticket("users");
     String posing =
         send(eve, "POST", "/v1/tokens", "{\"user\":\"ana\"}").json().path("token").asText();
-    send(posing, "PUT", "/v1/users/eve", "{\"rights\":[\"admin\"]}");
+    assertThat(send(posing, "PUT", "/v1/users/eve", admin).status()).isEqualTo(200);
     problem(send(ana, "DELETE", removal, ""), 409);
-    assertThat(send(ana, "DELETE", removal + "&overrule=true", "").status()).isEqualTo(200);
+    problem(send(posing, "DELETE", removal + "&pause_grants=true", ""), 409);
+    problem(send(ana, "DELETE", removal + "&pause_grants=true", ""), 409);
+    assertThat(send(eve, "GET", "/v1/me", "").status()).isEqualTo(200);
+
+    String nextTry = "/v1/users/eve?ticket=" + ticket("users");
+    problem(send(posing, "PUT", "/v1/users/eve", admin), 503);
+    problem(send(posing, "POST", "/v1/tokens", "{\"user\":\"eve\"}"), 503);
+    assertThat(send(ana, "DELETE", nextTry, "").status()).isEqualTo(200);
     assertThat(send(ana, "DELETE", removal, "").status()).as("a repeat").isEqualTo(200);
     problem(send(eve, "GET", "/v1/me", ""), 401);
+    String grant = "/v1/users/eve?ticket=" + ticket("users");
+    assertThat(send(ana, "PUT", grant, admin).status()).as("the pause is over").isEqualTo(200);
+  }
+
+  @Test
+  void theTableDoesNotGrowWithTheCredentialsThatHaveMadeGrants() throws Exception {
+    tokenOfNewUser("ana", "admin");
+    tokenOfNewUser("bob", "read");
+    for (int i = 0; i < 5; i++) {
+      String ana = fixture.client().post("/v1/tokens", "{\"user\":\"ana\"}").path("token").asText();
+      send(ana, "PUT", "/v1/users/bob", "{\"rights\":[\"read\"]}");
+    }
+    byte[] stored = fixture.files.access().readUsers().bytes();
+    assertThat(new ObjectMapper().readTree(stored).path("changedAt")).hasSize(4);
+
+    String earlier = "{\"changedAt\":{\"bob\":3,\"bob t1 ana\":9,\"bob t2 ana\":7}}";
+    UserTable opened = UserTable.fromBytes(earlier.getBytes(UTF_8));
+    assertThat(opened.changedAt()).hasSize(2);
+    assertThat(opened.lastGrantTo("bob")).isEqualTo(9);
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -28,8 +29,8 @@ import java.util.TreeSet;
  * @param tokens by their ids, the oldest first
  * @param revokedSharedTokens the labels of their roles
  * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}.
- *     Under a name followed by a space and a credential, it has that of the last rights or token
- *     that the user got from that credential
+ *     Under a name followed by a space, it has that of the last rights or token that the user got.
+ *     Under a space followed by a name, it has that of an announced removal
  * @param everRestricted the users who have ever lost a right or were removed, or whose rights were
  *     set with a ticket or without a gain; and {@link #SETTINGS}, unless logging was only ever
  *     turned on, once and without a ticket
@@ -101,7 +102,18 @@ public record UserTable(
   public static UserTable fromBytes(byte[] bytes) throws IOException {
     return bytes.length == 0
         ? new UserTable(Map.of(), Map.of(), Set.of(), false, Map.of(), Set.of(), null)
-        : JSON.readValue(bytes, UserTable.class);
+        : JSON.readValue(bytes, UserTable.class).withOneGrantPerUser();
+  }
+
+  /** Earlier builds kept one for each credential that had made a grant, named after the space. */
+  private UserTable withOneGrantPerUser() {
+    Map<String, Long> tickets = new LinkedHashMap<>();
+    changedAt.forEach(
+        (key, ticket) -> {
+          int space = key.indexOf(' ');
+          tickets.merge(space > 0 ? grantKey(key.substring(0, space)) : key, ticket, Math::max);
+        });
+    return withTickets(tickets);
   }
 
   public byte[] toBytes() throws IOException {
@@ -153,7 +165,8 @@ public record UserTable(
     Map<String, Set<Right>> remaining = new TreeMap<>(users);
     remaining.remove(user);
     Map<String, Long> tickets = new LinkedHashMap<>(changedAt);
-    tickets.keySet().removeIf(key -> key.startsWith(user + " "));
+    tickets.remove(grantKey(user));
+    tickets.remove(removalKey(user));
     Set<String> restricted = new TreeSet<>(everRestricted);
     List<String> former =
         changedAt.keySet().stream()
@@ -177,28 +190,38 @@ public record UserTable(
     return changedAt.getOrDefault(keptAs(subject), 0L);
   }
 
-  /** Notes that the caller has set the user's rights, or has made them a token. */
-  public UserTable withGrantAt(String user, Caller caller, long ticket) {
-    return withChangedAt(grantKey(user, caller), ticket);
+  /** Notes that the user's rights were set, or that they were made a token. */
+  public UserTable withGrantAt(String user, long ticket) {
+    return withChangedAt(grantKey(user), ticket);
   }
 
-  /** The ticket of the caller's last grant to the user, or 0. */
-  public long lastGrantBy(Caller caller, String user) {
-    return changedAt.getOrDefault(grantKey(user, caller), 0L);
-  }
-
-  /** The same of anybody's. */
+  /** The ticket of the last grant to the user, or 0. */
   public long lastGrantTo(String user) {
-    return changedAt.keySet().stream()
-        .filter(key -> key.startsWith(user + " "))
-        .mapToLong(changedAt::get)
-        .max()
-        .orElse(0);
+    return changedAt.getOrDefault(grantKey(user), 0L);
   }
 
-  /** By the token too, since an administrator can make a token in any name. */
-  private static String grantKey(String user, Caller caller) {
-    return String.join(" ", user, caller.token(), caller.account());
+  private static String grantKey(String user) {
+    return user + " ";
+  }
+
+  /** Begins a {@link GrantPause}. */
+  public UserTable withRemovalAnnounced(String user, long ticket) {
+    return withChangedAt(removalKey(user), ticket);
+  }
+
+  /** The ticket of the announcement. */
+  public Optional<Long> announcedRemovalOf(String user) {
+    return Optional.ofNullable(changedAt.get(removalKey(user)));
+  }
+
+  public UserTable withoutAnnouncedRemoval(String user) {
+    Map<String, Long> tickets = new LinkedHashMap<>(changedAt);
+    tickets.remove(removalKey(user));
+    return withTickets(tickets);
+  }
+
+  private static String removalKey(String user) {
+    return " " + user;
   }
 
   public boolean mayHaveBeenRestricted(String user) {
@@ -247,6 +270,10 @@ public record UserTable(
   public UserTable withChangedAt(String subject, long ticket) {
     Map<String, Long> changed = new LinkedHashMap<>(changedAt);
     changed.put(subject, ticket);
+    return withTickets(changed);
+  }
+
+  private UserTable withTickets(Map<String, Long> changed) {
     return new UserTable(
         users, tokens, revokedSharedTokens, logSearches, changed, everRestricted, restored);
   }

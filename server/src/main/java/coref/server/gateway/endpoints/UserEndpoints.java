@@ -4,6 +4,7 @@ import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -12,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.access.Authenticator;
+import coref.server.gateway.access.GrantPause;
 import coref.server.gateway.access.UserCache;
 import coref.server.gateway.access.UserCache.Change;
 import coref.server.gateway.access.UserTable;
@@ -33,12 +35,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 
 /**
  * Users, their rights and their tokens. Each change is stored with its entry in the audit trail.
  */
-public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Tickets tickets) {
+public record UserEndpoints(
+    UserCache users, RequestBodyReceiver uploads, Tickets tickets, GrantPause pause) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@+'-]{0,127}");
   private static final Pattern SOURCE = Pattern.compile("[^:\\p{Cc}]{1,128}");
   private static final int MAX_BODY_BYTES = 4096;
@@ -123,7 +127,11 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
     Tickets.Places ticket = tickets.of(request);
     UserTable next =
         inOrder(ticket, name, table, roomy.withRights(name, rights))
-            .withGrantAt(name, request.caller(), ticket.now());
+            .withGrantAt(name, ticket.now());
+    // Taking rights away never waits. It cannot be repeated for ever, so it holds no removal off.
+    if (rights.equals(before) || !before.containsAll(rights)) {
+      next = afterPause(next, name);
+    }
     // It may be meant to take back a grant that has not arrived yet.
     boolean restricts =
         Tickets.isIn(request) || (table.users().containsKey(name) && before.containsAll(rights));
@@ -167,31 +175,61 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   /** The name stays in the table, so that the request can be repeated. */
   public CompletableFuture<ApiResponse> remove(ApiRequest request) {
     String name = request.argument();
-    return update(request, table -> remove(request, table, name))
-        .thenApply(table -> rightsOf(name, table));
+    AtomicBoolean announced = new AtomicBoolean();
+    return update(
+            request,
+            table -> {
+              Change change = remove(request, table, name);
+              announced.set(pause.isOn(change.table(), name));
+              return change;
+            })
+        .thenApply(table -> rightsOf(name, table))
+        // The next try needs a new ticket, also if the announcement is not on three disks.
+        .exceptionallyCompose(e -> announced.get() ? completedFuture(null) : failedFuture(e))
+        .thenApply(removed -> announced.get() ? grantsPause(name).toReply() : removed);
+  }
+
+  private static ProblemException grantsPause(String name) {
+    return new ProblemException(
+        409,
+        "%s was granted something after the request had begun, and is not removed. Grants to them now pause: repeat it at once, with a new ticket."
+            .formatted(name));
   }
 
   /**
    * A removal with a ticket yields to later grants. Administrators could hold off their own removal
-   * with those, so a client that is refused overrules them. Then only its own later grants count.
+   * with those, so a refused one can pause the grants until its client's next try.
    */
   private Change remove(ApiRequest request, UserTable table, String name) throws IOException {
     requireUser(table, name);
     UserTable removed =
         table.withRights(name, Set.of()).withRestricted(name).withRevoked(table.tokenIdsOf(name));
-    long granted =
-        request.flag("overrule")
-            ? table.lastGrantBy(request.caller(), name)
-            : table.lastGrantTo(name);
     Tickets.Places ticket = tickets.of(request);
-    if (Tickets.isIn(request) && ticket.begun() < granted && !removed.equals(table)) {
-      throw changedMeanwhile();
+    if (Tickets.isIn(request)
+        && ticket.begun() < table.lastGrantTo(name)
+        && !removed.equals(table)) {
+      if (!request.flag("pause_grants")) {
+        throw changedMeanwhile();
+      }
+      return new Change(
+          table.withRemovalAnnounced(name, ticket.now()),
+          AuditTrail.entry(request, "pause_grants", Map.of("user", name)),
+          false);
     }
     return new Change(
-        removed.withChangedAt(name, ticket.now()),
+        removed.withChangedAt(name, ticket.now()).withoutAnnouncedRemoval(name),
         AuditTrail.entry(
             request, "remove_user", Map.of("user", name, "before", table.rightsOf(name))),
         false);
+  }
+
+  /** Refuses a grant while the user's removal is about to be tried again. */
+  private UserTable afterPause(UserTable table, String name) {
+    if (pause.isOn(table, name)) {
+      throw ProblemException.unavailable(
+          name + " is being removed. Try again in some seconds. Nothing was changed.");
+    }
+    return table.withoutAnnouncedRemoval(name);
   }
 
   private static ApiResponse rightsOf(String name, UserTable table) {
@@ -236,8 +274,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
       details.put("source", source);
     }
     return new Change(
-        table
-            .withGrantAt(user, request.caller(), tickets.of(request).now())
+        afterPause(table, user)
+            .withGrantAt(user, tickets.of(request).now())
             .withToken(
                 id,
                 new UserTable.Token(
