@@ -8,6 +8,7 @@ import coref.dataflow.codec.Hashes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The three <em>owners</em> of each shard, which should hold its files. Writers and readers may
@@ -18,9 +19,14 @@ import java.util.Map;
  * @param nodes every member, and every owner
  * @param owners by shard. There are fewer than three only while a new cluster's nodes are starting
  * @param hasLedgers whether blobs from before the switch to this store may still be ledgers
+ * @param full the nodes that are given no more shards. The next distributor goes on from them
  */
 public record ReplicaPlan(
-    long version, List<PlannedNode> nodes, List<List<NodeAddress>> owners, boolean hasLedgers) {
+    long version,
+    List<PlannedNode> nodes,
+    List<List<NodeAddress>> owners,
+    boolean hasLedgers,
+    Set<NodeAddress> full) {
 
   /** A node as the distributor last saw it. */
   public record PlannedNode(NodeAddress address, String zone, boolean live, boolean draining) {
@@ -32,8 +38,14 @@ public record ReplicaPlan(
   /** What a cluster has before its first plan. */
   public static final ReplicaPlan NONE = new ReplicaPlan(0, List.of(), List.of(), true);
 
+  /** With no full node. */
+  public ReplicaPlan(
+      long version, List<PlannedNode> nodes, List<List<NodeAddress>> owners, boolean hasLedgers) {
+    this(version, nodes, owners, hasLedgers, Set.of());
+  }
+
   public ReplicaPlan withVersion(long other) {
-    return new ReplicaPlan(other, nodes, owners, hasLedgers);
+    return new ReplicaPlan(other, nodes, owners, hasLedgers, full);
   }
 
   public int shards() {
@@ -81,7 +93,9 @@ public record ReplicaPlan(
         });
     WireLists.write(
         out, owners, three -> WireLists.write(out, three, node -> out.varint(places.get(node))));
-    return out.varint(hasLedgers ? 1 : 0).toBytes();
+    out.varint(hasLedgers ? 1 : 0);
+    WireLists.write(out, List.copyOf(full), node -> out.string(node.toString()));
+    return out.toBytes();
   }
 
   public static ReplicaPlan fromBytes(byte[] bytes) {
@@ -95,6 +109,9 @@ public record ReplicaPlan(
                     NodeAddress.parse(in.string()), in.string(), in.varint() > 0, in.varint() > 0));
     List<List<NodeAddress>> owners =
         WireLists.read(in, () -> WireLists.read(in, () -> nodes.get(in.count()).address));
-    return new ReplicaPlan(version, nodes, owners, in.varint() > 0);
+    boolean hasLedgers = in.varint() > 0;
+    List<NodeAddress> full =
+        in.hasMore() ? WireLists.read(in, () -> NodeAddress.parse(in.string())) : List.of();
+    return new ReplicaPlan(version, nodes, owners, hasLedgers, Set.copyOf(full));
   }
 }

@@ -68,6 +68,9 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
     /** Its last report on its files, if that said that it is full. It outlasts a silence. */
     volatile Optional<ReplicaReport> whileFull = Optional.empty();
 
+    /** Whether that report said that it is not. Neither is known before the first. */
+    volatile boolean hasRoom;
+
     /** Since when the node has failed every exchange. */
     volatile OptionalLong silentSince = OptionalLong.empty();
   }
@@ -216,6 +219,7 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
       contact.report = report;
       if (report.digest() != 0) {
         contact.whileFull = Optional.of(report).filter(ReplicaReport::full);
+        contact.hasRoom = !report.full();
       }
       contact.endedAt = network.now();
       contact.pauseNanos =
@@ -311,6 +315,12 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
                     contact.whileFull.ifPresent(
                         it -> full.put(node, files.shardsOf(it.withoutRoom())))));
     return full;
+  }
+
+  /** Whether the node has told this distributor that it is not full. */
+  public boolean hasRoom(NodeAddress node) {
+    Contact contact = contacts.get(node);
+    return contact != null && contact.hasRoom;
   }
 
   /** Whether the node has failed every exchange for so long. */

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -86,10 +87,10 @@ public final class ReplicaLeader {
     this.version = stored.version();
     this.latest = stored;
     this.migrated = !stored.hasLedgers();
-    replan(Set.of(), Map.of());
     long term = new SecureRandom().nextLong() | 1;
     this.coordinator =
         new ReplicaCoordinator(store.client().network(), new Metadata(), term, epoch);
+    replan(Set.of(), fullNodes());
   }
 
   private void createZnodes() throws IOException {
@@ -165,12 +166,21 @@ public final class ReplicaLeader {
         stored.addresses().stream()
             .filter(it -> coordinator.isSilent(it, timeout))
             .collect(toSet()),
-        coordinator.fullNodes());
+        fullNodes());
     coordinator.round(stored);
     Optional<LongPredicate> segments = coordinator.segments();
     if (!migrated && segments.isPresent() && haveAllSwitched()) {
       migrated = migration.step(segments.get());
     }
+  }
+
+  /** One that an earlier distributor found full stays so until it says otherwise. */
+  private Map<NodeAddress, Set<Integer>> fullNodes() {
+    Map<NodeAddress, Set<Integer>> full = new HashMap<>(coordinator.fullNodes());
+    stored.full().stream()
+        .filter(node -> !coordinator.hasRoom(node))
+        .forEach(node -> full.putIfAbsent(node, Set.of()));
+    return full;
   }
 
   /** A node of an earlier release would delete the file of a ledger that is gone. */

@@ -70,6 +70,11 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
         .forEach(
             owner ->
                 nodes.putIfAbsent(owner, new ReplicaPlan.PlannedNode(owner, "", false, false)));
-    return new ReplicaPlan(before.version(), List.copyOf(nodes.values()), owners, hasLedgers);
+    return new ReplicaPlan(
+        before.version(),
+        List.copyOf(nodes.values()),
+        owners,
+        hasLedgers,
+        Set.copyOf(Sets.intersection(full.keySet(), nodes.keySet())));
   }
 }

@@ -69,7 +69,14 @@ final class ServingPlanTest {
     NodeAddress full = MEMBERS.get(0).address();
     ReplicaPlan before = planFor(5, ReplicaPlan.NONE, Map.of());
 
-    assertThat(planFor(5, before, Map.of(full, Set.of()))).isEqualTo(before);
+    assertThat(ReplicaPlan.fromBytes(planFor(5, before, Map.of(full, Set.of())).toBytes()))
+        .isEqualTo(
+            new ReplicaPlan(
+                before.version(),
+                before.nodes(),
+                before.owners(),
+                before.hasLedgers(),
+                Set.of(full)));
     assertThat(shardsOf(full, planFor(4, before, Map.of(full, Set.of()))))
         .as("when another node leaves")
         .isSubsetOf(shardsOf(full, before));
