@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.bookkeeper.bookie.AbstractLogCompactor;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
@@ -21,6 +22,7 @@ import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.stats.StatsLogger;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.slf4j.Logger;
@@ -44,6 +46,7 @@ abstract class FailStopStorage extends DbLedgerStorage {
   private static final String INDEX_DAMAGED = "index-damaged";
 
   private volatile long compactThrough = -1;
+  private AtomicBoolean needsNewLog;
   private Path folder;
   private EntryLogContents contents;
 
@@ -62,6 +65,7 @@ abstract class FailStopStorage extends DbLedgerStorage {
       throws IOException {
     folder = ledgerDirs.getAllLedgerDirs().get(0).toPath();
     contents = new EntryLogContents(this, folder);
+    needsNewLog = flagForNewLog(logs);
     dropIndexesIfDamaged();
     try {
       return super.newSingleDirectoryDbLedgerStorage(
@@ -78,6 +82,22 @@ abstract class FailStopStorage extends DbLedgerStorage {
     } catch (IOException e) {
       throw noteIfIndexIsDamaged(e);
     }
+  }
+
+  /** BookKeeper itself raises it only when one of several disks is full. */
+  private static AtomicBoolean flagForNewLog(EntryLogger logs) {
+    try {
+      Object manager = FieldUtils.readField(logs, "entryLogManager", /* forceAccess= */ true);
+      return (AtomicBoolean)
+          FieldUtils.readField(manager, "shouldCreateNewEntryLog", /* forceAccess= */ true);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("BookKeeper has changed: see docs/patches.md", e);
+    }
+  }
+
+  /** The next entry that is flushed begins a new entry log. */
+  public void endEntryLog() {
+    needsNewLog.set(true);
   }
 
   /** RocksDB may find damage at any time, and then fails until it is rid of the file. */

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.Journal;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
@@ -20,6 +21,7 @@ import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.zookeeper.ZooKeeper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,6 +110,17 @@ public final class LogBookie extends BookieImpl {
             callback.writeComplete(BookieProtocol.EIO, ledger, number, null, context);
           }
         });
+  }
+
+  /** A journal's file ends with the first write that takes it beyond this size. */
+  public void limitJournalsTo(long bytes) {
+    try {
+      for (Journal journal : getJournals()) {
+        FieldUtils.writeField(journal, "maxJournalSize", bytes, /* forceAccess= */ true);
+      }
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("BookKeeper has changed: see docs/patches.md", e);
+    }
   }
 
   /** How many entries it has been sent by those who rebuild or move copies. */

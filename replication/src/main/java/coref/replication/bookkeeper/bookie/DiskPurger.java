@@ -51,11 +51,11 @@ final class DiskPurger implements Runnable {
   /** After this long the bookie's part begins again, and temporary files are deleted by force. */
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  /** Enough to fill a journal, and an entry log with the one that is allocated ahead of it. */
-  private static final int PADDING_MB =
-      Math.max(LocalBookie.JOURNAL_MB, 2 * LocalBookie.ENTRY_LOG_MB) + 4;
+  /** For the index and the new files, besides the copy that compaction makes of one entry log. */
+  private static final int SPARE_MB = 8;
 
-  private static final int MB = 1 << 20;
+  private static final int EMPTY_ENTRY_BYTES = 64;
+  private static final long MB = 1 << 20;
 
   private final NodeConfig node;
   private final LedgerClient ledgers;
@@ -107,7 +107,7 @@ final class DiskPurger implements Runnable {
 
   private void catchUp() throws IOException, InterruptedException {
     Collected collected = tracker.lastCollected();
-    ((LogBookie) bookie.server().getBookie()).refuseWhatWasPurged(collected.epoch());
+    logBookie().refuseWhatWasPurged(collected.epoch());
     replica.refuseBefore(collected.epoch());
     tracker.confirm(node.id(), purged(node));
     if (purged(node) >= collected.erasures()) {
@@ -154,18 +154,25 @@ final class DiskPurger implements Runnable {
   }
 
   /**
-   * BookKeeper deletes only files that it has filled, and has no call to begin new ones. So they
-   * are filled with a ledger of zeros, which has no metadata.
+   * BookKeeper leaves a file only at a write, so it is given some empty entries, of a ledger that
+   * has no metadata. Two entry logs have to end, since one is allocated ahead.
    */
   private void replaceJournalsAndEntryLogs() throws IOException, InterruptedException {
-    DiskReserve.require(entryLogs(node), 2L * PADDING_MB * MB);
     bookie.storage().flush();
     List<Path> logs = filesIn(entryLogs(node), "[0-9a-f]+\\.log");
     List<Path> old =
         Stream.concat(logs.stream(), filesIn(journals(node), ".*\\.txn").stream()).toList();
+    requireRoomToCompact(logs);
     long padding = LedgerIds.newStream();
-    for (int entry = 0; entry < PADDING_MB; entry++) {
-      addZeros(padding, entry);
+    logBookie().limitJournalsTo(0);
+    try {
+      addEmptyEntry(padding, 0);
+    } finally {
+      logBookie().limitJournalsTo(LocalBookie.JOURNAL_MB * MB);
+    }
+    for (int entry = 1; entry <= 2; entry++) {
+      bookie.storage().endEntryLog();
+      addEmptyEntry(padding, entry);
       bookie.storage().flush();
     }
     bookie.storage().deleteLedger(padding);
@@ -176,8 +183,22 @@ final class DiskPurger implements Runnable {
     collectGarbageUntil("journals and entry logs", () -> old.stream().allMatch(Files::notExists));
   }
 
-  private void addZeros(long ledger, long entry) throws IOException {
-    ByteBuf bytes = Unpooled.buffer(MB).writeLong(ledger).writeLong(entry);
+  /** It may use the {@link DiskReserve}, since it gives back more than it takes. */
+  private void requireRoomToCompact(List<Path> logs) throws IOException {
+    long needed =
+        SPARE_MB * MB + logs.stream().mapToLong(log -> log.toFile().length()).max().orElse(0);
+    long free = entryLogs(node).toFile().getUsableSpace();
+    if (free < needed) {
+      throw new IOException("it has %d MB free, and needs %d".formatted(free / MB, needed / MB));
+    }
+  }
+
+  private LogBookie logBookie() {
+    return (LogBookie) bookie.server().getBookie();
+  }
+
+  private void addEmptyEntry(long ledger, long entry) throws IOException {
+    ByteBuf bytes = Unpooled.buffer(EMPTY_ENTRY_BYTES).writeLong(ledger).writeLong(entry);
     bytes.writeZero(bytes.writableBytes());
     bookie.storage().setMasterKey(ledger, new byte[0]); // An unknown stream would be refused.
     CompletableFuture<Integer> written = new CompletableFuture<>();

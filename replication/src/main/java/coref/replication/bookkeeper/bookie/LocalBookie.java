@@ -36,7 +36,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
   private static final StatsLogger NO_STATS = NullStatsLogger.INSTANCE;
   private static final long MB = 1 << 20;
   static final int JOURNAL_MB = 32;
-  static final int ENTRY_LOG_MB = 16;
+  private static final int ENTRY_LOG_MB = 16;
 
   /** Left free when the bookie stops taking entries, for the voter, compaction and the logs. */
   private static final long RESERVE_BYTES = 256 * MB;
@@ -126,6 +126,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
     settings.setMinorCompactionThreshold(0.3).setMinorCompactionInterval(20);
     settings.setMajorCompactionThreshold(0.85).setMajorCompactionInterval(60);
     settings.setIsForceGCAllowWhenNoSpace(true);
+    settings.setMinUsableSizeForEntryLogCreation(MB); // A purge begins one, on a full disk too.
   }
 
   /** The bookie turns read-only when only the reserve is left, and back at one and a half. */
