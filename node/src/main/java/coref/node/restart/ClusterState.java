@@ -15,10 +15,16 @@ import java.util.Optional;
  *
  * @param problems what keeps the cluster from being sound, in words
  * @param zonesAreSafe whether the shards and the voters are spread over the zones
+ * @param poorlySpread whether some files or ledgers are not. That lasts while a zone is full
  * @param resolving whether an epoch with mentions is under way
  */
 public record ClusterState(
-    List<Node> nodes, List<String> problems, boolean zonesAreSafe, long epoch, boolean resolving) {
+    List<Node> nodes,
+    List<String> problems,
+    boolean zonesAreSafe,
+    boolean poorlySpread,
+    long epoch,
+    boolean resolving) {
   /**
    * @param zone empty if it has none
    * @param leads whether it runs the distributor, or ZooKeeper's leader
@@ -53,9 +59,6 @@ public record ClusterState(
     if (storage.shortOfCopies() > 0) {
       problems.add("files, ledgers or shards are short of copies");
     }
-    if (storage.poorlySpread() > 0) {
-      problems.add("some copies have yet to be spread over the zones");
-    }
     if (storage.voters().size() < Math.min(VoterEnsemble.VOTERS, nodes.size())) {
       problems.add("only " + storage.voters().size() + " voters have caught up");
     }
@@ -66,6 +69,7 @@ public record ClusterState(
         nodes,
         problems,
         zonesAreSafe,
+        storage.poorlySpread() > 0,
         epoch,
         distributor.filter(it -> it.backlog() > 0).isPresent());
   }

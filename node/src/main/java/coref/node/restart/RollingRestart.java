@@ -75,7 +75,7 @@ public final class RollingRestart {
 
   /** Returns how many nodes it has restarted. Those that join meanwhile are left alone. */
   public int run() throws IOException, InterruptedException {
-    await(() -> problemsAfter(-1), SOUND_POLLS_IN_A_ROW, FIRST_TIMEOUT);
+    awaitSound(-1, FIRST_TIMEOUT);
     Set<String> left = new HashSet<>(idsOf(state.nodes()));
     if (left.size() <= NodeConfig.REPLICATION_FACTOR) {
       progress.accept(
@@ -125,6 +125,7 @@ public final class RollingRestart {
     long otherVoters =
         state.nodes().stream().filter(node -> node.voter() && !ofOneZone.contains(node)).count();
     return state.zonesAreSafe()
+        && !state.poorlySpread()
         && !zones.contains("")
         && zones.size() >= NodeConfig.REPLICATION_FACTOR
         && otherVoters >= NodeConfig.REPLICATION_FACTOR;
@@ -146,7 +147,25 @@ public final class RollingRestart {
           1,
           timeout);
     }
-    await(() -> problemsAfter(epoch), SOUND_POLLS_IN_A_ROW, timeout);
+    awaitSound(epoch, timeout);
+  }
+
+  /**
+   * Copies that were written while a zone was away get half of the time to spread. If they have
+   * not, as when a zone is full, the nodes restart one by one, and nothing waits for that again.
+   */
+  private void awaitSound(long epoch, Duration limit) throws IOException, InterruptedException {
+    boolean wereSpread = state == null || !state.poorlySpread();
+    long spreadBy = cluster.nanoTime() + (wereSpread ? limit.toNanos() / 2 : 0);
+    await(
+        () -> {
+          List<String> problems = problemsAfter(epoch);
+          return problems.isEmpty() && state.poorlySpread() && cluster.nanoTime() - spreadBy < 0
+              ? List.of("some copies have yet to be spread over the zones")
+              : problems;
+        },
+        SOUND_POLLS_IN_A_ROW,
+        limit);
   }
 
   /** It may be repeated if an answer is lost, since it names the same run each time. */

@@ -41,6 +41,16 @@ class RollingRestartTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, 3", "1000000, 9"})
+  void itWaitsForCopiesToSpreadAndGoesNodeByNodeIfTheyDoNot(long seconds, int steps)
+      throws Exception {
+    Simulation cluster = new Simulation("a b c a b c a b c", 1);
+    cluster.timeToSpread = seconds;
+    assertThat(new RollingRestart(cluster, TIMEOUT, line -> {}).run()).isEqualTo(9);
+    assertThat(cluster.steps).hasSize(steps);
+  }
+
   @Test
   void itStopsAtANodeThatDoesNotReturn() {
     Simulation cluster = new Simulation("- - - -", 1);
@@ -76,6 +86,7 @@ class RollingRestartTest {
     private long now;
     private long epochAt;
     long soundAt;
+    long timeToSpread;
     String staysDown;
     String misconfigured;
 
@@ -94,7 +105,12 @@ class RollingRestartTest {
       loseSome();
       long epoch = steps.size() + (now < epochAt ? 0L : 1L);
       return new ClusterState(
-          nodes, now < soundAt ? List.of("short of copies") : List.of(), true, epoch, true);
+          nodes,
+          now < soundAt ? List.of("short of copies") : List.of(),
+          true,
+          now - soundAt < timeToSpread,
+          epoch,
+          true);
     }
 
     @Override
