@@ -14,3 +14,7 @@ That run had about 7 s for each step, and a search has up to 18. These ways out 
 - A worker that outlives the lack of memory saves only its restart, about half of a step. And the error may strike any of its threads, such as the one that holds the mail.
 - Fewer steps bring the epoch sooner, but leave a large share of sound mentions in quarantine.
 - A note of the mention at hand, which outlasts the worker, helps only in the stages that go by mention. The memory that has really run out went to entities.
+
+**A later attempt** cut the deaths of workers, and did not end them. A sound pass took about 0.3 s, and one that ended a worker 3 s. So a share that runs out of memory is now divided by eight, and not by two, and its failure counts as three.
+Two such mentions among 2,000 then cost under 10 failures, where they cost 19, with as few sound mentions in quarantine (`twoMentionsThatExhaustTheHeapAreNarrowedDownAtTheCostOfFewWorkers`).
+The case went from 72 s to 52 s, in one run each at a load of about 40. The search has about a third more passes.

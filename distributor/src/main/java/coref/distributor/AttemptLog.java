@@ -89,6 +89,7 @@ final class AttemptLog {
               cause,
               EpochAttempts.describe(failure),
               isOfCode(failure),
+              WorkerFailure.ranOutOfMemory(failure),
               System.currentTimeMillis()));
     }
   }

@@ -45,6 +45,12 @@ final class PassPlanner {
   /** For the cut, and as many for the quarantine. */
   private static final int MAX_BLAMES = 16;
 
+  /**
+   * A lack of memory ends a worker, and so costs as much as ten sound passes. Such a share is
+   * halved so often at once, and its failure counts as so many.
+   */
+  private static final int HALVINGS_FOR_MEMORY = 3;
+
   /** A mention is quarantined when it has failed alone so often. */
   private static final int BLAMES_ALONE = 2;
 
@@ -240,7 +246,7 @@ final class PassPlanner {
     if (census.items() <= 1) {
       return List.of();
     }
-    return scope.kind() == Kind.RETRIED ? bisect(scope.within(census.keys())) : scope.halves();
+    return scope.kind() == Kind.RETRIED ? bisect(scope.within(census.keys()), 1) : scope.halves();
   }
 
   /**
@@ -249,6 +255,7 @@ final class PassPlanner {
   private boolean narrow(PassScope scope) throws IOException {
     List<BlamedScope> blames = blamesOn(scope);
     String error = blames.get(blames.size() - 1).error();
+    int halvings = halvingsAfter(blames.get(blames.size() - 1));
     boolean retried = scope.kind() == Kind.RETRIED;
     if (scope.kind() == Kind.CLOSING) {
       if (!isProven(blames, 1)) {
@@ -258,7 +265,7 @@ final class PassPlanner {
       return true;
     }
     if (scope.kind() == Kind.ORDINARY) {
-      queue.addAll(bisect(scope.as(Kind.ISOLATED)));
+      queue.addAll(bisect(scope.as(Kind.ISOLATED), halvings));
     } else if (scope.keys().hasOneKey()) {
       if (!isProven(blames, BLAMES_ALONE)) {
         return attempt(scope, true);
@@ -269,7 +276,7 @@ final class PassPlanner {
       // Depth first, and at least until one mention is no longer pending, so that each epoch makes
       // progress.
       if (!isOutOfBlames(scope.kind()) || !quarantineShrank) {
-        bisect(scope).forEach(queue::push);
+        bisect(scope, halvings).forEach(queue::push);
       }
     } else if (isOutOfBlames(scope.kind())
         && blames.stream().allMatch(blame -> blame.share().keys().equals(scope.keys()))) {
@@ -279,7 +286,7 @@ final class PassPlanner {
       quarantine(scope.as(Kind.SUSPECTED), error);
     } else {
       // Breadth first, so that few harmless mentions are left in failing shares at the limit.
-      queue.addAll(bisect(scope));
+      queue.addAll(bisect(scope, halvings));
     }
     return false;
   }
@@ -305,16 +312,24 @@ final class PassPlanner {
     }
   }
 
-  /** The halves by key that have any items, each with the narrowest range that holds them. */
-  private List<PassScope> bisect(PassScope scope) throws IOException {
-    List<PassScope> halves = new ArrayList<>();
-    for (KeyRange keys : scope.keys().halves()) {
+  private static int halvingsAfter(BlamedScope blame) {
+    return blame.outOfMemory() ? HALVINGS_FOR_MEMORY : 1;
+  }
+
+  /** The parts by key that have any items, each with the narrowest range that holds them. */
+  private List<PassScope> bisect(PassScope scope, int halvings) throws IOException {
+    List<KeyRange> ranges = List.of(scope.keys());
+    for (int i = 0; i < halvings; i++) {
+      ranges = ranges.stream().flatMap(range -> range.halves().stream()).toList();
+    }
+    List<PassScope> parts = new ArrayList<>();
+    for (KeyRange keys : ranges) {
       CountInputStage.Result census = runner.countInput(scope.within(keys));
       if (census.items() > 0) {
-        halves.add(scope.within(census.keys()));
+        parts.add(scope.within(census.keys()));
       }
     }
-    return halves;
+    return parts;
   }
 
   private List<BlamedScope> blamesOn(PassScope scope) {
@@ -325,7 +340,8 @@ final class PassPlanner {
     return log.current().blamed().stream()
             .filter(blame -> blame.share().kind() != Kind.CLOSING)
             .filter(blame -> (blame.share().kind() == Kind.RETRIED) == (kind == Kind.RETRIED))
-            .count()
+            .mapToInt(PassPlanner::halvingsAfter)
+            .sum()
         >= MAX_BLAMES;
   }
 }

@@ -2,6 +2,7 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.KeyRange;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
 import coref.store.snapshot.PassScope;
@@ -9,7 +10,9 @@ import coref.store.snapshot.PassScope.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Passes that find no room, on a disk that has enough for the control. */
+/** Passes that find no room or no memory, where there is enough for the control. */
 final class PassPlannerTest {
   @TempDir Path folder;
   private final List<Kind> passes = new ArrayList<>();
@@ -66,6 +69,34 @@ final class PassPlannerTest {
     assertThat(passes).hasSize(8 + 1).containsOnly(Kind.ISOLATED, Kind.CLOSING);
   }
 
+  @Test
+  void twoMentionsThatExhaustTheHeapAreNarrowedDownAtTheCostOfFewWorkers() throws IOException {
+    long[] keys = new Random(1).longs(2000, 0, Long.MAX_VALUE).toArray();
+    List<KeyRange> quarantined = new ArrayList<>();
+    Runner runner =
+        new Runner(pass -> false) {
+          @Override
+          public void run(PassScope scope, String error, boolean last, boolean limited) {
+            if (error != null) {
+              quarantined.add(scope.keys());
+            } else if (scope.keys().contains(keys[0]) || scope.keys().contains(keys[1])) {
+              throw new OutOfMemoryError();
+            }
+          }
+        };
+    log.startEpoch(1);
+    log.failed(new OutOfMemoryError());
+    log.failed(new OutOfMemoryError());
+    new PassPlanner(runner, log).run(1, false);
+
+    assertThat(log.current().failures()).isLessThan(10);
+    assertThat(
+            Arrays.stream(keys)
+                .filter(key -> quarantined.stream().anyMatch(it -> it.contains(key))))
+        .contains(keys[0], keys[1])
+        .hasSizeLessThan(20);
+  }
+
   private void repeat(Predicate<PassScope> lacksRoom) throws IOException {
     for (int failures = 1; !attempt(lacksRoom); failures++) {
       assertThat(failures).isLessThan(30);
@@ -85,7 +116,7 @@ final class PassPlannerTest {
     }
   }
 
-  private final class Runner implements PassPlanner.PassRunner {
+  private class Runner implements PassPlanner.PassRunner {
     private final Predicate<PassScope> lacksRoom;
 
     Runner(Predicate<PassScope> lacksRoom) {

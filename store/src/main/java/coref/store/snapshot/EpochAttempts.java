@@ -36,7 +36,7 @@ public record EpochAttempts(
    *
    * @param ofCode whether that was a bug or a lack of memory, which no machine's fault looks like
    */
-  public record BlamedScope(PassScope share, String error, boolean ofCode) {}
+  public record BlamedScope(PassScope share, String error, boolean ofCode, boolean outOfMemory) {}
 
   public EpochAttempts {
     blamed = blamed == null ? List.of() : List.copyOf(blamed);
@@ -84,13 +84,14 @@ public record EpochAttempts(
   }
 
   public EpochAttempts failed(String cause, String error, long now) {
-    return failed(cause, error, false, now);
+    return failed(cause, error, false, false, now);
   }
 
-  public EpochAttempts failed(String cause, String error, boolean ofCode, long now) {
+  public EpochAttempts failed(
+      String cause, String error, boolean ofCode, boolean outOfMemory, long now) {
     String start = error.substring(0, Math.min(error.length(), MAX_BLAME_CHARS));
     Stream<BlamedScope> blame =
-        Stream.ofNullable(onTrial).map(scope -> new BlamedScope(scope, start, ofCode));
+        Stream.ofNullable(onTrial).map(scope -> new BlamedScope(scope, start, ofCode, outOfMemory));
     return new EpochAttempts(
         epoch,
         false,
