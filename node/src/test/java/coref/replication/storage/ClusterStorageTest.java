@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -27,6 +28,7 @@ import coref.replication.bookkeeper.naming.LedgerZnodes;
 import coref.replication.log.PositionForwarder;
 import coref.replication.log.PositionUpdate;
 import coref.replication.log.PositionWriter;
+import coref.replication.manifests.ManifestPageWriter;
 import coref.replication.manifests.PageIndex;
 import coref.replication.patches.BlobFiles;
 import coref.replication.patches.RenewingZooKeeper;
@@ -89,10 +91,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The storage of the smallest cluster, while nothing fails. */
 @Tag("slow")
+@Timeout(value = 10, unit = MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ClusterStorageTest extends StorageContract {
   @TempDir static Path dir;
   private static StorageTestCluster fixture;
@@ -259,14 +263,9 @@ class ClusterStorageTest extends StorageContract {
         published.add(after(pointer.latest()).withSegments(stacks));
         pointer.publish(published.get(i));
       }
-      long stored = 0;
       for (Manifest manifest : published) {
-        String folder = PageIndex.ROOT + "/" + manifest.epoch();
-        for (String part : curator.getChildren().forPath(folder)) {
-          stored += curator.checkExists().forPath(folder + "/" + part).getDataLength();
-        }
+        assertThatItStoresLittle(manifest, published.get(0).epoch());
       }
-      assertThat(stored).isLessThan(5L * published.get(0).toBytes().length);
 
       Manifest held = published.get(70);
       pointer.retireBefore(published.get(145).epoch(), Set.of(held.epoch()));
@@ -346,6 +345,29 @@ class ClusterStorageTest extends StorageContract {
       curator.delete().forPath(EpochPointerState.TICKETS + "/" + ticket);
       assertThat(pointer.tickets().placeOf(ticket)).isZero();
       assertThat(pointer.tickets().placeOf(later)).isEqualTo(before + 2);
+    }
+  }
+
+  /** Only its changes, but for a page whose turn it is, or if a far larger chain ends before it. */
+  private static void assertThatItStoresLittle(Manifest manifest, long firstOfTest)
+      throws Exception {
+    ManifestPageWriter chains = new ManifestPageWriter(curator.getZookeeperClient().getZooKeeper());
+    long epoch = manifest.epoch();
+    boolean beginsChain = chains.firstOfChain(epoch) == epoch;
+    String folder = PageIndex.ROOT + "/" + epoch;
+    long stored = 0;
+    for (String part : curator.getChildren().forPath(folder)) {
+      int bytes = curator.checkExists().forPath(folder + "/" + part).getDataLength();
+      int page = Integer.parseInt(part.substring(0, part.indexOf('_')));
+      if (!beginsChain && (page + epoch) % 64 != 0) {
+        assertThat(bytes).as("page %d of epoch %d", page, epoch).isLessThan(128);
+      }
+      stored += bytes;
+    }
+    assertThat(stored).isLessThan(manifest.toBytes().length * 21L / 20);
+    if (beginsChain && epoch > firstOfTest) {
+      long ended = chains.offsetOf(epoch) - chains.offsetOf(chains.firstOfChain(epoch - 1));
+      assertThat(stored).as("a new chain at epoch %d", epoch).isLessThan(ended * 3 / 5);
     }
   }
 
