@@ -8,7 +8,7 @@ Once `random-histories` judged every retired id in every epoch, the old code fai
 
 ## The rule
 
-A retired id leads to the entity that has most of the mentions that the id last named, and nowhere if they are all erased. Nothing asks why a mention has moved.
+A retired id leads to the entity that has most of the mentions that the id last named, unless it has [a side of a merge](#an-id-that-survives-a-merge), and nowhere if they are all erased. Nothing asks why a mention has moved.
 
 Each of those mentions keeps the id in a row of its own. The id's home keeps how many of them each entity has. A mention that moves sends a change to each of its former ids, in the exchanges that the query index has anyway.
 
@@ -33,11 +33,11 @@ So a former id also notes the entity that absorbed the mention, and each id coun
 
 ## Very large entities
 
-At most 1,024 mentions of an id on each shard keep it, so retiring an entity of millions writes few rows. The id then follows that sample. If all of the sample is erased it answers 404, although other mentions may be left. It never leads to an entity without one of its mentions.
+At first only 1,024 mentions of an id on each shard kept it, so that retiring an entity of millions wrote few rows. Once that sample was erased, [the id answered 404](bugs/erasure/sample-of-a-retired-id-is-erased.md). Now all of them keep it: each has just been moved, which writes two rows anyway.
 
 ## Older records
 
-They do not say what a retired id named. The bindings of a standing merge do, so the upgrade takes them. Every other id keeps its successor, as before. The same goes for an id whose mentions' rows a salvage has lost. The feed lists no redirect that an upgrade or a salvage makes.
+They do not say what an id named. The bindings of a standing merge do, and so does the log of changed mentions for its 30 days, so the upgrade reads both. [Every other id](bugs/upgrades/old-export-forgets-whom-an-id-named.md) keeps its successor, as before. The same goes for an id whose mentions' rows a salvage has lost. The feed lists no redirect that an upgrade or a salvage makes.
 
 ## Cost
 
@@ -46,33 +46,45 @@ They do not say what a retired id named. The bindings of a standing merge do, so
 - An epoch of one pass has no more exchanges than before. One of several passes, on up to 64 shards, has one more. An epoch that revokes a `same` has up to four fewer.
 - Record format 7, export format 5, and the kind `redirected` in the feed.
 
-## Open: an id that survives a merge
+## An id that survives a merge
 
-The record says whom an absorbed id named, but not whom the surviving id named. Only the bindings of a decision on entities say that, and only until it is revoked. Otherwise every mention without a former id counts as the survivor's own, even one of the absorbed person that arrived after the merge.
+The record said whom an absorbed id named, but not whom the surviving id named. `RevokedSides` read that from the bindings of a decision on entities, in the epoch that revoked it. Three cases showed an id that opened somebody else: [after overlapping merges](bugs/decisions/later-mentions-take-an-id-to-a-stranger.md), [after a `same` on mentions](bugs/decisions/revoked-pair-hands-an-id-to-a-stranger.md), and [after the id was retired](bugs/decisions/twice-merged-id-stays-with-a-stranger.md).
+`surviving-id-keeps-its-side` then tried seven ways to end a merge, and six of them misled ids. With a strict model, `random-histories` failed on both seeds that were tried.
 
-Three cases show an id that opens somebody else for this reason: [after overlapping merges](bugs/decisions/later-mentions-take-an-id-to-a-stranger.md), [after a `same` on mentions](bugs/decisions/revoked-pair-hands-an-id-to-a-stranger.md), and [after the id was retired](bugs/decisions/twice-merged-id-stays-with-a-stranger.md).
+### The rule
 
-These small fixes were ruled out by reading the code. None was built.
+1. When a mention under a `same` comes to a published id from another, the id's earlier mentions note the number of that merge. Those that came note that they have *joined*. The notes lie in the row of former ids, so exports, purges, splits and salvages treat them alike.
+2. The id's home counts them by entity and number.
+3. One order serves live and retired ids: most mentions of the oldest merge, then of the next, then the largest part. Nothing asks why an entity has come apart.
+4. When the last joined mention leaves a live id for another entity, the merges are undone and the notes are deleted. An erasure does not end them, since later mentions of the other person may be left.
+
+The merge is recognised by its effect, so it makes no difference which kind of decision caused it, or how long that had been contradicted. To keep an entity whole joins nothing, and leaves no note.
+
+### Options
+
+These were ruled out by reading the code. None was built.
 
 | option | why not |
 | --- | --- |
 | In a revocation, prefer a part with no absorbed mention | The search's own merges absorb mentions too. One stray that parts in the same epoch would take the id of a large entity |
-| Take the two mentions of a revoked `same` as its sides | The decision does not say which had the id. If the search once merged A's mention in, and B's never had another id, B would take A's id |
+| Take the two mentions of a revoked `same` as its sides | The decision does not say which had the id |
 | Keep `RevokedSides` until the entity parts | It mends one case of three. Exports and rebuilds would lose the notes, [as they did before](bugs/decisions/restore-between-revocations-misleads-an-id.md) |
-| Ask `RevokedSides` for retired ids too | The counts at the id's home would still favour B, so the next move of any of its mentions would lead it back there |
+| Only the first merge's side, for good (the first design) | Once that side is erased, a later merge has none. And years after a revocation, one old mention that is set apart would take the id |
+| End the notes with the decision | A revocation may part nothing. The analyst then sets the other person apart, and the notes are needed |
+| Use the notes only when the two sides part | The other person's later mentions can leave first, as the largest part |
+| Note the search's merges too | Nearly every entity begins with one, so its id would stick to its first mention. Every epoch would list members |
 
-### The proposed design
+### What the rule gives up
 
-It is neither built nor measured.
+An id that named A, and then A and B, was stored by users who meant either. The rule serves those who stored it first.
 
-1. When a `same` of either kind joins two published entities, the survivor's mentions are noted as the id's *first holders*, up to 1,024 on each shard. An id that has first holders gets no others. The notes belong to the record, beside the former ids, so exports, rebuilds and erasures treat them alike.
-2. The id's home counts its first holders by entity, as `IdShareUpdates` does for former ids.
-3. One order serves live and retired ids: the part with most first holders, then the largest part. It replaces `RevokedSides`, and nothing asks which decision was revoked, or when.
+- After a right merge, the entity may grow far beyond the id's first mentions. If most of those are then set apart or corrected, the id goes with them.
+- If all of the id's own side is erased, the id stays with the rest. To retire it would break the links to a person who was rightly merged.
+- Of an entity of over 4,096 mentions, a sample of about that size is noted, chosen by a hash. Otherwise one `same` on two mentions could write millions of rows. If the whole sample is erased, the largest part inherits.
 
-What it would take:
+### Cost
 
-- New formats of the record and of exports. An upgrade can take the first holders from the oldest standing decision on entities. For decisions on mentions and for revoked ones they are unknown.
-- A `same` on mentions has to list the survivor's members, as one on entities does.
-- `random-histories` judges ids by the largest part, and the checker judges a retired id's first successor so. Both need the new rule, and the feed has to name a successor that is not the largest share.
-
-One question is unsettled: when the notes end. If they never do, an entity that grew from one mention after a right merge loses its id when that mention is set apart. They could be dropped once no `same` binds the entity and it has stayed whole, but that leaves the time for which the merge stands.
+- One more read for each mention that moves.
+- Three more exchanges in an epoch in which an analyst's merge begins or is undone. It reads the pages of that entity.
+- Up to about 4,096 rows for each side of a merge.
+- Record format 8 and export format 6. The successor in a `merged` change need no longer have the largest share.

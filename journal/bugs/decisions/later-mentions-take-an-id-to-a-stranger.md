@@ -6,6 +6,8 @@
 
 **Cause.** The first revocation parts nothing, since the second merge still binds A and B. `RevokedSides` forgets A's side at the end of that epoch. The second merge's side has both people, and B's later mentions count as the id's own, since they have no former id. They outnumber A's one.
 
-**Still open.** The fix needs a lasting record of whom a surviving id named: [the proposed design](../../retired-ids.md#open-an-id-that-survives-a-merge).
+**Fix.** The record keeps whom the id named before each merge, and the oldest counts first: [the rule](../../retired-ids.md#an-id-that-survives-a-merge).
 
-**Test.** `later-mentions-take-an-id-to-a-stranger`, which is expected to fail.
+**Test.** `later-mentions-take-an-id-to-a-stranger`, `surviving-id-keeps-its-side`, `random-histories` and `RetiredIdsTest`.
+
+**Cost.** That of the rule.

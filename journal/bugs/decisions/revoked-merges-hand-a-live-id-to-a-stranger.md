@@ -10,6 +10,8 @@
 
 Letting only an id's own mentions count in every split was ruled out. An entity that grew from two mentions by many merges would lose its id if those two were set apart.
 
+That mechanism has since been replaced by [the rule](../../retired-ids.md#an-id-that-survives-a-merge) for every id that survives a merge.
+
 **Test.** `revoked-merges-hand-a-live-id-to-a-stranger`.
 
 **Cost.** This is the one exception to "the largest part inherits the id". It takes no further stage.

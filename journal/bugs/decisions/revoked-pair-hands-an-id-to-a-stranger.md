@@ -7,6 +7,8 @@ Two overlapping decisions on mentions, revoked the older first, misled 5 of 10 g
 
 **Cause.** Only a decision on entities knows what each id named, so `BindMentions` notes no sides for one on mentions. The id goes to the largest part, as in any split.
 
-**Still open.** The fix needs a lasting record of whom a surviving id named: [the proposed design](../../retired-ids.md#open-an-id-that-survives-a-merge).
+**Fix.** A `same` of either kind has the surviving id note its mentions, and the id goes with them however the entity parts: [the rule](../../retired-ids.md#an-id-that-survives-a-merge).
 
-**Test.** `revoked-pair-hands-an-id-to-a-stranger`, which is expected to fail. It does not cover the two overlapping decisions.
+**Test.** `revoked-pair-hands-an-id-to-a-stranger`, `surviving-id-keeps-its-side`, `random-histories` and `RetiredIdsTest`.
+
+**Cost.** That of the rule.

@@ -6,6 +6,8 @@
 
 **Cause.** A retired id follows most of the mentions that it last named, and three of those four are B's. Only `SettleIds` asks for the sides of a revoked merge, and it sees only live ids.
 
-**Still open.** The fix changes what a retired id follows: [the proposed design](../../retired-ids.md#open-an-id-that-survives-a-merge).
+**Fix.** The sides of its merges stay with an id that is retired, and one order serves live and retired ids: [the rule](../../retired-ids.md#an-id-that-survives-a-merge).
 
-**Test.** `twice-merged-id-stays-with-a-stranger`, which is expected to fail.
+**Test.** `twice-merged-id-stays-with-a-stranger`, `surviving-id-keeps-its-side`, `random-histories` and `RetiredIdsTest`.
+
+**Cost.** That of the rule.

@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -76,9 +77,12 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
 
   /** For a record that has no sides of merges yet. */
   void addIdHistories(ResolutionState resolution, boolean hasFormerIds) {
+    long since = base.changeLog().since();
+    boolean whole = since < base.epoch() && !base.provenance().replacesRecord(base.epoch() + 1);
+    OptionalLong logged = whole ? OptionalLong.of(since) : OptionalLong.empty();
     run(
         pipeline -> {
-          FormerIdUpgrade.run(pipeline, resolution.generation(), hasFormerIds);
+          FormerIdUpgrade.run(pipeline, resolution.generation(), hasFormerIds, logged);
           return null;
         });
   }

@@ -6,6 +6,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The ids that follow a mention: its row of {@link InferenceTables#FORMER_IDS}. Whoever changes it
@@ -67,10 +68,11 @@ public record IdHistory(List<FormerId> former, List<MergeSide> sides) {
     return !hadId(one.id()) && former.add(one);
   }
 
-  /** Adds it unless the mention is on that side already, by any merge. Returns whether it did. */
+  /** Adds it unless the mention is on that side since an older merge. Returns whether it did. */
   public boolean add(MergeSide side) {
-    return sides.stream().noneMatch(it -> it.id() == side.id() && it.isJoined() == side.isJoined())
-        && sides.add(side);
+    Predicate<MergeSide> same = it -> it.id() == side.id() && it.isJoined() == side.isJoined();
+    sides.removeIf(same.and(it -> it.merge() > side.merge()));
+    return sides.stream().noneMatch(same) && sides.add(side);
   }
 
   /** Drops the sides of the live ids that the mention has left. Returns whether it had any. */

@@ -23,11 +23,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /**
  * Converts a record from before format 8, which has no sides of merges, or from before 7, which has
  * no former ids either. The analysts' merges of entities that stand still bind the mentions of each
- * side, so their ids get those. Nothing says whom any other id named.
+ * side, so their ids get those. {@link LoggedMovesUpgrade} finds those of other recent merges.
+ * Nothing says whom any further id named.
  */
 public final class FormerIdUpgrade {
   private FormerIdUpgrade() {}
@@ -57,7 +59,10 @@ public final class FormerIdUpgrade {
     }
   }
 
-  public static void run(Workers workers, int generation, boolean hasFormerIds) {
+  /** The log of changed mentions has every epoch after {@code loggedSince}, if it has any. */
+  public static void run(
+      Workers workers, int generation, boolean hasFormerIds, OptionalLong loggedSince) {
+    loggedSince.ifPresent(since -> LoggedMovesUpgrade.run(workers, generation, since));
     workers.run(new SendSidesStage());
     Map<Long, Side> byEnd = new HashMap<>();
     for (byte[] payload : workers.run(new FindLastSidesStage()).payloads()) {
@@ -66,6 +71,8 @@ public final class FormerIdUpgrade {
     }
     if (!byEnd.isEmpty()) {
       workers.run(new NoteBoundSidesStage(byEnd, hasFormerIds));
+    }
+    if (!byEnd.isEmpty() || loggedSince.isPresent()) {
       FormerIdRecovery.recount(workers, generation);
     }
   }
