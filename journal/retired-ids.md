@@ -88,3 +88,5 @@ An id that named A, and then A and B, was stored by users who meant either. The 
 - Three more exchanges in an epoch in which an analyst's merge begins or is undone. It reads the pages of that entity.
 - Up to about 4,096 rows for each side of a merge.
 - Record format 8 and export format 6. The successor in a `merged` change need no longer have the largest share.
+
+Two entities of a million mentions each were merged and parted again, in `coref serve --threads 3 --shards 16` with a heap of 400 MB. That took 29 and 28 s, against 39 and 31 s before, and neither version ran out of memory. It was one run each on an overloaded machine, so the times show only that nothing has become much slower.
