@@ -204,6 +204,7 @@ print(resolved["entity"].to_csv(sep="\\t", header=False), end="")
 assert list(coref.resolve(officers.head(0), type="person", columns=columns)) == [*officers, "entity"]
 repeated = pd.DataFrame({"id": [7, 7, None], "name": ["Ada King", "Wei Dorsen", ""]})
 assert coref.resolve(repeated.head(2), type="person")["entity"].nunique() == 2
+assert len(coref.resolve(repeated.head(1).assign(id="N/A", attrs=[{"city": "Leeds"}]), type="person")) == 1
 rated = coref.resolve(officers, type="person", columns=columns, confidence_column="p", strictness=-1)
 assert rated["p"].notna().equals(rated["entity"].duplicated(keep=False))
 try:

@@ -58,7 +58,9 @@ def _resolved(
 ) -> pd.DataFrame:
     """Each row's entity and confidence, in the frame's order."""
     with tempfile.TemporaryDirectory() as folder:
-        write = _write_mentions if any(_is_nested(column) for _, column in frame.items()) else _write_columns
+        doc_in_parts = len(_sources_without_id(frame, type, columns).get("doc", [])) > 1
+        by_row = doc_in_parts or any(_is_nested(column) for _, column in frame.items())
+        write = _write_mentions if by_row else _write_columns
         rows, out = Path(folder, "rows"), Path(folder, "entities.tsv")
         rows.mkdir()
         write(frame, type, columns, rows)
@@ -74,22 +76,27 @@ def _write_mentions(
     frame: pd.DataFrame, type: Type | None, columns: Mapping[str, str | Sequence[str]], folder: Path
 ) -> None:
     """Each row's position is its id, so that ids which are missing or repeated cannot lose a row."""
-    ids = frames._sources([*map(str, frame.columns)], columns).get("id", [])
-    frame = frame.astype({frame.columns[i]: str for i in ids if frame.dtypes.iloc[i].kind in "bfM"})
+    sources, whole = _sources_without_id(frame, type, columns), frames._whole(columns)
     with (folder / "0.ndjson").open("w", encoding="utf-8") as file:
-        mentions = frames.mentions(frame, type=type, columns=columns, id_prefix="", number_rows=not ids)
-        for position, mention in enumerate(mentions):
-            print(json.dumps(as_sent(mention) | {"id": str(position)}), file=file)
+        for position, row in frames._numbered_rows(frame):
+            print(json.dumps(as_sent(frames._mention(row, sources, whole, type, "", position))), file=file)
+
+
+def _sources_without_id(
+    frame: pd.DataFrame, type: Type | None, columns: Mapping[str, str | Sequence[str]]
+) -> dict[str, list[int]]:
+    header = [*map(str, frame.columns)]
+    sources = frames._sources(header, columns)
+    sources.pop("id", None)
+    frames._require_fields(sources, ["id"] + ["type"] * (type is not None), header)
+    return sources
 
 
 def _write_columns(
     frame: pd.DataFrame, type: Type | None, columns: Mapping[str, str | Sequence[str]], folder: Path
 ) -> None:
     """The same mentions as Parquet, for a frame whose columns each make one value. Text is not copied cell by cell."""
-    header = [*map(str, frame.columns)]
-    sources = frames._sources(header, columns)
-    sources.pop("id", None)
-    frames._require_fields(sources, ["id"] + ["type"] * (type is not None), header)
+    sources = _sources_without_id(frame, type, columns)
     table = {"id": pd.Series(range(len(frame)))} | ({"type": pd.Series([type] * len(frame))} if type else {})
     for key, places in sources.items():
         table[key] = reduce(_joined, (_texts(frame.iloc[:, place].reset_index(drop=True)) for place in places))
