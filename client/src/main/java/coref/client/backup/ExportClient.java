@@ -52,6 +52,10 @@ public final class ExportClient {
     try (HeldSnapshot held = new HeldSnapshot(client, epoch);
         ExportReplacement replacement = ExportReplacement.begin(folder)) {
       JsonNode snapshot = held.figures();
+      if (snapshot.path("export_format").asInt() < ExportFolder.FORMAT) {
+        throw new BadInputException(
+            "The service is older than this command, and could not restore its export. Use the service's version of coref. Nothing was changed.");
+      }
       Optional<ExportFolder.Header> earlier = earlier();
       if (earlier.isPresent()) {
         requireOutsideGaps(earlier.get(), epoch.equals("latest") ? snapshot : client.latest());
@@ -172,7 +176,8 @@ public final class ExportClient {
   /** Only an admin may read superseded revisions. Any other token gets an export without them. */
   private void download(String snapshot, ExportFile kind, int part, int parts, Path into)
       throws IOException, InterruptedException {
-    String path = snapshot + "/" + kind.label() + "?part=" + part + "&parts=" + parts;
+    String format = kind == ExportFile.BINDINGS ? "&export_format=" + ExportFolder.FORMAT : "";
+    String path = snapshot + "/" + kind.label() + "?part=" + part + "&parts=" + parts + format;
     Path file = into.resolve(kind.fileName(part));
     try {
       client.download(path, file);

@@ -22,6 +22,7 @@ import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
+import coref.store.export.ExportFolder;
 import coref.store.export.ExportReplacement;
 import coref.store.export.ExportVerifier;
 import coref.store.export.SnapshotClaim;
@@ -282,7 +283,10 @@ class ClientTest {
             exchange.sendResponseHeaders(200, 0);
             exchange
                 .getResponseBody()
-                .write("{\"epoch\":%d,\"mentions\":300000}".formatted(epoch).getBytes(UTF_8));
+                .write(
+                    "{\"epoch\":%d,\"mentions\":300000,\"export_format\":%d}"
+                        .formatted(epoch, ExportFolder.FORMAT)
+                        .getBytes(UTF_8));
           } else {
             boolean isAdmin = target.contains("/superseded") && first.getAndSet(false);
             forward(exchange, isAdmin ? TokenRole.ADMIN : TokenRole.READ);
@@ -290,6 +294,29 @@ class ClientTest {
           exchange.close();
         });
     assertThatThrownBy(() -> exportThrough(relay)).hasMessageContaining("admin");
+  }
+
+  @Test
+  void anOlderCommandIsRefusedAStreamThatItsExportNeeds() {
+    for (String format : List.of("", "&export_format=" + (ExportFolder.FORMAT - 1))) {
+      String path = "/v1/snapshots/0/bindings?part=0&parts=1" + format;
+      assertThatThrownBy(() -> fixture.client().download(path, folder.resolve("bindings")))
+          .hasMessageContaining("This command is older than the service");
+    }
+  }
+
+  @Test
+  void anExportOfAnOlderServiceSaysWhichCommandToUse() throws Exception {
+    HttpServer older = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    older.createContext(
+        "/v1/snapshots/latest",
+        exchange -> {
+          exchange.getResponseHeaders().set("Content-Type", "application/json");
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write("{\"epoch\":1}".getBytes(UTF_8));
+          exchange.close();
+        });
+    assertThatThrownBy(() -> exportThrough(older)).hasMessageContaining("service's version");
   }
 
   private void forward(HttpExchange exchange, TokenRole role) throws IOException {
