@@ -74,15 +74,10 @@ final class RestoredUsers {
         json.path("logSearches").asBoolean());
   }
 
-  /**
-   * The table for the new service. A token that was valid may have been revoked after the backup
-   * last heard from the old service, so it is suspended until an administrator confirms it.
-   */
+  /** The table for the new service. A token of an earlier secret must not be confirmed there. */
   byte[] toBytes() throws IOException {
     for (JsonNode token : table.path("tokens")) {
-      if (issuer.equals(token.path("issuer").textValue())) {
-        ((ObjectNode) token).putNull("issuer");
-      } else if (token.hasNonNull("issuer")) {
+      if (token.hasNonNull("issuer") && !issuer.equals(token.path("issuer").textValue())) {
         ((ObjectNode) token).put("revoked", true);
       }
     }

@@ -92,9 +92,15 @@ public record RestoredAccess(Storage storage) {
     if (users.isPresent()) {
       restrict(
           all,
-          JSON.readTree(users.get().read(storage.blobs())),
+          withTokensSuspended(JSON.readTree(users.get().read(storage.blobs()))),
           AuditRecord.ofRestore(restore.salt(), ""));
     }
+  }
+
+  /** Any of them may have been revoked after the backup last heard from the old service. */
+  private static JsonNode withTokensSuspended(JsonNode users) {
+    users.path("tokens").forEach(token -> ((ObjectNode) token).putNull("issuer"));
+    return users;
   }
 
   /**

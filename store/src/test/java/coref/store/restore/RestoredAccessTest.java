@@ -71,6 +71,19 @@ final class RestoredAccessTest {
     storage.close();
   }
 
+  @Test
+  void tokensThatAnOlderVersionHasStagedAsValidAreSuspended() throws IOException {
+    byte[] users = "{\"tokens\":{\"t1\":{\"issuer\":\"this secret\"}}}".getBytes(UTF_8);
+    List<StagedChunk> chunks = List.of(staging.upload(StagedChunk.USERS, users));
+
+    access.store(
+        List.of(new RestoreSubmission(new SnapshotClaim(1, 0, 0, 0, null), 0, 1, 0, chunks)),
+        new RestoreInfo("", 0, 10, 0, 0));
+
+    assertThat(new String(storage.access().readUsers().bytes(), UTF_8))
+        .contains("\"t1\":{\"issuer\":null}");
+  }
+
   private void submit(int entries) throws IOException {
     List<StagedChunk> chunks = new ArrayList<>();
     for (int first = 0; first < entries; first += 3) {
