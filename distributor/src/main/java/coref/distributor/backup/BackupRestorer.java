@@ -2,9 +2,12 @@ package coref.distributor.backup;
 
 import coref.inference.context.CounterNames;
 import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.Storage;
 import coref.store.backup.AccessRestore;
 import coref.store.backup.Backup;
+import coref.store.backup.BackupPoint;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.DownloadStage;
 import coref.store.backup.LastRestore;
@@ -64,6 +67,11 @@ public record BackupRestorer(
               .runOn(running);
     }
     ResolutionState resolution = withOwnModels(saved.resolution(), backup, epoch);
+    BackupPoint point = backup.point(plan.base());
+    boolean hasRequests = plan.base().takenAt() <= plan.time();
+    if (hasRequests && point.wantsRefit()) {
+      resolution = owingRefit(resolution);
+    }
     // Rows of the quarantine name the request for which they were last tried.
     while (storage.pointer().requests().retryRequests() < resolution.quarantine().retryRequests()) {
       storage.pointer().requests().requestRetry();
@@ -96,7 +104,8 @@ public record BackupRestorer(
                 access.lastTicket(),
                 old.restoredRevision())
             .after(new RestoredAccess(storage).storedEarlier(staged.submissions()))
-            .ofBackup(old.knownEpochs(saved.epoch()), replay);
+            .ofBackup(old.knownEpochs(saved.epoch()), replay)
+            .wantingShards(hasRequests ? point.wantedShards() : 0);
     ErasureState pending =
         empty
             .erasures()
@@ -122,6 +131,14 @@ public record BackupRestorer(
                 .withTuning(tuningOf(plan, backup)));
     new LastRestore(plan.newest().number(), epoch, System.currentTimeMillis()).writeTo(backup);
     return base;
+  }
+
+  /** One that is already rescoring takes a request for its own. */
+  private static ResolutionState owingRefit(ResolutionState state) {
+    return state.model() == null
+            || (state.refit() != null && state.refit().phase() == RefitPhase.RESCORING)
+        ? state
+        : state.with(state.model(), new RefitProgress(RefitPhase.OWED, null, null, 0));
   }
 
   /** The one that was wanted at the plan's time. A point knows of it before any epoch does. */

@@ -27,6 +27,7 @@ import coref.store.log.Cut;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.OperatorRequests;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -297,11 +298,19 @@ final class BackupRun {
             resolution.entities(),
             resolution.score(),
             resolution.model() == null ? null : resolution.model().version());
-    String tuning =
-        storage.pointer().requests().tuningFor(snapshot).map(Tuning::toText).orElse(null);
-    ownBytes +=
-        backup.addPoint(
-            new BackupPoint(name, claim, epochs, logSince, waiting, auditEnd, tuning), snapshot);
+    OperatorRequests requests = storage.pointer().requests();
+    BackupPoint point =
+        new BackupPoint(
+            name,
+            claim,
+            epochs,
+            logSince,
+            waiting,
+            auditEnd,
+            requests.tuningFor(snapshot).map(Tuning::toText).orElse(null),
+            requests.refitRequests() > snapshot.refitRequests(),
+            requests.shardsFor(snapshot));
+    ownBytes += backup.addPoint(point, snapshot);
     writer.replacePoints(backup, catalog, catalog.plus(name));
     BackupContents contents =
         new BackupContents(

@@ -53,7 +53,7 @@ public final class SplitTask implements MaintenanceTask {
   public boolean isDue(Turn turn) throws IOException {
     Manifest published = turn.published();
     return canSplit(published)
-        && (2 * published.sharding().shards() <= requests.requestedShards()
+        && (2 * published.sharding().shards() <= requests.shardsFor(published)
             || isOutgrown(published));
   }
 

@@ -108,6 +108,19 @@ final class BackupFixture implements AutoCloseable {
 
   /** Stops the service. Its log has a mention that no epoch has taken, and so has the target. */
   void stopWithWaitingMentionBackedUp(Path target, String id) throws Exception {
+    byte[] line = GatewayFixture.mention(id, "Ada King").getBytes(UTF_8);
+    Mention waiting = MentionJson.parse(line, 0, line.length);
+    stopWithChangeBackedUp(
+        target,
+        storage -> storage.log().appender().append(LogEntry.of(List.of(waiting)).get(0)).join());
+  }
+
+  interface Change {
+    void applyTo(LocalStorage storage) throws IOException;
+  }
+
+  /** Stops the service, and backs it up after a change that no epoch has seen. */
+  void stopWithChangeBackedUp(Path target, Change change) throws Exception {
     backUp(Map.of("to", target.toString(), "every_seconds", 1));
     close();
     try (LocalStorage storage = LocalStorage.open(folder, 3);
@@ -122,9 +135,7 @@ final class BackupFixture implements AutoCloseable {
                     "",
                     uploader,
                     Duration.ZERO))) {
-      byte[] line = GatewayFixture.mention(id, "Ada King").getBytes(UTF_8);
-      Mention waiting = MentionJson.parse(line, 0, line.length);
-      storage.log().appender().append(LogEntry.of(List.of(waiting)).get(0)).join();
+      change.applyTo(storage);
       long acknowledged = System.currentTimeMillis();
       withoutEpochs.start(new GarbageCollector(storage, Duration.ZERO, System::nanoTime));
       GatewayFixture.await(

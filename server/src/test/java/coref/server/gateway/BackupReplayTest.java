@@ -112,6 +112,8 @@ class BackupReplayTest {
     assertThat(state(fresh, revoked))
         .contains("\"status\":\"revoked\"")
         .doesNotContain("asked them");
+    assertThat(state(fresh, thinned)).isEqualTo(state(old, thinned));
+    assertThat(state(fresh, revoked)).isEqualTo(state(old, revoked));
     assertThat(fresh.export().lines(ExportFile.BINDINGS))
         .isEqualTo(old.export().lines(ExportFile.BINDINGS));
   }
@@ -145,6 +147,30 @@ class BackupReplayTest {
       export(third, "earlier");
       export(third, "move");
     }
+  }
+
+  @Test
+  void aSplitThatHadNotBegunIsMadeAfterTheRestore() throws Exception {
+    old.resolve(0, 100);
+    old.stopWithChangeBackedUp(target, storage -> storage.pointer().requests().requestShards(4));
+
+    fresh.restore(target, null);
+    fresh.resolve(100, 1);
+
+    assertThat(fresh.client.latest().path("shards").asInt()).isEqualTo(4);
+  }
+
+  @Test
+  void aRefitThatHadNotBegunIsMadeAfterTheRestore() throws Exception {
+    old.resolve(0, 100);
+    old.resolve(100, 5);
+    var fit = old.client.latest().path("fit");
+    old.stopWithChangeBackedUp(target, storage -> storage.pointer().requests().requestRefit());
+
+    fresh.restore(target, null);
+    fresh.settle();
+
+    assertThat(fresh.client.latest().path("fit")).isNotEqualTo(fit);
   }
 
   @Test

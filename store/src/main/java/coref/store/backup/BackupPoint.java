@@ -18,6 +18,8 @@ import java.util.List;
  * @param auditEnd the audit trail is in the backup at least up to this record
  * @param tuning the one that was wanted, as {@link coref.store.snapshot.Provenance#tuning} has it.
  *     It may be newer than the snapshot's
+ * @param wantsRefit whether one was requested that the snapshot had not begun
+ * @param wantedShards how many were last asked for, or 0
  */
 public record BackupPoint(
     PointName name,
@@ -26,7 +28,9 @@ public record BackupPoint(
     List<LogPiece> logSincePrevious,
     List<LogPiece> waiting,
     long auditEnd,
-    String tuning) {
+    String tuning,
+    boolean wantsRefit,
+    int wantedShards) {
 
   /**
    * When a snapshot was published, in milliseconds since 1970, what it covered, and which tuning it

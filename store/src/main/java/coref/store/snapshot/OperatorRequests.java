@@ -55,4 +55,10 @@ public interface OperatorRequests {
 
   /** How many shards were last asked for, or 0. It may lag. */
   int requestedShards() throws IOException;
+
+  /** The same, or as many as were asked of the service that was restored. */
+  default int shardsFor(Manifest snapshot) throws IOException {
+    Provenance.RestoreInfo restore = snapshot.provenance().restore();
+    return Math.max(requestedShards(), restore == null ? 0 : restore.wantedShards());
+  }
 }

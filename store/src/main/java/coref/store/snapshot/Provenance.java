@@ -56,6 +56,7 @@ public record Provenance(
    * @param earlier what this attempt has taken over. A manifest of an older version has none
    * @param inherited the epochs whose changes a backup has brought along, the oldest first
    * @param replay what the restored epoch has still to read, or null
+   * @param wantedShards how many the backed-up service was to be split into, or 0
    */
   public record RestoreInfo(
       String export,
@@ -66,7 +67,8 @@ public record Provenance(
       long salt,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TrailRun> earlier,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<InheritedEpochs> inherited,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Replay replay) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Replay replay,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int wantedShards) {
     public RestoreInfo {
       inherited = inherited == null ? List.of() : List.copyOf(inherited);
       earlier = earlier == null ? List.of() : List.copyOf(earlier);
@@ -83,7 +85,8 @@ public record Provenance(
           new SecureRandom().nextLong(),
           null,
           null,
-          null);
+          null,
+          0);
     }
 
     /** Or -1, if the export's name does not begin with it. */
@@ -94,12 +97,44 @@ public record Provenance(
 
     public RestoreInfo after(List<TrailRun> stored) {
       return new RestoreInfo(
-          export, emptyEpoch, epoch, lastTicket, highestRevision, salt, stored, inherited, replay);
+          export,
+          emptyEpoch,
+          epoch,
+          lastTicket,
+          highestRevision,
+          salt,
+          stored,
+          inherited,
+          replay,
+          wantedShards);
     }
 
     public RestoreInfo ofBackup(List<InheritedEpochs> epochs, Replay log) {
       return new RestoreInfo(
-          export, emptyEpoch, epoch, lastTicket, highestRevision, salt, earlier, epochs, log);
+          export,
+          emptyEpoch,
+          epoch,
+          lastTicket,
+          highestRevision,
+          salt,
+          earlier,
+          epochs,
+          log,
+          wantedShards);
+    }
+
+    public RestoreInfo wantingShards(int shards) {
+      return new RestoreInfo(
+          export,
+          emptyEpoch,
+          epoch,
+          lastTicket,
+          highestRevision,
+          salt,
+          earlier,
+          inherited,
+          replay,
+          shards);
     }
 
     public RestoreInfo replaying(Replay log) {

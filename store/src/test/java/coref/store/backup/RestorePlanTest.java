@@ -59,7 +59,9 @@ class RestorePlanTest {
             withLog ? LogPiece.between(epoch, cut(previous), cut(epoch)) : null,
             LogPiece.between(epoch, cut(epoch), cut(epoch + 1)),
             0,
-            null);
+            null,
+            false,
+            0);
     var unused =
         backup.addPoint(
             point,

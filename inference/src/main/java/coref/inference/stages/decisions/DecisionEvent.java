@@ -17,13 +17,15 @@ import java.util.stream.Stream;
  * @param apart the mentions that a "different" on an entity sets apart. If the event {@link
  *     #listsMentions}, those of the second side of either kind
  * @param firstSide null unless the event {@link #listsMentions}
+ * @param extent null likewise. It tells what those lists cannot: what was erased or revoked since
  */
 public record DecisionEvent(
     Decision decision,
     boolean revokes,
     Attribution attribution,
     List<String> apart,
-    List<String> firstSide) {
+    List<String> firstSide,
+    DecisionState.Extent extent) {
   private static final int REVOKES = 1;
   private static final int LISTS_MENTIONS = 2;
 
@@ -36,12 +38,13 @@ public record DecisionEvent(
 
   public DecisionEvent(
       Decision decision, boolean revokes, Attribution attribution, List<String> apart) {
-    this(decision, revokes, attribution, apart, null);
+    this(decision, revokes, attribution, apart, null, null);
   }
 
   /** The same decision on entities, which binds these mentions whatever the entities hold. */
   public DecisionEvent binding(List<String> first, List<String> second) {
-    return new DecisionEvent(decision, revokes, attribution, second, first);
+    return new DecisionEvent(
+        decision, revokes, attribution, second, first, DecisionState.Extent.NONE);
   }
 
   /**
@@ -116,18 +119,21 @@ public record DecisionEvent(
     }
     if (listsMentions()) {
       writeIds(firstSide, out);
+      extent.writeTo(out);
     }
   }
 
   public static DecisionEvent readFrom(ByteReader in) {
     Decision decision = Decision.readFrom(in);
     int flags = in.count();
+    boolean listsMentions = (flags & LISTS_MENTIONS) != 0;
     return new DecisionEvent(
         decision,
         (flags & REVOKES) != 0,
         Attribution.readFrom(in),
         decision.isOnEntities() ? readIds(in) : List.of(),
-        (flags & LISTS_MENTIONS) != 0 ? readIds(in) : null);
+        listsMentions ? readIds(in) : null,
+        listsMentions ? DecisionState.Extent.readFrom(in) : null);
   }
 
   private static void writeIds(List<String> ids, ByteWriter out) {

@@ -46,13 +46,13 @@ public record DecisionState(
     public static final Extent NONE = new Extent(0, 0, List.of(), false);
     public static final int MAX_LISTED = 100;
 
-    private void writeTo(ByteWriter out) {
+    void writeTo(ByteWriter out) {
       out.varint(mentions).varint(apartSize).varint(apart.size());
       apart.forEach(out::string);
       out.varint(erased ? 1 : 0);
     }
 
-    private static Extent readFrom(ByteReader in) {
+    static Extent readFrom(ByteReader in) {
       return new Extent(
           in.varint(),
           in.varint(),
@@ -99,6 +99,11 @@ public record DecisionState(
   /** The same with these events. If they revoke it or make it anew, its verdict is forgotten. */
   DecisionState after(List<DecisionEvent> arrived) {
     DecisionState after = apply(arrived.stream().map(this::asKept).toList());
+    for (DecisionEvent event : arrived) {
+      if (event.listsMentions() && !wasMade()) {
+        after = after.with(event.extent());
+      }
+    }
     if (decision.isOnEntities() && !after.isActive() && !after.isOrphaned()) {
       // It binds no mention any more, so no erasure would find its notes.
       after = after.withoutNotes();

@@ -16,7 +16,6 @@ import coref.inference.stages.decisions.DecisionState;
 import coref.model.factors.Bindings;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,20 +26,21 @@ import java.util.Set;
  */
 public final class BoundMentionLists {
   private static final int BOUND_MENTION = 0;
-  private static final int KEEPS_NOTES = 1;
+  private static final int STATE = 1;
 
   /** By the ends of the decisions. */
   private final Map<Long, List<String>> mentions = new HashMap<>();
 
-  private final Set<Long> keepingNotes = new HashSet<>();
+  /** By the numbers of the decisions. */
+  private final Map<Long, DecisionState> states = new HashMap<>();
 
   /** It reads only the record of the workers' snapshot. */
   public BoundMentionLists(Workers workers, List<DecisionEvent> events) {
     Set<Long> numbers = events.stream().map(it -> it.decision().number()).collect(toSet());
     for (byte[] note : workers.run(new ListBoundStage(numbers)).payloads()) {
       for (ByteReader in = new ByteReader(note); in.hasMore(); ) {
-        if (in.count() == KEEPS_NOTES) {
-          keepingNotes.add(in.fixed64());
+        if (in.count() == STATE) {
+          states.put(in.fixed64(), DecisionState.fromRow(in.bytes()));
         } else {
           mentions.computeIfAbsent(in.fixed64(), end -> new ArrayList<>()).add(in.string());
         }
@@ -55,14 +55,21 @@ public final class BoundMentionLists {
   public DecisionEvent addTo(DecisionEvent event) {
     long number = event.decision().number();
     DecisionEvent.Attribution by = event.attribution();
+    DecisionState state = states.get(number);
+    // The erasure of all its mentions deletes a decision.
+    DecisionState.Extent extent =
+        state == null
+            ? new DecisionState.Extent(0, 0, List.of(), /* erased= */ true)
+            : state.extent();
     return new DecisionEvent(
         event.decision(),
         event.revokes(),
-        keepingNotes.contains(number)
+        state != null && state.isActive() && !extent.erased()
             ? by
             : new DecisionEvent.Attribution(by.ticket(), by.time(), by.author(), ""),
         mentions.getOrDefault(Bindings.secondSide(number), event.apart()),
-        mentions.getOrDefault(number, List.of()));
+        mentions.getOrDefault(number, List.of()),
+        extent);
   }
 
   private record ListBoundStage(Set<Long> decisions) implements Stage {
@@ -86,8 +93,8 @@ public final class BoundMentionLists {
           (key, row) -> {
             DecisionState state = DecisionState.fromRow(row);
             long number = state.decision().number();
-            if (decisions.contains(number) && state.isActive() && !state.extent().erased()) {
-              out.varint(KEEPS_NOTES).fixed64(number);
+            if (decisions.contains(number)) {
+              out.varint(STATE).fixed64(number).bytes(state.withoutText().toRow());
             }
             return true;
           });
