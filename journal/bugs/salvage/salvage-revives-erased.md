@@ -34,7 +34,7 @@ Each manifest and each outline is up to 32 KiB larger, so ZooKeeper's 16 MiB hol
 
 ## Given up
 
-Orders that are older than the manifest's, if the trail, their segment and the shard's entities are all lost (`SalvageTest.olderOnesDoNot`). The list then only has a line `orders`.
+Orders that are older than the manifest's, if the trail, their segment and the shard's entities are all lost (`salvage-undoes-an-old-erasure`). The list then only has a line `orders`.
 The attempt above covers a small service wholly. For a large one no fix is possible:
 
 1. Take two services that differ only in which mention was erased. Once the later segments and the trail are lost, their disks say the same of both mentions.
@@ -56,4 +56,4 @@ and the manifest's orders are so many that older ones may have made room. `coref
 - Only revocations are taken, and no standing decisions: one of those may have been revoked after the export, in the lost part of the trail.
 - The export has to be of this service's history, or be the one that it was restored from, since an erasure cannot be taken back.
 
-Orders between the export and the manifest's newest thousand are still lost. Only a continuous backup would keep those.
+Orders between the export and the manifest's newest thousand are still lost, unless a target of `coref backup` has them. The service then no longer knows of the erasure, so `erasures_pending` cannot count it either.
