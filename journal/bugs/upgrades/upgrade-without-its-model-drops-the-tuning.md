@@ -5,4 +5,6 @@
 - **Cause:** Only the model held that tuning. An upgrade that began before the loss was noticed went on without the model. One that began afterwards ran as a salvage, which never read the tuning.
 - **Fix:** Both go through `RestoredTuning`, which reads a lost model from the backups. An earlier model will do, since later changes are among the requests. If none is found and a target cannot be read, the upgrade waits for that target.
 - **Test:** `upgrade-without-its-model-drops-the-tuning`, and `BackupUpgradeTest` with a missing and with a damaged file.
-- **Cost:** None. Without any backup no copy of such a tuning is left, and the log says so.
+- **Without a backup,** the strictness is that of the last `tune` in the audit trail, which a restore brings along (`BackupUpgradeTest.withoutABackupTheStrictnessOfALostModelComesFromTheAuditTrail`).
+- **Cost:** Such an upgrade reads the whole trail. An entry is written before its request is stored, so the last may be of one that failed.
+- **Open:** Learned weights are then lost, and the log says so (`lost-old-model-loses-its-weights`). No fix is possible. The trail says only that something was learned, the service never keeps the answers, and a tuning changes no summary. So 0.2.0 has left them in no other file. A service that this version has restored or upgraded has them in every manifest.

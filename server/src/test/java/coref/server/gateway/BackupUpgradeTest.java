@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.client.backup.BackupClient;
 import coref.store.DurableFiles;
+import coref.store.FolderIdentity;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupState;
 import coref.store.backup.RestorePlan;
@@ -23,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -74,8 +77,17 @@ class BackupUpgradeTest {
     }
   }
 
+  /** The unpacked folder is a copy, so it is recorded as the one that has made the backups. */
   private BackupFixture oldService() throws IOException {
     adjustPaths(folder);
+    var catalog = Backup.open(target.toString()).catalog().id();
+    Set<Long> folders = new FolderIdentity.LocalFolder(folder.resolve("data")).read();
+    try (LocalStorage storage = LocalStorage.open(folder.resolve("data"), 2)) {
+      var unused =
+          BackupState.update(
+              storage.pointer().requests(),
+              all -> all.changing(target.toString(), it -> it.at(catalog, folders)));
+    }
     return new BackupFixture(folder.resolve("data"), 2);
   }
 
@@ -107,6 +119,22 @@ class BackupUpgradeTest {
       assertThat(then.restore(target, answer("time")).path("mentions").asLong()).isEqualTo(69);
       assertThat(now.restore(target, null).path("mentions").asLong()).isEqualTo(89);
     }
+  }
+
+  @Test
+  void aCopyOfItsServiceIsRefusedUntilItHasForgottenIt() throws Exception {
+    adjustPaths(folder);
+    List<Path> files = BackupFixture.filesIn(target);
+
+    try (BackupFixture copy = new BackupFixture(folder.resolve("data"), 2)) {
+      assertThatThrownBy(() -> copy.backUp(target)).hasMessageContaining("copied or moved");
+      assertThat(BackupFixture.filesIn(target)).isEqualTo(files);
+
+      new BackupClient(copy.client, line -> {}).forget(target.toString());
+      copy.backUp(target);
+    }
+
+    assertThat(Backup.open(target.toString()).catalog().points()).hasSize(3);
   }
 
   @Test
@@ -142,7 +170,20 @@ class BackupUpgradeTest {
   void theTuningOfALostModelComesFromTheBackup(boolean isCorrupt) throws Exception {
     Path tuned = unpackTuned();
     adjustPaths(tuned);
-    Path data = tuned.resolve("data");
+    assertThatTheStrictnessOutlastsTheModel(tuned.resolve("data"), isCorrupt);
+  }
+
+  @Test
+  void withoutABackupTheStrictnessOfALostModelComesFromTheAuditTrail() throws Exception {
+    Path data = unpackTuned().resolve("data");
+    try (LocalStorage storage = LocalStorage.open(data, 2)) {
+      var unused = BackupState.update(storage.pointer().requests(), it -> it.without(any -> true));
+    }
+    assertThatTheStrictnessOutlastsTheModel(data, /* isCorrupt= */ false);
+  }
+
+  private static void assertThatTheStrictnessOutlastsTheModel(Path data, boolean isCorrupt)
+      throws Exception {
     long blob;
     try (LocalStorage storage = LocalStorage.open(data, 2)) {
       blob = Manifest.blobOfModel(storage.newest().resolution().model().address());

@@ -1,6 +1,5 @@
 package coref.store.backup;
 
-import java.util.function.LongUnaryOperator;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.model.mentions.Mention;
@@ -18,6 +17,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 
 /**

@@ -1,6 +1,5 @@
 package coref.store.compaction;
 
-import java.io.UncheckedIOException;
 import coref.dataflow.RowReader;
 import coref.dataflow.Table;
 import coref.store.lsm.LayerStack;
@@ -14,6 +13,7 @@ import coref.store.segment.MergedCursor;
 import coref.store.segment.RowCursor;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

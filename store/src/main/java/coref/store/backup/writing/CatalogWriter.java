@@ -73,26 +73,18 @@ final class CatalogWriter {
         : target.contents().lastPoint();
   }
 
-  /** A copy of the service knows the same catalog, until one of the two writes the next. */
-  void requireSameFolders(TargetState target) throws IOException {
-    if (target.lastCommit() != null
-        && Collections.disjoint(target.lastCommit().folders(), folders.read())) {
-      throw new BackupRefusedException(
-          "The service's folders were copied or moved since it last wrote to %s, so another service may still use that target. Name a new one. If the original is gone for good, run `coref backup --to %s --forget`, and back up again. Nothing was changed."
-              .formatted(address, address));
-    }
-  }
-
   /**
-   * Format 1 recorded no folders. But a copy that knows the newest backup was made after it. A
-   * change of the files' owner looks the same, so an administrator's request overrules this.
+   * A copy of the service knows the same catalog, until one of the two writes the next. Format 1
+   * recorded no folders, but a copy that knows the newest backup was made after it.
    */
-  void requireFoldersOlderThanBackup(TargetState target) throws IOException {
-    if (target.lastCommit() == null
-        && target.hasBackup()
-        && !folders.existedAt(target.contents().takenAt())) {
+  void requireSameFolders(TargetState target) throws IOException {
+    boolean isCopy =
+        target.lastCommit() == null
+            ? target.hasBackup() && !folders.existedAt(target.contents().takenAt())
+            : Collections.disjoint(target.lastCommit().folders(), folders.read());
+    if (isCopy) {
       throw new BackupRefusedException(
-          "The service's folders seem to have been copied or moved since its last backup to %s, so another service may still use that target. If none does, run `coref backup --to %s` once. Nothing was changed."
+          "The service's folders seem to have been copied or moved since it last wrote to %s, so another service may still use that target. Name a new one. If no other service uses it, run `coref backup --to %s --forget`, and back up again. Nothing was changed."
               .formatted(address, address));
     }
   }

@@ -137,9 +137,6 @@ record TargetClaim(
       throw unknown();
     }
     writer.requireSameFolders(state);
-    if (!isRequested) {
-      writer.requireFoldersOlderThanBackup(state);
-    }
     if (state.hasBackup()
         && catalog.wholePoints().stream()
             .anyMatch(it -> it.takenAt() == state.contents().takenAt())) {
