@@ -2,7 +2,6 @@ package coref.distributor;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import coref.dataflow.Sharding;
@@ -18,6 +17,7 @@ import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.Decision;
 import coref.model.Model;
@@ -55,6 +55,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts that would put too much on one shard. */
@@ -658,8 +659,7 @@ final class EpochBuilderTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 1000})
-  void aChainThatIsTooLargeForTheHeapHasOnlyItsOwnExcessQuarantined(int branches)
-      throws IOException {
+  void aChainThatIsTooLargeForTheHeapGivesWayUntilThereIsMore(int branches) throws IOException {
     build(160, i -> withCodes("m" + i));
     InferenceSettings small = InferenceSettings.STANDARD.withTaskBytes(400_000);
     use(small.withWorkerHeapBytes(0));
@@ -672,26 +672,79 @@ final class EpochBuilderTest {
 
     build(5, i -> withCodes("bystander" + i));
 
+    requireWithinHeapAndWholeWithMore(small);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 10", "2, 120", "1000, 10", "1000, 120"})
+  void soDoesOneThatRevisionsMakeTooLarge(int branches, int atOnce) throws IOException {
+    build(160, i -> i < 120 ? mention("m" + i, withCodes("m" + i).name(), null, 0) : withCodes("m" + i));
+    InferenceSettings small = InferenceSettings.STANDARD.withTaskBytes(400_000);
+    use(small.withWorkerHeapBytes(0));
+    for (int i = 1; i < 120; i++) {
+      decide(Decision.Kind.SAME, "m" + i / branches, "m" + i, i);
+    }
+    build(0, i -> null);
+    assertThat(snapshot.resolution().contradicted()).isZero();
+
+    for (int from = 0; from < 120; from += atOnce) {
+      int first = from;
+      build(atOnce, i -> revised(withCodes("m" + (first + i))));
+    }
+
+    requireWithinHeapAndWholeWithMore(small);
+  }
+
+  @Test
+  void aChainThatFitsOnlySinceItsValuesAreAlikeIsJoinedWhole() throws IOException {
+    Map<String, String> shared = withCodes("all").attrs();
+    build(
+        120,
+        i ->
+            new Mention(
+                "m" + i, null, Mention.Type.PERSON, withCodes("m" + i).name(), shared, null));
+    assertThat(snapshot.resolution().entities()).isGreaterThan(100);
+    use(InferenceSettings.STANDARD.withTaskBytes(400_000).withWorkerHeapBytes(0));
+    for (int i = 1; i < 120; i++) {
+      decide(Decision.Kind.SAME, "m0", "m" + i, i);
+    }
+    build(0, i -> null);
+    assertThat(snapshot.resolution().entities()).isOne();
+    requireExactAndObeyed();
+  }
+
+  private static Mention revised(Mention to) {
+    return new Mention(to.id(), null, to.type(), to.name(), to.attrs(), null, 1, Map.of());
+  }
+
+  private void requireWithinHeapAndWholeWithMore(InferenceSettings small) throws IOException {
     List<Integer> rows = new ArrayList<>();
     scan(
         InferenceTables.of(snapshot.resolution().generation()).entities(),
         row -> rows.add(row.length));
     assertThat(Collections.max(rows)).isLessThan((int) small.entityBytes() * 3 / 2);
-    assertThat(snapshot.resolution().quarantine().mentions()).isPositive();
-    assertThat(snapshot.resolution().quarantine().pending()).isZero();
-    assertThat(quarantined()).allMatch(id -> id.matches("m([0-9]{1,2}|1[01][0-9])"));
+    assertThat(quarantined()).isEmpty();
+    assertThat(snapshot.resolution().contradicted()).isPositive();
     requireExactAndObeyed();
-    // A known limit, which is expected to fail: the decisions on those mentions wait for memory.
-    assertThatThrownBy(() -> assertThat(snapshot.resolution().contradicted()).isZero())
-        .isInstanceOf(AssertionError.class);
+    List<Decision> gaveWay = new ArrayList<>();
+    scan(
+        InferenceTables.DECISION_STATES,
+        row -> {
+          DecisionState state = DecisionState.fromRow(row);
+          if (!state.inForce()) {
+            gaveWay.add(state.decision());
+          }
+        });
+    assertThat(gaveWay).allMatch(one -> one.first().matches("m([0-9]{1,2}|1[01][0-9])"));
 
-    local.storage.pointer().requests().requestRetry();
+    Decision again = gaveWay.get(0);
+    decide(again.kind(), again.first(), again.second(), 1000);
     build(0, i -> null);
-    assertThat(snapshot.resolution().quarantine().pending()).isZero();
+    assertThat(snapshot.resolution().contradicted()).isPositive();
     requireExactAndObeyed();
 
     use(small);
-    local.storage.pointer().requests().requestRetry();
+    decide(again.kind(), again.first(), again.second(), 1001);
     build(0, i -> null);
     assertThat(quarantined()).isEmpty();
     assertThat(snapshot.resolution().contradicted()).isZero();

@@ -45,8 +45,7 @@ final class ConstraintEnforcer {
     Counters last =
         totals.get(DecisionStages.RECHECKED) > 0 ? enforcer.enforceBatch(new Counters()) : totals;
     while (last.get(DecisionStages.UNFINISHED) == 0
-        && (last.get(DecisionStages.STALE) > 0
-            || (last.get(DecisionStages.TO_CHECK) > 0 && !enforcer.hasTurnedAway()))) {
+        && (last.get(DecisionStages.STALE) > 0 || last.get(DecisionStages.TO_CHECK) > 0)) {
       last = enforcer.enforceBatch(DecisionStages.takeStaleDecisions(workers));
     }
     return enforcer.rounds;
@@ -79,10 +78,5 @@ final class ConstraintEnforcer {
     Counters counters = ConstraintStages.enforceBatch(workers, search, taken, samples, rounds);
     totals.add(counters);
     return counters;
-  }
-
-  /** Whether a pass follows that quarantines mentions. Until then they must not be gathered. */
-  private boolean hasTurnedAway() {
-    return rounds.stream().anyMatch(round -> DecisionStages.nextPass(round) != null);
   }
 }

@@ -104,7 +104,7 @@ public record InferenceSettings(
 
   /**
    * An entity of this size does not even take the mentions that a "same" joins to it, since the
-   * heap could not hold it. They are quarantined.
+   * heap could not hold it. That decision gives way.
    */
   public long chainBytes() {
     return Math.max(entityBytes(), workerHeapBytes / REWRITE_EXPANSION);

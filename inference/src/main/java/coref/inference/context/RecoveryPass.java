@@ -2,7 +2,6 @@ package coref.inference.context;
 
 import coref.dataflow.KeyRange;
 import java.io.Serializable;
-import java.util.List;
 
 /**
  * What a pass does in an epoch that has kept failing. Such a pass does no optional work, since that
@@ -11,17 +10,12 @@ import java.util.List;
  *
  * @param keys the quarantined mentions that {@code RETRY} and {@code CONFIRM} concern
  * @param error what to record as the reason for a quarantine
- * @param suspects the handles of stored mentions that are quarantined with the source's
  */
-public record RecoveryPass(RecoveryAction action, KeyRange keys, String error, List<Long> suspects)
+public record RecoveryPass(RecoveryAction action, KeyRange keys, String error)
     implements Serializable {
   /** The next step in regrouping a long chain of decisions. */
   public static final RecoveryPass STEP =
       new RecoveryPass(RecoveryAction.REGROUP, KeyRange.NONE, null);
-
-  public RecoveryPass(RecoveryAction action, KeyRange keys, String error) {
-    this(action, keys, error, List.of());
-  }
 
   /** What becomes of the mentions. */
   public enum RecoveryAction {

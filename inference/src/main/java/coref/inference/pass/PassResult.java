@@ -14,6 +14,8 @@ public record PassResult(ResolutionState resolution, Counters totals, List<Count
    * The pass that has to follow in this epoch, if a long chain of decisions is not regrouped yet.
    */
   public Optional<RecoveryPass> nextStep() {
-    return Optional.ofNullable(DecisionStages.nextPass(totals));
+    return totals.get(DecisionStages.UNFINISHED) > 0
+        ? Optional.of(RecoveryPass.STEP)
+        : Optional.empty();
   }
 }

@@ -75,9 +75,6 @@ public record UpdateQuarantineStage(
       exchange.forEach(
           MessageChannels.SUSPECTS,
           (key, in) -> writer.markChanged(writer.lookup.handleOf(in.string())));
-      recovery.suspects().stream()
-          .filter(handle -> shard.sharding().shardOf(handle) == shard.index())
-          .forEach(writer::markChanged);
       writer.changed().forEach(writer::quarantine);
     } else if (recovery.action() == RecoveryAction.CONFIRM) {
       writer.pending().forEach(writer::quarantine);

@@ -75,9 +75,7 @@ public final class ConstraintStages {
           last.payloads().stream()
               .flatMapToLong(some -> Arrays.stream(new ByteReader(some).longs()))
               .toArray();
-      if (onEntities.length > 0) {
-        workers.run(new FindBoundStage(context.generation(), onEntities));
-      }
+      workers.run(new FindBoundStage(context.generation(), onEntities));
       workers.run(new LocateMentionsStage(context.generation())).sums().forEach(counters::add);
       last =
           workers.run(

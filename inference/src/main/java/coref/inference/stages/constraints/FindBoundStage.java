@@ -23,7 +23,7 @@ import java.util.Map;
 
 /**
  * Counts the mentions that some decisions on entities bind, by class and entity. The counts go by
- * way of the entities' homes, where {@link LocateMentionsStage} adds the entities' sizes.
+ * way of the entities' homes, where {@link LocateMentionsStage} adds the entities' sizes, also for the batch's own mentions.
  */
 @SuppressWarnings("ArrayRecordComponent")
 record FindBoundStage(int generation, long[] onEntities) implements Stage {
@@ -57,6 +57,12 @@ record FindBoundStage(int generation, long[] onEntities) implements Stage {
             exchange.send(MessageChannels.ENTITY_REQUESTS, assignment.entity());
           }
         });
+    if (onEntities.length > 0) {
+      countBound(shard, lookup, exchange);
+    }
+  }
+
+  private void countBound(Shard shard, ShardLookup lookup, Exchange exchange) {
     LongSet wanted = new LongOpenHashSet(onEntities);
     Map<Holding, Long> counts = new LinkedHashMap<>();
     Map<Long, Boolean> persons = new LinkedHashMap<>();

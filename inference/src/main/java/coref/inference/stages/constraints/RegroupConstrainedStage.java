@@ -14,7 +14,6 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.MessageChannels;
 import coref.inference.stages.constraints.ExtractConstrainedStage.ExtractedMention;
 import coref.inference.stages.constraints.RegroupRequest.Group;
-import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
@@ -50,8 +49,7 @@ import java.util.function.Predicate;
  * <p>Decisions can connect any number of entities of any size, so only the smallest are sampled, up
  * to a limit in bytes. Each of the others is unpacked alone and stays whole: it loses the mentions
  * that the decisions name, and takes back those that gain by it. The largest also takes in sampled
- * entities, and so does one that {@linkplain RegroupPlan anchors} a long chain, unless the heap
- * could not hold it: then the chain's further mentions are turned away, to be quarantined.
+ * entities, and so does one that {@linkplain RegroupPlan anchors} a long chain.
  */
 public record RegroupConstrainedStage(RoundContext context) implements Stage {
   private static final int MAX_SOURCES = 8;
@@ -146,15 +144,6 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
         (group, units) -> {
           if (group.anchor() != EntityIds.NONE) {
             AffectedEntity anchor = anchors.get(group.anchor());
-            if (anchor.entity.bytes() > context.settings().chainBytes()) {
-              for (MoveUnit unit : units) {
-                if (unit.entity() != group.anchor()) {
-                  DecisionStages.reportTurnedAway(unit.handle(), counters);
-                  incomplete.add(ownSum(new ArrayList<>(List.of(unit))));
-                }
-              }
-              units.removeIf(unit -> unit.entity() != group.anchor());
-            }
             units.addAll(0, anchor.remaining(worker, exchange));
             UnpackedEntity unpacked = ownSum(units);
             absorb(unpacked, loose, unit -> unit.entity() == group.anchor());

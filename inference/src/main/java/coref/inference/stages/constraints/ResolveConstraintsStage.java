@@ -86,10 +86,16 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
 
     Map<Node, Map<Long, Long>> places = batch.places(decisions);
     ConstraintResolver resolver = new ConstraintResolver(places.keySet(), decisions);
-    storeOutcomes(standing, resolver, new EntityOutcomes(batch), writer);
     List<Decision> pairs = decisions.stream().filter(one -> !one.isOnEntities()).toList();
     ChainSize.store(List.copyOf(batch.mentions.keySet()), pairs, shard);
-    List<Decision> inForce = pairs.stream().filter(resolver::isInForce).toList();
+    List<Decision> upheld = pairs.stream().filter(resolver::isInForce).toList();
+    Set<Decision> excess = ChainCapacity.excess(batch, upheld, stepBytes, chainBytes);
+    if (storeOutcomes(standing, resolver, excess, new EntityOutcomes(batch), writer)
+        && !excess.isEmpty()) {
+      // The chains that are joined now may have values in common, and so room for more.
+      RecheckStaleDecisionsStage.markToCheck(batch.mentions.keySet(), shard);
+    }
+    List<Decision> inForce = without(excess, upheld);
     Map<String, long[]> constraints = constraintsOf(batch, inForce);
     for (LocatedMention mention : batch.mentions.values()) {
       if (mention.role() == MentionRole.CHECKED
@@ -106,7 +112,8 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
       regroup(batch, inForce, constraints, progress, shard, exchange, counters);
     } else if (onEntities.length > 0 && !RecheckStaleDecisionsStage.hasStale(shard)) {
       // Only now does every summary have its constraints, by which the sampler keeps groups whole.
-      GatherPlan plan = new GatherPlan(batch, places, resolver, decisions, chainBytes);
+      GatherPlan plan =
+          new GatherPlan(batch, places, resolver, without(excess, decisions), chainBytes);
       checksAgain = !plan.isEmpty();
       if (checksAgain) {
         counters.add(ConstraintStages.GATHERS, 1);
@@ -140,18 +147,28 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
     }
   }
 
-  private static void storeOutcomes(
+  private static List<Decision> without(Set<Decision> excess, List<Decision> decisions) {
+    return decisions.stream().filter(one -> !excess.contains(one)).toList();
+  }
+
+  /** Returns whether any decision has come into force, or gone out of it. */
+  private static boolean storeOutcomes(
       List<ActiveDecision> standing,
       ConstraintResolver resolver,
+      Set<Decision> excess,
       EntityOutcomes outcomes,
       DecisionStoreWriter writer) {
+    boolean changed = false;
     for (ActiveDecision one : standing) {
       Decision decision = one.decision;
       DecisionState before = writer.store().state(one.key);
       DecisionState after =
           decision.isOnEntities()
               ? outcomes.update(before, resolver.against(decision))
-              : before.withOutcome(resolver.isInForce(decision), resolver.against(decision));
+              : before.withOutcome(
+                  resolver.isInForce(decision) && !excess.contains(decision),
+                  resolver.against(decision));
+      changed |= after.inForce() != before.inForce();
       if (decision.isOnEntities() && after.extent().mentions() == 0) {
         if (before.extent().erased()) {
           writer.delete(one.key, before);
@@ -164,6 +181,7 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
       }
     }
     writer.finish();
+    return changed;
   }
 
   /** What the summary of each of the batch's mentions has to carry. */
@@ -197,7 +215,13 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
       Counters counters) {
     List<LocatedMention> mentions = batch.toRegroup();
     List<long[]> ends = mentions.stream().map(one -> constraints.get(one.id())).toList();
-    Set<String> finished = progress.finished();
+    // A step can show that a finished chain has room for more.
+    boolean reopened =
+        mentions.stream()
+            .anyMatch(
+                one ->
+                    progress.finished().contains(one.id()) && !one.has(constraints.get(one.id())));
+    Set<String> finished = reopened ? Set.of() : progress.finished();
     long bytes = stepBytes * (1 + progress.steps() / STEPS_TO_GROW);
     RegroupPlan plan = new RegroupPlan(mentions, ends, inForce, finished, bytes, chainBytes);
     plan.sendRequests(exchange);

@@ -29,6 +29,14 @@ public record ChainSize(long chain, long ends) {
     return (joins ? one.ends + other.ends : Math.max(one.ends, other.ends)) > 2 * MAX_DECISIONS;
   }
 
+  /**
+   * About the bytes that so many of an entity's mentions bring to the row of their chain. A row of
+   * several mentions has each value in a unit, and again in its sum.
+   */
+  public static long rowShare(long mentions, long ofEntity, long rowBytes) {
+    return ofEntity <= 1 ? 2 * rowBytes : rowBytes * Math.min(ofEntity, mentions) / ofEntity;
+  }
+
   /** A mention's row names its chain. Only the row under that name has the count. */
   public static ChainSize of(String mention, RowReader store) {
     long chain = at(DecisionStore.keyOf(mention), store).chain;

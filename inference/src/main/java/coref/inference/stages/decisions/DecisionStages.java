@@ -1,17 +1,11 @@
 package coref.inference.stages.decisions;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import coref.dataflow.Counters;
-import coref.dataflow.KeyRange;
 import coref.dataflow.Shard;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteWriter;
-import coref.inference.context.RecoveryPass;
 import coref.inference.schema.InferenceTables;
 import coref.model.Decision;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,38 +50,7 @@ public final class DecisionStages {
   /** Decisions that the epoch revoked by itself, since a salvage had given up their mention. */
   public static final String ORPHANED = "orphaned_decisions";
 
-  /** Begins a payload that names a mention for which its chain's entity has no room. */
-  private static final byte[] TURNED_AWAY = "turned away".getBytes(UTF_8);
-
   private DecisionStages() {}
-
-  public static void reportTurnedAway(long handle, Counters counters) {
-    counters.addPayload(
-        ByteBuffer.allocate(TURNED_AWAY.length + Long.BYTES)
-            .put(TURNED_AWAY)
-            .putLong(handle)
-            .array());
-  }
-
-  /**
-   * The pass that has to follow one with these counters at once, without input. It is null if every
-   * decision in force is obeyed.
-   */
-  public static RecoveryPass nextPass(Counters totals) {
-    List<Long> turnedAway =
-        totals.payloads().stream()
-            .filter(note -> Arrays.mismatch(note, TURNED_AWAY) == TURNED_AWAY.length)
-            .map(note -> ByteBuffer.wrap(note).getLong(TURNED_AWAY.length))
-            .toList();
-    if (turnedAway.isEmpty()) {
-      return totals.get(UNFINISHED) > 0 ? RecoveryPass.STEP : null;
-    }
-    return new RecoveryPass(
-        RecoveryPass.RecoveryAction.QUARANTINE,
-        KeyRange.NONE,
-        "A \"same\" joins it to an entity that is as large as the heap can hold. Add memory, and retry",
-        turnedAway);
-  }
 
   /** Processes the epoch's decision events and revisions, once every mention has its entity. */
   public static Counters storeDecisions(Workers workers) {

@@ -80,6 +80,9 @@ record StoreDecisionsStage() implements Stage {
       return false;
     }
     writer.put(before, after, first.attribution().ticket());
+    if (after.isActive() && !after.inForce() && after.contradicts().isEmpty()) {
+      return true; // It may have given way to a smaller heap.
+    }
     // Revoking what nobody has made moves no mention. But its note may be on one that is erased,
     // and only locating them would show that.
     return after.wasMade()

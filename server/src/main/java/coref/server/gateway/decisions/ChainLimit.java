@@ -66,11 +66,8 @@ final class ChainLimit {
         + bytes.getOrDefault(other.chain(), bytesOf(sized.link.second(), sized.second));
   }
 
-  /** A chain's share of its entity's row. A row has each value in a unit, and again in its sum. */
   private static long bytesOf(ChainSize chain, EntitySize entity) {
-    return entity.mentions() <= 1
-        ? 2 * entity.bytes()
-        : entity.bytes() * Math.min(entity.mentions(), chain.ends() / 2 + 1) / entity.mentions();
+    return ChainSize.rowShare(chain.ends() / 2 + 1, entity.mentions(), entity.bytes());
   }
 
   void add(SizedLink sized) {
