@@ -14,7 +14,7 @@ import java.util.function.Function;
  * MessageChannels} lists them.
  */
 public final class Exchange {
-  public static final int CHANNELS = 64;
+  public static final int CHANNELS = 128;
 
   private static final int PACKET_BYTES = 1 << 20;
 

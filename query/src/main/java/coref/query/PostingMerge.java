@@ -2,15 +2,12 @@ package coref.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.query.SearchCursor.Position;
 import coref.query.SearchCursor.Rank;
-import coref.query.index.EntityPreview;
-import coref.query.index.NamePostingList;
 import coref.query.postings.ListPlace;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingTables;
+import coref.query.postings.SizeIndex;
 import coref.query.postings.TermFilter;
-import coref.query.shard.EntityPreviewQuery;
 import coref.query.shard.NameBearersQuery;
 import coref.query.shard.PostingsQuery;
 import coref.query.shard.ShardClient;
@@ -28,7 +25,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /**
  * Merges posting lists into one sequence of entities, in the order of their {@link Rank}. Each
@@ -39,7 +35,7 @@ import java.util.stream.IntStream;
  */
 final class PostingMerge {
   /** The most that one step takes from a list, and the most profiles that it checks. */
-  private static final int MAX_STEP = 2 * NamePostingList.MAX_UNINDEXED;
+  private static final int MAX_STEP = 2 * SizeIndex.MAX_UNINDEXED;
 
   /** A page ends after so many entities that lack a term, except on the list of the very name. */
   private static final int MAX_REJECTIONS = 2048;
@@ -58,8 +54,10 @@ final class PostingMerge {
   private final TermFilter terms;
   private final Rank resumedAfter;
 
-  /** So many were found for an earlier page, and have to be found again whatever is rejected. */
-  private final int foundEarlier;
+  /** Whether entities of one score come by their sizes, or else by their matching mentions. */
+  private final boolean bySize;
+
+  private final EntityPreviews previews;
 
   private final List<List<Source>> batches = new ArrayList<>();
 
@@ -69,18 +67,24 @@ final class PostingMerge {
   private final Queue<Match> waiting = new PriorityQueue<>(Comparator.comparing(Match::rank));
   private final LongSet seen = new LongOpenHashSet();
   private final List<Match> found = new ArrayList<>();
-  private final Map<Long, EntityPreviewQuery.Answer> previews = new HashMap<>();
   private final Map<Source, Long> sizes = new LinkedHashMap<>();
   private int batch;
   private int rejections;
   private Rank passed;
 
-  PostingMerge(ShardClient client, PostingTables tables, TermFilter terms, Position start) {
+  PostingMerge(
+      ShardClient client,
+      PostingTables tables,
+      TermFilter terms,
+      EntityPreviews previews,
+      boolean bySize,
+      Rank resumedAfter) {
     this.client = client;
     this.tables = tables;
     this.terms = terms;
-    this.resumedAfter = start.after();
-    this.foundEarlier = start.tied();
+    this.previews = previews;
+    this.bySize = bySize;
+    this.resumedAfter = resumedAfter;
     this.batch = (resumedAfter == null ? 0 : resumedAfter.batch()) - 1;
   }
 
@@ -103,31 +107,13 @@ final class PostingMerge {
     return sizes;
   }
 
-  /** Whether the size of one list shows that more entities than this have the score. */
-  boolean isKnownToExceed(int entities, int score) {
-    return terms.isEmpty()
-        && sizes.entrySet().stream()
-            .anyMatch(list -> list.getKey().score == score && list.getValue() > entities);
-  }
-
   boolean isExhausted() {
     return waiting.isEmpty() && open.isEmpty() && batch + 1 >= batches.size();
   }
 
-  /** Whether it has found all entities with this score. */
-  boolean isPast(int score) {
-    return isExhausted() || (passed != null && passed.score() < score);
-  }
-
   /** Goes on until so many are found, or the lists end, or too many entities were rejected. */
   CompletableFuture<Void> find(int wanted) {
-    return find(wanted, 0);
-  }
-
-  /** The same, but it ends too once it has all with at least this score. */
-  CompletableFuture<Void> find(int wanted, int minScore) {
-    boolean givesUp = rejections >= MAX_REJECTIONS && found.size() >= foundEarlier;
-    if (found.size() >= wanted || isPast(minScore) || givesUp) {
+    if (found.size() >= wanted || isExhausted() || rejections >= MAX_REJECTIONS) {
       return completedFuture(null);
     }
     if (waiting.isEmpty() && open.isEmpty()) {
@@ -137,7 +123,7 @@ final class PostingMerge {
     int step = Math.min(MAX_STEP, wanted - found.size() + 3 * (seen.size() - found.size()));
     List<Match> next = takeNext(step);
     return (next.isEmpty() ? readMore(step) : withoutEarlier(next).thenCompose(this::check))
-        .thenCompose(done -> find(wanted, minScore));
+        .thenCompose(done -> find(wanted));
   }
 
   private void openNextBatch() {
@@ -177,8 +163,9 @@ final class PostingMerge {
     return client
         .queryAll(
             drained.stream()
-                .map(it -> new PostingsQuery(tables, it.list, open.get(it), terms, most))
+                .map(it -> new PostingsQuery(tables, it.list, open.get(it), terms, most, bySize))
                 .toList())
+        .thenCompose(answers -> bySize ? previews.withSizes(answers) : completedFuture(answers))
         .thenAccept(
             answers -> {
               Iterator<PostingsQuery.Answer> answer = answers.iterator();
@@ -189,7 +176,9 @@ final class PostingMerge {
   private void take(Source source, PostingsQuery.Answer answer) {
     sizes.put(source, answer.size());
     for (Posting posting : answer.range().postings()) {
-      waiting.add(new Match(posting, source, new Rank(batch, source.score, posting.place())));
+      if (open.get(source).precedes(posting)) {
+        waiting.add(new Match(posting, source, new Rank(batch, source.score, posting.place())));
+      }
     }
     open.put(source, answer.range().reached());
     open.remove(source, ListPlace.END);
@@ -200,36 +189,24 @@ final class PostingMerge {
     if (resumedAfter == null || tables != PostingTables.NAMES) {
       return completedFuture(matches);
     }
+    // An entity has the same place on all lists, so only those of a higher score can have had it.
+    int least = Math.max(resumedAfter.score(), matches.get(matches.size() - 1).source.score + 1);
+    List<Source> earlier =
+        batches.stream().flatMap(List::stream).filter(it -> it.score >= least).toList();
     long[] entities = matches.stream().mapToLong(Match::entity).toArray();
-    return CompletableFutures.all(
-            IntStream.rangeClosed(0, resumedAfter.batch())
-                .mapToObj(earlier -> listedBefore(earlier, entities))
-                .toList())
-        .thenApply(
-            listed ->
-                matches.stream()
-                    .filter(
-                        match -> listed.stream().noneMatch(some -> some.contains(match.entity())))
-                    .toList());
-  }
-
-  private CompletableFuture<LongSet> listedBefore(int earlier, long[] entities) {
-    List<Source> sources = batches.get(earlier);
     return client
-        .queryAll(
-            sources.stream().map(it -> new NameBearersQuery(it.list, entities, terms)).toList())
+        .queryAll(earlier.stream().map(it -> new NameBearersQuery(it.list, entities)).toList())
         .thenApply(
             bearers -> {
-              LongSet listed = new LongOpenHashSet();
-              for (int i = 0; i < sources.size(); i++) {
-                for (Posting posting : bearers.get(i)) {
-                  Rank rank = new Rank(earlier, sources.get(i).score, posting.place());
-                  if (rank.compareTo(resumedAfter) <= 0) {
-                    listed.add(posting.member());
-                  }
+              Map<Long, Integer> best = new HashMap<>();
+              for (int i = 0; i < earlier.size(); i++) {
+                for (long entity : bearers.get(i)) {
+                  best.merge(entity, earlier.get(i).score, Math::max);
                 }
               }
-              return listed;
+              return matches.stream()
+                  .filter(match -> best.getOrDefault(match.entity(), 0) <= match.source.score)
+                  .toList();
             });
   }
 
@@ -238,7 +215,8 @@ final class PostingMerge {
       found.addAll(matches);
       return completedFuture(null);
     }
-    return describe(matches, terms)
+    return previews
+        .of(matches.stream().map(Match::entity).toList())
         .thenAccept(
             described -> {
               for (int i = 0; i < matches.size(); i++) {
@@ -248,30 +226,6 @@ final class PostingMerge {
                   rejections++;
                 }
               }
-            });
-  }
-
-  /** Ask after {@link #describe}. */
-  EntityPreview described(Match match) {
-    return previews.get(match.entity()).entity();
-  }
-
-  /** Each one's preview, or null if it lacks one of these terms. No entity is asked for twice. */
-  CompletableFuture<List<EntityPreviewQuery.Answer>> describe(
-      List<Match> matches, TermFilter required) {
-    List<EntityPreviewQuery> questions =
-        matches.stream()
-            .filter(match -> !previews.containsKey(match.entity()))
-            .map(match -> new EntityPreviewQuery(match.entity(), required))
-            .toList();
-    return client
-        .queryAll(questions)
-        .thenApply(
-            answers -> {
-              for (int i = 0; i < answers.size(); i++) {
-                previews.put(questions.get(i).key(), answers.get(i).orElse(null));
-              }
-              return matches.stream().map(match -> previews.get(match.entity())).toList();
             });
   }
 }

@@ -117,9 +117,54 @@ final class SearchPagesTest {
     }
     corpus.publish();
     for (Table table :
-        List.of(IndexTables.VALUE_HEADS, IndexTables.VALUE_TAILS, IndexTables.VALUE_RANKS)) {
+        List.of(
+            IndexTables.VALUE_HEADS,
+            IndexTables.VALUE_TAILS,
+            IndexTables.VALUE_RANKS,
+            IndexTables.LONG_LISTS,
+            IndexTables.SIZE_HEADS,
+            IndexTables.SIZE_TAILS,
+            IndexTables.SIZE_RANKS)) {
       assertThat(corpus.rowLengths(table)).isEmpty();
     }
+  }
+
+  @Test
+  void theLargestOfThousandsComeFirstAlsoOnceTheyGrowAndShrinkUnderOtherNames() {
+    Map<String, String> address = Map.of("address", "1 Mill St");
+    for (int i = 0; i < 6000; i++) {
+      add(i, "Wei Wang", address);
+    }
+    corpus.publish();
+    int first = corpus.mentions.size();
+    for (int largest : new int[] {4000, 17}) {
+      for (int i = 0; i < 300; i++) {
+        corpus.put(
+            new Mention("m" + (first + i), null, PERSON, "Alias " + i, Map.of("n", "" + i), null),
+            entity(i < 200 ? largest : largest + 1));
+      }
+      SnapshotReader reader = corpus.publish();
+      for (SearchRequest query :
+          List.of(
+              new SearchRequest("Wei Wang", null, Map.of(), 2),
+              new SearchRequest("Wang", null, Map.of(), 2),
+              new SearchRequest("Wei Wang", null, address, 2),
+              new SearchRequest(null, null, address, 2))) {
+        assertThat(ids(reader.search(query, null).join()))
+            .as("%s", query)
+            .containsExactly(entity(largest), entity(largest + 1));
+      }
+    }
+  }
+
+  @Test
+  void aValueThatOnlyTheSmallestOfThousandsHaveFindsThemAll() {
+    for (int i = 0; i < 4000; i++) {
+      for (int mentions = i < 2000 ? 3 : 1 + i % 2; mentions > 0; mentions--) {
+        add(i, "Wei Wang", Map.of("city", i < 2000 ? "York" : "Leeds"));
+      }
+    }
+    checkPages(corpus.publish(), new SearchRequest("Wei Wang", null, Map.of("city", "Leeds"), 100));
   }
 
   @ParameterizedTest
@@ -195,7 +240,7 @@ final class SearchPagesTest {
                     .removeIf(
                         all -> all.stream().noneMatch(it -> it.attrs().get(key).equals(value))));
     List<Long> listed = new ArrayList<>();
-    List<Integer> scores = new ArrayList<>();
+    List<SearchHit> hits = new ArrayList<>();
     SearchPage page = null;
     do {
       page =
@@ -203,7 +248,7 @@ final class SearchPagesTest {
               .search(query, page == null ? null : SearchCursor.parse(page.next().format()))
               .join();
       listed.addAll(ids(page));
-      page.results().forEach(result -> scores.add(-result.hit().score()));
+      page.results().forEach(result -> hits.add(result.hit()));
       assertThat(page.total())
           .as("%s", query)
           .isBetween(page.totalIsExact() ? expected.size() : 1L, (long) expected.size());
@@ -212,7 +257,7 @@ final class SearchPagesTest {
     assertThat(listed.stream().sorted().toList())
         .as("%s", query)
         .isEqualTo(List.copyOf(expected.keySet()));
-    assertThat(scores).isSorted();
+    assertThat(hits).as("%s", query).isSortedAccordingTo(SearchHit.BEST_FIRST);
   }
 
   @Test

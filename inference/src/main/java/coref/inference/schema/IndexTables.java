@@ -58,6 +58,18 @@ public final class IndexTables {
   /** The entities of such a list that have several mentions with its value, the largest first. */
   public static final Table VALUE_RANKS = new Table(47, "value ranks", Kind.GROUPED);
 
+  /** Entity id to the long lists of names and values that have the entity. */
+  public static final Table LONG_LISTS = new Table(39, "long lists", Kind.PACKED);
+
+  /** A long list's key to its largest entities, with their sizes. */
+  public static final Table SIZE_HEADS = new Table(41, "size heads", Kind.PACKED);
+
+  /** The other entities of each long list, with their sizes. */
+  public static final Table SIZE_TAILS = new Table(50, "size tails", Kind.GROUPED);
+
+  /** Those of them that have several mentions, the largest first. */
+  public static final Table SIZE_RANKS = new Table(51, "size ranks", Kind.GROUPED);
+
   /** A filing's id to the handles of its first mentions. */
   public static final Table DOCUMENT_HEADS = new Table(48, "document heads", Kind.PACKED);
 

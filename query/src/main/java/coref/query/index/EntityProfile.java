@@ -78,6 +78,12 @@ public final class EntityProfile {
     return new ByteReader(row).varint() >>> FLAGS;
   }
 
+  /** The same as {@link #size}, without decoding the rest. */
+  public static long sizeOf(RowReader rows, long entity) {
+    byte[] row = rows.get(IndexTables.PROFILES, entity);
+    return row == null ? 0 : sizeIn(row);
+  }
+
   public long size() {
     return size;
   }

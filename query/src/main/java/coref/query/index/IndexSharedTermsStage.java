@@ -5,11 +5,12 @@ import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
+import coref.query.postings.SizeIndex;
 
 /**
  * The query index's third stage: a crowded name's {@link TermIndex} takes the terms of its
  * entities, as {@link EntityNames} sent them. The {@link FuzzyNameIndex} takes the names that came
- * or went. It sends nothing.
+ * or went. It sends only the sizes that the {@link SizeIndex} lacks.
  */
 record IndexSharedTermsStage() implements Stage {
   @Override
@@ -25,5 +26,6 @@ record IndexSharedTermsStage() implements Stage {
         });
     terms.save(shard);
     FuzzyNameIndex.receive(shard, exchange);
+    SizeIndex.sendSizes(shard, exchange, entity -> EntityProfile.sizeOf(shard, entity));
   }
 }

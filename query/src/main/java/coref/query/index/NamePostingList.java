@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
@@ -16,13 +17,12 @@ import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
 import coref.query.postings.PostingRange;
 import coref.query.postings.PostingTables;
+import coref.query.postings.SizeIndex;
 import coref.query.postings.TermFilter;
 import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongConsumer;
 
 /**
@@ -30,14 +30,11 @@ import java.util.function.LongConsumer;
  * The list's note counts the mentions by the order of their words.
  */
 public final class NamePostingList {
-  /** Up to here a search is narrowed by asking every entity's profile. */
-  public static final int MAX_UNINDEXED = 128;
+  /** One step of a narrowed search looks at so many of a long list's entities in their order. */
+  private static final int MAX_WALKED = 1024;
 
-  /**
-   * If more entities may have a search's terms than one scan of the index finds, only so many of
-   * the largest are ranked. The others follow in the index's order, as if they had no mentions.
-   */
-  private static final int MAX_RANKED = 1024;
+  /** If fewer of those may have the terms, it is cheaper to read all that the index has. */
+  private static final int MIN_FOUND = 8;
 
   /** Keeps the row short however many ways a long name is written in. */
   private static final int MAX_ORDERS = 24;
@@ -105,78 +102,54 @@ public final class NamePostingList {
     list.forEach(posting -> action.accept(posting.member()));
   }
 
-  /** About {@code most} entities that may have all the terms, after a bounded amount of work. */
-  public PostingRange candidates(ListPlace after, TermFilter terms, int most) {
+  /**
+   * At most so many entities that may have all the terms.
+   *
+   * @param ordered this list, or its copy in the {@link SizeIndex}
+   */
+  public PostingRange candidates(PostingList ordered, ListPlace after, TermFilter terms, int most) {
     if (!isIndexed()) {
-      return list.after(after, most);
+      return ordered.after(after, most);
     }
     TermIndex.PostingPositions positions = TermIndex.find(rows, key, terms, 0);
-    if (positions.isComplete()) {
-      List<Posting> found = list.headAndRanked(0);
-      positions.sorted().forEach((long position) -> found.addAll(list.tailAt(position)));
-      found.removeIf(posting -> !after.precedes(posting));
-      return PostingRange.firstOf(found, most);
-    }
-    List<Posting> ranked = list.headAndRanked(MAX_RANKED);
-    if (after.mentions() == 0) {
-      return unranked(TermIndex.find(rows, key, terms, after.nextPosition()), ranked, after, most);
-    }
-    List<Posting> found =
-        ranked.stream()
-            .filter(after::precedes)
-            .sorted(Posting.MOST_MENTIONS_FIRST)
-            .filter(it -> TermIndex.mayHave(rows, key, terms, ListPlace.positionOf(it.member())))
-            .limit(most)
-            .toList();
-    return found.isEmpty()
-        ? unranked(positions, ranked, after, most)
-        : new PostingRange(found, found.get(found.size() - 1).place());
-  }
-
-  private PostingRange unranked(
-      TermIndex.PostingPositions positions, List<Posting> ranked, ListPlace after, int most) {
-    Set<Posting> skipped = new HashSet<>(ranked);
-    List<Posting> found = new ArrayList<>();
-    for (long position : positions.sorted()) {
-      list.tailAt(position).stream()
-          .filter(posting -> !skipped.contains(posting))
-          .map(posting -> new Posting(posting.member(), 0))
-          .filter(after::precedes)
-          .forEach(found::add);
+    if (!positions.isComplete()) {
+      PostingRange walked = ordered.after(after, MAX_WALKED);
+      List<Posting> found = new ArrayList<>(walked.postings());
+      found.removeIf(it -> !TermIndex.mayHave(rows, key, terms, ListPlace.positionOf(it.member())));
       if (found.size() > most) {
         return PostingRange.firstOf(found, most);
       }
+      if (found.size() >= MIN_FOUND || walked.reached().equals(ListPlace.END)) {
+        return new PostingRange(found, walked.reached());
+      }
     }
-    found.sort(Posting.MOST_MENTIONS_FIRST);
-    return new PostingRange(found, ListPlace.before(0, positions.next()));
-  }
-
-  /** These postings of the list, as {@link #candidates} gives them. */
-  public List<Posting> asCandidates(List<Posting> postings, TermFilter terms) {
-    if (!isIndexed() || TermIndex.find(rows, key, terms, 0).isComplete()) {
-      return postings;
+    List<Posting> found = new ArrayList<>(ordered.head());
+    while (true) {
+      positions.sorted().forEach((long position) -> found.addAll(ordered.tailAt(position)));
+      if (positions.isComplete()) {
+        found.removeIf(posting -> !after.precedes(posting));
+        return PostingRange.firstOf(found, most);
+      }
+      positions = TermIndex.find(rows, key, terms, positions.next());
     }
-    Set<Posting> ranked = new HashSet<>(list.headAndRanked(MAX_RANKED));
-    return postings.stream()
-        .map(it -> ranked.contains(it) ? it : new Posting(it.member(), 0))
-        .toList();
   }
 
   /**
    * Applies the deltas, and writes the list. The terms of its new entities follow a stage later.
    */
-  void update(Shard shard, List<NameDelta> deltas, TermIndex.EntryWriter terms, Exchange exchange) {
+  void update(
+      Shard shard,
+      List<NameDelta> deltas,
+      TermIndex.EntryWriter terms,
+      Exchange exchange,
+      Counters counters) {
     countOrders(deltas, shard.sharding(), exchange);
     List<Posting> changes = new ArrayList<>(deltas.size());
     deltas.forEach(delta -> changes.add(delta.change()));
-    long room = MAX_UNINDEXED - list.size();
-    if (!isIndexed()
-        && changes.size() > room
-        && changes.stream().mapToLong(Posting::member).distinct().limit(room + 1).count() > room) {
+    if (SizeIndex.becomesLong(list, changes)) {
       forEachEntity(old -> terms.addWithUnknownTerms(key, old));
-      list.mark();
     }
-    list.update(shard, changes);
+    SizeIndex.update(list, changes, shard, exchange, counters);
   }
 
   /**

@@ -14,6 +14,7 @@ import coref.model.mentions.Mention;
 import coref.query.changelog.EntityLog;
 import coref.query.changelog.LogMentionsStage;
 import coref.query.names.SearchName;
+import coref.query.postings.SizeIndex;
 import coref.store.changelog.ChangeLogState;
 import coref.store.snapshot.FormatVersions;
 import java.util.Set;
@@ -23,7 +24,7 @@ import java.util.Set;
  * name's {@link NamePostingList}, the {@link FuzzyNameIndex}, the {@link ValueIndex} and the {@link
  * DocumentIndex}. One exchange brings them the changed mentions. A second one brings crowded names
  * the terms that their entities have under other names, and the fuzzy index the names that came or
- * went.
+ * went. If a long list is concerned, a third brings the {@link SizeIndex} the new sizes.
  */
 public final class QueryIndex {
   /** A counter: the shards that have {@link IndexTables#POSTPONED_MENTIONS}. */
@@ -77,8 +78,9 @@ public final class QueryIndex {
       update = update.then(new MultiPassChanges.RecordOriginsStage());
     }
     if (position == PassPosition.EARLIER || position == PassPosition.REBUILD) {
-      run(workers, update, totals);
+      Counters updated = run(workers, update, totals);
       workers.defer(last);
+      storeSizes(workers, updated);
       return behind;
     }
     Stage history = update;
@@ -89,21 +91,31 @@ public final class QueryIndex {
       // After several passes, the history takes an exchange of its own.
       Stage flows = new MultiPassChanges.SendMentionFlowsStage(resolution);
       run(workers, update.then(flows).then(reportDepartures), totals);
+      afterHistory = new SizeIndex.StoreSizesStage().then(afterHistory);
       history = last.then(new MultiPassChanges.WriteHistoryStage(epoch));
     }
     if (ChangeDirectory.isKept(workers.sharding())) {
       history = history.then(new ChangeDirectory.ReportListsStage(epoch));
       afterHistory = afterHistory.then(new ChangeDirectory.WriteDirectoryStage(epoch));
     }
-    long changedSides = run(workers, history, totals).get(MergeSides.CHANGED);
+    Counters counted = run(workers, history, totals);
     workers.defer(afterHistory);
-    if (changedSides > 0) {
+    storeSizes(workers, counted);
+    if (counted.get(MergeSides.CHANGED) > 0) {
       MergeSides.note(workers, resolution.generation());
     }
     if (position == PassPosition.LAST) {
       workers.defer(new MultiPassChanges.ForgetOriginsStage());
     }
     return behind;
+  }
+
+  /** Follows a deferred {@link IndexSharedTermsStage}, if that has any sizes to send. */
+  private static void storeSizes(FusingWorkers workers, Counters ofUpdate) {
+    if (ofUpdate.get(SizeIndex.OUTDATED) > 0) {
+      workers.flush();
+      workers.defer(new SizeIndex.StoreSizesStage());
+    }
   }
 
   private static Counters run(FusingWorkers workers, Stage stage, Counters totals) {

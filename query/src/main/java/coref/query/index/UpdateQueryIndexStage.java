@@ -6,6 +6,7 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
 import coref.query.index.NamePostingList.NameDelta;
+import coref.query.postings.SizeIndex;
 
 /** The query index's second stage: applies what {@link EmitIndexDeltasStage} sent. */
 record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
@@ -16,9 +17,10 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
     exchange.forEachKey(
         MessageChannels.POSTING_DELTAS,
         NameDelta::readFrom,
-        (key, deltas) -> new NamePostingList(shard, key).update(shard, deltas, terms, exchange));
+        (key, deltas) ->
+            new NamePostingList(shard, key).update(shard, deltas, terms, exchange, counters));
     terms.save(shard);
-    ValueIndex.receive(shard, exchange);
+    ValueIndex.receive(shard, exchange, counters);
     DocumentIndex.receive(shard, exchange);
   }
 
@@ -32,6 +34,9 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
           EntityProfile profile = new EntityProfile(shard, entity);
           long oldSize = profile.size();
           profile.update(shard, contributions, exchange);
+          if (oldSize > 0 && oldSize != profile.size()) {
+            SizeIndex.noteResized(entity, shard, exchange, counters);
+          }
           if (history != null) {
             history.record(entity, oldSize, profile.size());
           } else if (pass != PassPosition.REBUILD) {

@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
@@ -11,6 +12,7 @@ import coref.query.postings.ListPlace;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
 import coref.query.postings.PostingTables;
+import coref.query.postings.SizeIndex;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -51,10 +53,16 @@ public final class ValueIndex {
     }
   }
 
-  static void receive(Shard shard, Exchange exchange) {
+  static void receive(Shard shard, Exchange exchange, Counters counters) {
     exchange.forEachKey(
         MessageChannels.VALUE_DELTAS,
         Posting::readChange,
-        (key, changes) -> new PostingList(shard, PostingTables.VALUES, key).update(shard, changes));
+        (key, changes) ->
+            SizeIndex.update(
+                new PostingList(shard, PostingTables.VALUES, key),
+                changes,
+                shard,
+                exchange,
+                counters));
   }
 }

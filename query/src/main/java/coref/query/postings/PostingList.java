@@ -70,6 +70,10 @@ public final class PostingList {
     }
   }
 
+  long key() {
+    return key;
+  }
+
   public long size() {
     return head.size() + tailSize;
   }
@@ -114,11 +118,8 @@ public final class PostingList {
     return PostingRange.firstOf(found, most);
   }
 
-  /** The head, and about so many of the largest in the tail that have several mentions. */
-  public List<Posting> headAndRanked(int most) {
-    List<Posting> found = most == 0 ? new ArrayList<>() : ranks.after(ListPlace.START, most);
-    found.addAll(head);
-    return found;
+  public List<Posting> head() {
+    return List.copyOf(head);
   }
 
   public List<Posting> tailAt(long position) {

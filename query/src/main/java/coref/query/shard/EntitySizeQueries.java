@@ -6,8 +6,9 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.ShardLookup;
+import coref.query.index.EntityProfile;
 
-/** The two steps from a mention's id to the size of its entity. */
+/** The steps from a mention's id to the size of its entity. */
 public final class EntitySizeQueries {
   private EntitySizeQueries() {}
 
@@ -33,6 +34,33 @@ public final class EntitySizeQueries {
     @Override
     public Long readAnswer(ByteReader in) {
       return in.fixed64();
+    }
+  }
+
+  /** How many mentions an entity has. It reads only a short row. */
+  public record MentionsOf(long key) implements ShardQuery<Long> {
+    @Override
+    public Kind kind() {
+      return Kind.ENTITY_MENTIONS;
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+      out.key(key);
+    }
+
+    static MentionsOf readFrom(ByteReader in) {
+      return new MentionsOf(in.key());
+    }
+
+    @Override
+    public void answer(ShardLookup shard, ByteWriter out) {
+      out.varint(EntityProfile.sizeOf(shard.rows(), key));
+    }
+
+    @Override
+    public Long readAnswer(ByteReader in) {
+      return in.varint();
     }
   }
 

@@ -17,6 +17,7 @@ import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.SearchHit;
 import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
+import coref.query.postings.SizeIndex;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -465,7 +466,7 @@ class EntitySearchTest {
 
   @Test
   void aHotNameIsNarrowedByValuesThatAnEntityHasUnderAnotherName() {
-    for (int i = 0; i < 4 * NamePostingList.MAX_UNINDEXED; i++) {
+    for (int i = 0; i < 4 * SizeIndex.MAX_UNINDEXED; i++) {
       add(i, "Wei Wang", Map.of("identifier", "id" + i, "city", i == 0 ? "York" : "Leeds"));
     }
     add(1000, "Wei Wang", Map.of("identifier", "mine"));
@@ -670,7 +671,7 @@ class EntitySearchTest {
 
   @Test
   void aCrowdedNameIsNarrowedByAValueUnderAnUnlikeNameWhicheverCameFirst() {
-    for (int i = 0; i < 4 * NamePostingList.MAX_UNINDEXED; i++) {
+    for (int i = 0; i < 4 * SizeIndex.MAX_UNINDEXED; i++) {
       add(i, "Wei Wang", Map.of());
     }
     add(1000, "David Wong", Map.of("city", "York"));

@@ -1,0 +1,120 @@
+package coref.query.postings;
+
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.inference.schema.IndexTables;
+import coref.inference.schema.MessageChannels;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Keeps a copy of each long list of a name or a value, in the order of its entities' sizes.
+ *
+ * <p>Only an entity's home knows its size, and only a list knows that it is long. So a long list is
+ * marked, and passes its changes on to the homes. A home notes which long lists have the entity,
+ * and tells their copies when its size changes. An entity on no long list costs nothing. See
+ * journal/results-by-size.md.
+ */
+public final class SizeIndex {
+  /** Up to here a search sorts and narrows a list by asking every entity's home. */
+  public static final int MAX_UNINDEXED = 128;
+
+  /** A counter. If it is positive, a {@link StoreSizesStage} has to follow {@link #sendSizes}. */
+  public static final String OUTDATED = "outdated_sizes";
+
+  private SizeIndex() {}
+
+  /** Whether these changes may make the list long for the first time. */
+  public static boolean becomesLong(PostingList list, List<Posting> changes) {
+    long room = MAX_UNINDEXED - list.size();
+    return !list.isMarked()
+        && changes.size() > room
+        && changes.stream().mapToLong(Posting::member).distinct().limit(room + 1).count() > room;
+  }
+
+  /** Applies the changes to the list of a name or a value. */
+  public static void update(
+      PostingList list, List<Posting> changes, Shard shard, Exchange exchange, Counters counters) {
+    if (becomesLong(list, changes)) {
+      list.mark();
+      list.forEach(old -> tellHome(old.member(), list.key(), old.mentions(), exchange));
+    }
+    if (list.isMarked()) {
+      changes.forEach(one -> tellHome(one.member(), list.key(), one.mentions(), exchange));
+      counters.add(OUTDATED, 1);
+    }
+    list.update(shard, changes);
+  }
+
+  /** At the home of an entity whose size has changed, in the same stage as {@link #update}. */
+  public static void noteResized(long entity, Shard shard, Exchange exchange, Counters counters) {
+    if (shard.get(IndexTables.LONG_LISTS, entity) != null) {
+      tellHome(entity, 0, 0, exchange);
+      counters.add(OUTDATED, 1);
+    }
+  }
+
+  private static void tellHome(long entity, long list, long mentions, Exchange exchange) {
+    new Posting(list, mentions).writeChange(exchange.send(MessageChannels.LONG_LISTS, entity));
+  }
+
+  /** At the homes, one stage after {@link #update}. */
+  public static void sendSizes(Shard shard, Exchange exchange, LongUnaryOperator sizeOf) {
+    exchange.forEachKey(
+        MessageChannels.LONG_LISTS,
+        Posting::readChange,
+        (entity, changes) ->
+            sendSize(entity, sizeOf.applyAsLong(entity), changes, shard, exchange));
+  }
+
+  /** The row has the size that the copies know, and then each list with its count of mentions. */
+  private static void sendSize(
+      long entity, long size, List<Posting> changes, Shard shard, Exchange exchange) {
+    byte[] row = shard.get(IndexTables.LONG_LISTS, entity);
+    ByteReader in = new ByteReader(row == null ? new byte[1] : row);
+    long oldSize = in.varint();
+    Long2LongMap before = new Long2LongLinkedOpenHashMap();
+    while (in.hasMore()) {
+      before.put(in.key(), in.varint());
+    }
+    Long2LongMap after = new Long2LongLinkedOpenHashMap(before);
+    changes.forEach(change -> after.mergeLong(change.member(), change.mentions(), Long::sum));
+    ByteWriter out = new ByteWriter().varint(size);
+    boolean listed = false;
+    for (Long2LongMap.Entry entry : after.long2LongEntrySet()) {
+      long list = entry.getLongKey();
+      long change = before.containsKey(list) ? -oldSize : 0;
+      if (entry.getLongValue() > 0) {
+        out.key(list).varint(entry.getLongValue());
+        change += size;
+        listed = true;
+      }
+      if (change != 0) {
+        new Posting(entity, change).writeChange(exchange.send(MessageChannels.SIZE_DELTAS, list));
+      }
+    }
+    if (listed) {
+      shard.put(IndexTables.LONG_LISTS, entity, out.toBytes());
+    } else if (row != null) {
+      shard.delete(IndexTables.LONG_LISTS, entity);
+    }
+  }
+
+  /** Applies to the copies what {@link #sendSizes} sent. It sends nothing. */
+  public record StoreSizesStage() implements Stage.MailDriven {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.forEachKey(
+          MessageChannels.SIZE_DELTAS,
+          Posting::readChange,
+          (key, changes) ->
+              new PostingList(shard, PostingTables.SIZES, key).update(shard, changes));
+    }
+  }
+}
