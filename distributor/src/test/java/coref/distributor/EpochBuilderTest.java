@@ -678,7 +678,9 @@ final class EpochBuilderTest {
   @ParameterizedTest
   @CsvSource({"2, 10", "2, 120", "1000, 10", "1000, 120"})
   void soDoesOneThatRevisionsMakeTooLarge(int branches, int atOnce) throws IOException {
-    build(160, i -> i < 120 ? mention("m" + i, withCodes("m" + i).name(), null, 0) : withCodes("m" + i));
+    build(
+        160,
+        i -> i < 120 ? mention("m" + i, withCodes("m" + i).name(), null, 0) : withCodes("m" + i));
     InferenceSettings small = InferenceSettings.STANDARD.withTaskBytes(400_000);
     use(small.withWorkerHeapBytes(0));
     for (int i = 1; i < 120; i++) {

@@ -23,7 +23,8 @@ import java.util.Map;
 
 /**
  * Counts the mentions that some decisions on entities bind, by class and entity. The counts go by
- * way of the entities' homes, where {@link LocateMentionsStage} adds the entities' sizes, also for the batch's own mentions.
+ * way of the entities' homes, where {@link LocateMentionsStage} adds the entities' sizes, also for
+ * the batch's own mentions.
  */
 @SuppressWarnings("ArrayRecordComponent")
 record FindBoundStage(int generation, long[] onEntities) implements Stage {
