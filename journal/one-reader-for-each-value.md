@@ -32,4 +32,4 @@ An index that depends on the model would have to be rebuilt at each refit. Index
 | Order by matching mentions everywhere | The manual promises size |
 | Read all sizes for each page | A name may have millions of bearers |
 
-Chosen: the last, for up to 300 results of one score, which is as many profiles as a narrowed search already read for its total. Longer ties are ordered by matching mentions. An agent's address with 400 companies was enough to pass that bound, so it is now 5,000, as far as a total is counted. A list that is known to be longer is not read ahead.
+Chosen: the last, for up to 300 results of one score, which is as many profiles as a narrowed search already read for its total. Longer ties are ordered by matching mentions. An agent's address with 400 companies was enough to pass that bound, so it is now 5,000, as far as a total is counted. A list that is known to be longer is not read ahead. [A copy of the long lists](results-by-size.md) has since removed the bound.

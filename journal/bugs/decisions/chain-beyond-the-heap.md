@@ -13,9 +13,4 @@ of the snapshot are too large by themselves. If only the waiting ones make it so
 
 **Cost.** Two more reads of shards for each batch of decisions. Two chains that each fill over half of the limit are not joined, even if their values are alike.
 
-## What is left
-
-A chain can also grow without a new decision: by revisions of its mentions, or by the revocation of a `different` that kept two chains apart. The heap can be made smaller, too. We refuse none of those, so the quarantine stays for them.
-`revocation-joins-chains-beyond-the-heap` shows it, and is expected to fail. `two-full-chains` and `merge-with-quarantined-is-held` now reach the quarantine that way.
-
-Listing such decisions as contradicted, without a quarantine, was considered. They would be obeyed no more than now, and an operator who has added memory could no longer enforce them all by one retry.
+A chain can also grow without a new decision, by revisions or by a revocation. [Then a `same` gives way](revocation-joins-chains-beyond-the-heap.md).

@@ -23,7 +23,7 @@ among them ordinary ones and those that had fitted, and every later epoch spent 
 **Fix.** An anchor whose row has passed a 24th of the spare heap (`InferenceSettings.chainBytes`) turns the chain's further mentions away, and the next pass of the same epoch quarantines just those.
 No pass fails, and nothing is left pending. What is in the entity stays. A retry with more memory enforces the rest. In the case 878 mentions are quarantined.
 
-**Test.** `EpochBuilderTest.aChainThatIsTooLargeForTheHeapHasOnlyItsOwnExcessQuarantined`.
+**Test.** Removed with this mechanism: [the decision now gives way](revocation-joins-chains-beyond-the-heap.md), and no mention is quarantined.
 
 **Cost.** The limit leaves a margin, so a chain that just fitted before is now cut a little earlier. Each step of turned-away mentions is a pass, which drops the search that was carried over, as any quarantine does.
 

@@ -6,8 +6,10 @@
 
 **Cause.** Pages were cut by the number of matching mentions, and then each was sorted by size.
 
-**Fix.** `ResultOrder` sorts all the results of one score, and the cursor holds a position among them. **Still open:** more than 5,000 results of one score keep the order of the posting lists. See [the options](../../one-reader-for-each-value.md#the-order-of-pages).
+**Fix.** A long list has [a copy in the order of its entities' sizes](../../results-by-size.md), and a short one is sorted when it is read.
 
-**Test.** The case `search-pages-not-by-size`, and `SearchPagesTest`. The bound was 300 at first, which `many-results-not-by-size` showed. `thousands-of-results-not-by-size` shows what is open.
+**What failed.** Sorting all the results of one score for each page needs a bound. `many-results-not-by-size` passed that of 300, and `thousands-of-results-not-by-size` that of 5,000.
 
-**Cost.** A page reads up to 5,000 more profiles than it shows. The time was not measured.
+**Test.** Those two cases, `search-pages-not-by-size`, and `SearchPagesTest`.
+
+**Cost.** Long lists are stored twice, and a pass that touches one takes one more exchange. The query index's format is raised.
