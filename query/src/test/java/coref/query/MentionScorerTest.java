@@ -23,6 +23,7 @@ import coref.query.MentionScorer.EntityScore;
 import coref.query.MentionScorer.Explanation;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
+import coref.query.screening.Screener;
 import coref.query.shard.ShardQueryHandler;
 import coref.store.log.Cut;
 import coref.store.snapshot.EpochReport;
@@ -43,6 +44,7 @@ import org.junit.jupiter.api.TestInstance.Lifecycle;
 @TestInstance(Lifecycle.PER_CLASS)
 final class MentionScorerTest {
   private static final int SHARDS = 2;
+  private static final int RIVALS = 8;
   private static final int SMALL_LIMIT = 4096;
   private static final Map<String, String> GIANT =
       Map.of("identifier", "40417735", "birth_date", "1961-03-14");
@@ -75,6 +77,16 @@ final class MentionScorerTest {
             "namesake",
             "Maria Okafor",
             Map.of("identifier", "71263980", "birth_date", "1988-11-23")));
+    for (int i = 0; i < RIVALS; i++) {
+      Map<String, String> attrs =
+          new HashMap<>(Map.of("birth_date", "19%d5-0%d-2%d".formatted(i + 2, i + 1, i)));
+      if (i < RIVALS - 1) {
+        attrs.put("identifier", "" + random.nextInt(10_000_000, 99_999_999));
+      }
+      for (int copy = i; copy <= RIVALS; copy++) {
+        mentions.add(person("rival" + i + "-" + copy, "Ysolde Penhallow", attrs));
+      }
+    }
     MentionInput input =
         (part, parts, consumer) -> {
           for (int i = part; i < mentions.size(); i += parts) {
@@ -188,6 +200,22 @@ final class MentionScorerTest {
     due.forEach(Runnable::run);
 
     assertThat(cache.isEmpty()).isTrue();
+  }
+
+  /** The row is a stranger. The smallest namesake has no identifier, and so disagrees least. */
+  @Test
+  void screeningForOneMatchGivesTheFirstOfTheUsualFive() {
+    Screener screener = new Screener(reader, scorer(SMALL_LIMIT), Runnable::run);
+    Mention row =
+        person(
+            "row",
+            "Ysolde Penhallow",
+            Map.of("birth_date", "1950-12-03", "identifier", "58302714"));
+    for (int limit : new int[] {Screener.DEFAULT_MATCHES, 1}) {
+      assertThat(screener.matches(row, limit).join().get(0).fit().entity().id())
+          .as("limit %d", limit)
+          .isEqualTo(entityOf("rival7-7"));
+    }
   }
 
   private MentionScorer scorer(int maxBytes) {

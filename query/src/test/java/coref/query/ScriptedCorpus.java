@@ -12,6 +12,7 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
+import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.model.factors.ConstraintFactor;
@@ -75,6 +76,12 @@ public final class ScriptedCorpus implements AutoCloseable {
       change = new MentionChange(change.before(), old);
     }
     changes.put(mention.id(), change);
+  }
+
+  /** Quarantines a mention that this pass has added. */
+  public void quarantine(String id) {
+    byte[] row = new QuarantineEntry(0, "a bug").toRow();
+    writes.add(new Write(InferenceTables.QUARANTINE, ShardLookup.keyOf(id), row));
   }
 
   /** Erases a mention that this pass has not changed. */

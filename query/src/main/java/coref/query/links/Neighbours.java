@@ -44,7 +44,23 @@ record Neighbours(long entity, Map<Long, SortedSet<String>> filings, boolean sam
             sample ->
                 sample.isEmpty()
                     ? completedFuture(Optional.empty())
-                    : of(sample.get(), reader.shards()).thenApply(Optional::of));
+                    : unlessQuarantined(sample.get(), reader).thenApply(Optional::of));
+  }
+
+  /** A quarantined mention is alone in its entity, and is part of no filing. */
+  private static CompletableFuture<Neighbours> unlessQuarantined(
+      EntitySample sample, SnapshotReader reader) {
+    if (sample.entity().size() > 1) {
+      return of(sample, reader.shards());
+    }
+    Neighbours none = new Neighbours(EntityIds.parse(sample.entity().id()), Map.of(), false);
+    return reader
+        .mentionWithoutTexts(sample.mentions().get(0).id())
+        .thenCompose(
+            only ->
+                only.orElseThrow().quarantined()
+                    ? completedFuture(none)
+                    : of(sample, reader.shards()));
   }
 
   private static CompletableFuture<Neighbours> of(EntitySample sample, ShardClient shards) {

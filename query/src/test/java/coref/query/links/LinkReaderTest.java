@@ -100,6 +100,15 @@ final class LinkReaderTest {
     assertThat(links(1, null, null)).matches(page -> !page.sampled() && page.total() == 88);
   }
 
+  @Test
+  void aQuarantinedMentionIsLinkedInNeitherDirection() {
+    file("f", 1, 2, 3);
+    corpus.quarantine("m0");
+    assertThat(described(links(2, null, null))).containsExactly(id(3) + "[f]");
+    assertThat(described(links(1, null, null))).isEmpty();
+    assertThat(links(2, null, id(1)).together()).isEmpty();
+  }
+
   /** Those from 100 on are companies. */
   private void file(String doc, int... entities) {
     for (int entity : entities) {
