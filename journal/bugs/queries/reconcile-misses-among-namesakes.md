@@ -8,6 +8,6 @@
 
 **Fix.** Both take their searches from `RowSearches`. Screening also scores as many candidates for `limit=1` as by default, so that the limit does not change the first.
 
-**Test.** The case `reconcile-misses-among-namesakes`. The change for `limit=1` answers a lead that was not reproduced, and has no test.
+**Test.** The case `reconcile-misses-among-namesakes`, and `MentionScorerTest.screeningForOneMatch...`, which fails without the change for `limit=1`.
 
 **Cost.** One more step of searches for each row.
