@@ -1,6 +1,7 @@
 package coref.store.backup;
 
 import coref.store.backup.BackupPoint.PublishedCut;
+import coref.store.log.Cut;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -105,14 +106,23 @@ record BackupTimeline(Backup backup, BackupCatalog catalog, PointName newest) {
     List<LogPiece> log = logBetween(previous, point);
     PublishedCut known = previous.ownEpoch();
     for (PublishedCut next : point.epochs()) {
-      if (next.epoch() <= epoch
-          && next.epoch() > known.epoch() + 1
-          && next.cut().mentionsSince(known.cut()) > 0) {
+      boolean skipsCuts =
+          next.epoch() > known.epoch() + 1 && next.cut().mentionsSince(known.cut()) > 0;
+      if (next.epoch() <= epoch && (skipsCuts || hasVanishedEntries(next.cut(), previous, point))) {
         throw gap(known.publishedAt(), firstSnapshotFrom(point.name()));
       }
       known = next;
     }
     return log;
+  }
+
+  /** Whether a cut between two points has entries of a stream that was lost before the second. */
+  private static boolean hasVanishedEntries(Cut cut, BackupPoint previous, BackupPoint point) {
+    Cut before = previous.ownEpoch().cut();
+    Cut after = point.ownEpoch().cut();
+    return cut.streams().keySet().stream()
+        .anyMatch(
+            it -> cut.of(it).entries() > Math.max(before.of(it).entries(), after.of(it).entries()));
   }
 
   /** The log of a point, if it leads there from exactly the other's snapshot. */

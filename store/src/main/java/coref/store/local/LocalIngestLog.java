@@ -42,14 +42,18 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
   /** Null until the first append, and after a failed one. */
   private LogFile open;
 
-  /** No stream before {@code firstUnused} will be begun, even if its file is gone. */
+  /** The stream before {@code firstUnused} is known to have been begun. */
   LocalIngestLog(Path folder, long firstUnused, long fileBytes) throws IOException {
     this.folder = folder;
     this.fileBytes = fileBytes;
-    nextStream = firstUnused;
     for (long stream : LogFile.numbers(folder, "log")) {
       streams.put(stream, LogFile.recover(fileOf(stream)));
-      nextStream = Math.max(nextStream, stream + 1);
+      nextStream = stream + 1;
+    }
+    if (nextStream < firstUnused) {
+      throw new IOException(
+          fileOf(firstUnused - 1)
+              + " is missing, and may have held acknowledged mentions, erasures and decisions. Put the log back, or create that file empty and send the recent ones again");
     }
   }
 
@@ -145,7 +149,9 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
   public void readSurvivors(
       long stream, long first, long end, List<String> goneNodes, Consumer<LogEntry> consumer)
       throws IOException {
-    stream(stream).read(first, end, consumer, () -> {});
+    LogFile file = stream(stream);
+    long stored = file.position().entries();
+    file.read(Math.min(first, stored), Math.min(end, stored), consumer, () -> {});
   }
 
   private LogFile stream(long stream) throws IOException {

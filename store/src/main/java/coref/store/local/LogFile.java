@@ -78,10 +78,9 @@ final class LogFile {
 
   /** The numbers N of the files N.extension, also of those of which only the end is left. */
   static long[] numbers(Path folder, String extension) throws IOException {
-    Path ends = DurableFiles.createFolder(SyncedEnd.folderOf(folder));
     return LongStream.concat(
             Arrays.stream(DurableFiles.numbers(folder, extension)),
-            Arrays.stream(DurableFiles.numbers(ends, extension)))
+            Arrays.stream(SyncedEnd.numbers(folder, extension)))
         .sorted()
         .distinct()
         .toArray();
@@ -161,7 +160,7 @@ final class LogFile {
       } else {
         throw new IOException(
             damaged(bytes()).getMessage()
-                + ". Restore it from a backup, or delete it and send the recent mentions again");
+                + ". Restore it from a backup, or empty it and send the recent mentions again");
       }
     }
     if (firstGap >= 0) {

@@ -1,5 +1,6 @@
 package coref.store.local;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -18,11 +19,27 @@ import java.util.Optional;
  */
 record SyncedEnd(long bytes, long entries, long mentions) {
 
+  /** It differs from the log's, so that no pattern which deletes logs takes their ends too. */
+  private static final String EXTENSION = "end";
+
   private static final int CHECKED_BYTES = 24;
   private static final int BYTES = CHECKED_BYTES + Integer.BYTES;
 
   static Path fileOf(Path log) {
-    return folderOf(log.getParent()).resolve(log.getFileName());
+    String name = log.getFileName().toString().replaceFirst("(?<=[.])[a-z]+", EXTENSION);
+    return folderOf(log.getParent()).resolve(name);
+  }
+
+  /**
+   * Of the logs that have one. It first renames those that an older version named as their logs.
+   */
+  static long[] numbers(Path logs, String logExtension) throws IOException {
+    Path ends = DurableFiles.createFolder(folderOf(logs));
+    for (long number : DurableFiles.numbers(ends, logExtension)) {
+      String name = number + "." + logExtension;
+      Files.move(ends.resolve(name), fileOf(logs.resolve(name)), ATOMIC_MOVE);
+    }
+    return DurableFiles.numbers(ends, EXTENSION);
   }
 
   /** Beside the folder of the logs, so that it outlasts that one too. */

@@ -27,6 +27,9 @@ class RestorePlanTest {
   private BackupCatalog catalog;
   private long previous;
 
+  /** The only epoch whose cut has a second stream. */
+  private long withVanishedStream = -1;
+
   @BeforeEach
   void claim() throws IOException {
     backup = new Backup(folder.toString(), "owner", new FolderTarget(folder));
@@ -38,8 +41,12 @@ class RestorePlanTest {
     new CatalogFiles(backup).write(catalog);
   }
 
-  private static Cut cut(long entries) {
-    return new Cut(new TreeMap<>(Map.of(7L, new Cut.StreamPosition(entries, entries))));
+  private Cut cut(long entries) {
+    var streams = new TreeMap<>(Map.of(7L, new Cut.StreamPosition(entries, entries)));
+    if (entries == withVanishedStream) {
+      streams.put(8L, new Cut.StreamPosition(1, 1));
+    }
+    return new Cut(streams);
   }
 
   /** It is taken just after the last of these epochs, when one more entry waits. */
@@ -155,5 +162,17 @@ class RestorePlanTest {
 
     assertThatThrownBy(() -> plan(500)).hasMessageMatching(".*00.200Z and .*00.600Z.*");
     assertThat(List.of(plan(200), plan(600))).containsExactly("1 [1]", "6 []");
+  }
+
+  @Test
+  void noReplayPassesOverAStreamThatHasVanished() throws IOException {
+    addPoint(false, 1);
+    withVanishedStream = 3;
+    addPoint(true, 2, 3, 4, 5);
+
+    assertThat(plan(200)).isEqualTo("1 [1]");
+    assertThatThrownBy(() -> plan(300)).hasMessageContaining("cannot tell");
+    assertThatThrownBy(() -> plan(400)).hasMessageContaining("cannot tell");
+    assertThat(plan(500)).isEqualTo("5 []");
   }
 }

@@ -43,8 +43,8 @@ final class FsyncTest {
           .endsWith(
               "write log/0.log",
               "sync log/0.log",
-              "write log-synced/0.log",
-              "sync log-synced/0.log");
+              "write log-synced/0.end",
+              "sync log-synced/0.end");
     }
   }
 

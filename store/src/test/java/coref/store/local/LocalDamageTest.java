@@ -107,6 +107,7 @@ class LocalDamageTest {
       Cut later = new Cut(new TreeMap<>(Map.of(1L, new Cut.StreamPosition(0, 0))));
       publish(storage, later, FormatVersions.CURRENT);
     }
+    Files.createFile(folder.resolve("log/1.log")); // No version trims the newest.
     Files.move(folder.resolve("log/0.log"), folder.resolve("trimmed"));
 
     try (LocalStorage storage = LocalStorage.open(folder, 1)) {

@@ -2,16 +2,19 @@ package coref.store.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import coref.model.Model;
 import coref.store.BlobStore;
 import coref.store.DurableFiles;
+import coref.store.Orders;
 import coref.store.Storage;
 import coref.store.StorageContract;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import coref.store.worker.BlobModelStore;
@@ -190,6 +193,62 @@ final class LocalStorageTest extends StorageContract {
       assertThat(storage.blobs().read(1)).containsExactly(7);
       storage.log().read(0, 2, 3, entry -> assertThat(entry.bytes()).containsExactly(2));
       assertThat(storage.access().readAudit(2).get(0).bytes()).containsExactly(2);
+    }
+  }
+
+  /** Leaves a folder with one published entry of the log, one that waits, and an audit record. */
+  private static void fill(Path data) throws Exception {
+    try (LocalStorage first = LocalStorage.open(data, 1)) {
+      first.log().appender().append(new LogEntry(1, new byte[] {1})).join();
+      Manifest empty = first.newest();
+      first
+          .pointer()
+          .publish(
+              new Manifest(
+                  1,
+                  0,
+                  first.log().cut(Cut.EMPTY),
+                  empty.resolution(),
+                  empty.segments(),
+                  empty.report()));
+      first.log().appender().append(new LogEntry(1, new byte[] {2})).join();
+      first.access().appendAudit(new byte[] {'{', '}', '\n'});
+    }
+  }
+
+  private static void deleteAll(Path data, String pattern) throws IOException {
+    for (String part : List.of("log", "log-synced", "access", "access-synced")) {
+      for (String name : DurableFiles.names(data.resolve(part), pattern)) {
+        Files.delete(data.resolve(part).resolve(name));
+      }
+    }
+  }
+
+  @Test
+  void filesThatAreDeletedByTheirExtensionAreMissedAlsoInAnOlderFolder(@TempDir Path data)
+      throws Exception {
+    fill(data);
+    Files.move(SyncedEnd.fileOf(data.resolve("log/0.log")), data.resolve("log-synced/0.log"));
+    LocalStorage.open(data, 1).close();
+    deleteAll(data, ".*[.](log|audit)");
+
+    try (LocalStorage reopened = LocalStorage.open(data, 1)) {
+      assertThat(reopened.suspectsDamage()).isTrue();
+      assertThat(reopened.access().readAudit(0)).hasSize(1).allMatch(Orders::isGap);
+    }
+  }
+
+  @Test
+  void aLogThatIsGoneWithItsSyncedEndIsRefusedUntilItIsGivenUp(@TempDir Path data)
+      throws Exception {
+    fill(data);
+    deleteAll(data, "0[.].*");
+
+    assertThatThrownBy(() -> LocalStorage.open(data, 1).close())
+        .hasMessageContaining("0.log is missing");
+    Files.createFile(data.resolve("log/0.log"));
+    try (LocalStorage reopened = LocalStorage.open(data, 1)) {
+      reopened.log().readSurvivors(0, 0, 1, List.of(), entry -> fail("none is left"));
     }
   }
 }
