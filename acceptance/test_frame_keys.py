@@ -1,9 +1,8 @@
 """The ids of a frame's rows and filings, and rows that repeat its header."""
 
+import coref
 import pandas as pd
 import pytest
-
-import coref
 from coref import frames
 
 FILING = {"doc": ["year", "number"]}

@@ -131,6 +131,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Patches: write what changed in a row](patches.md)
 - [Fewer bytes a day, and no cache](fewer-bytes-a-day.md), and why there are still three copies
 - [Searching by name without asking every shard](name-search.md)
+- [Ordering any number of results by size](results-by-size.md)
 - [A search in one step](search-in-one-step.md) *(overtaken)*
 - [A lighter directory, and exact names first](a-lighter-directory.md)
 - [Values, filings and pages on one kind of list](values-filings-and-pages.md)

@@ -68,6 +68,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [After `restore --renumber`, an export replaced a later one](backups/renumbered-service-replaces-a-later-export.md)
 - [A slice that S3 had stored was reported as refused](backups/s3-lost-answer-fails-a-slice.md)
 - [Two mounts of one share counted as two targets](backups/second-mount-stops-a-schedule.md)
+- [`hold=true` answered before its lease was stored](backups/hold-answers-before-its-lease.md)
 
 ## Clusters
 
@@ -92,6 +93,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A failed attempt's task failed the next attempt too](clusters/old-task-fails-the-next-attempt.md)
 - [`cluster restart` went ahead beside a lost node](clusters/restart-beside-a-lost-node.md)
 - [`cluster drain --undo` ended with a bare ConnectionLoss](clusters/drain-loses-its-connection.md)
+- [`coref cluster restart` refused while a zone was full](clusters/restart-while-a-zone-is-full.md)
+- [Two tests that failed now and then](clusters/two-unsteady-tests.md)
 
 ## Commands
 
@@ -146,6 +149,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Neither remedy ended a topic's conflict](connectors/kafka-conflict-fails-every-wait.md)
 - [A second `--wait` forgot whom a record had displaced](connectors/kafka-second-wait-forgets-the-displaced.md)
 - [A part refused an option that fitted another part's file](connectors/part-refuses-an-option-of-the-folder.md)
+- [A part that ended before the others began left files unsent](connectors/early-part-leaves-files-unsent.md)
+- [After a restore, a feed went on behind records that the service lacked](connectors/kafka-feed-skips-what-a-restore-lacks.md)
+- [A killed `--wait` hid a stranger behind a higher revision](connectors/kafka-killed-wait-hides-a-stranger.md)
 
 ## Decisions
 
@@ -189,6 +195,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Mentions that arrive between two merges take an id to the other side](decisions/later-mentions-take-an-id-to-a-stranger.md)
 - [Revoking a `same` on two mentions does not give the id back](decisions/revoked-pair-hands-an-id-to-a-stranger.md)
 - [An id that survived one merge and was retired by the next stays with the other side](decisions/twice-merged-id-stays-with-a-stranger.md)
+- [A revocation or a revision got mentions quarantined](decisions/revocation-joins-chains-beyond-the-heap.md)
 
 ## Disks
 
@@ -222,6 +229,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [All copies stayed in one zone, with no warning](disks/full-disks-leave-one-zone.md)
 - [Full nodes went on serving shards whose files they could not fetch](disks/full-nodes-keep-their-shards.md)
 - [Nearly full nodes kept a purge from ending](disks/full-nodes-block-a-purge.md)
+- [`serve` took a deleted log for a trimmed one](disks/deleted-log-of-serve-is-not-listed.md)
+- [A new distributor gave shards back to full nodes](disks/new-distributor-and-full-nodes.md)
+- [A purge waited for good for a node with under 200 MiB free](disks/purge-on-a-full-node.md)
 
 ## Epochs
 
@@ -267,6 +277,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [An erasure that was acknowledged during a restore missed the restored epoch](erasure/restore-skips-erasure.md)
 - [A namesake got an erased person's id](erasure/erased-entity-id-names-a-newcomer.md)
 - [An erased value stayed in a gateway's caches](erasure/erased-value-stays-in-a-cache.md)
+- [A retired id of a very large entity answered 404 while it had mentions](erasure/sample-of-a-retired-id-is-erased.md)
 
 ## Queries
 
@@ -326,6 +337,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [More spellings of values missed their holder or found a stranger](queries/more-spellings-of-values.md)
 - [OpenRefine was offered only namesakes](queries/reconcile-misses-among-namesakes.md)
 - [A watchlist misses a retired id that has moved](queries/watchlist-misses-a-revoked-merge.md)
+- [A quarantined mention's entity listed links](queries/quarantined-mention-has-links.md)
 
 ## Refits
 
@@ -389,6 +401,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [After an export's restore, a feed replaced a table's rows](restores/restored-export-lets-a-feed-beat-a-table.md)
 - [A restored service refused its own command line](restores/restored-service-refuses-its-options.md)
 - [A restore to a time after a restart served refused strangers](restores/restore-across-a-restart-lets-strangers-win.md)
+- [A replayed decision on entities forgot what it had bound](restores/replayed-decision-forgets-its-extent.md)
+- [A restore dropped a request for a split or a refit](restores/restore-drops-a-split-or-refit.md)
+- [A restore to a time passed over a deleted stream of the held log](restores/restore-to-a-time-skips-a-deleted-log.md)
 
 ## Salvage
 
@@ -435,6 +450,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [After a salvage, an erased person's id opened somebody else](salvage/salvage-leads-an-erased-id-to-a-stranger.md)
 - [After a salvage, a retired id no longer followed its mentions](salvage/salvaged-id-no-longer-follows-its-mentions.md)
 - [After a salvage, a refused stranger kept a feed out](salvage/salvaged-stranger-keeps-a-feed-out.md)
+- [A salvage that lacked some cuts served refused strangers](salvage/salvage-without-cuts-lets-strangers-win.md)
 
 ## Security
 
@@ -470,6 +486,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [On Spark, `link/../file` meant another file](spark/spark-steps-out-of-a-link.md)
 - [A stranger could use up Spark's network memory](spark/stranger-fills-spark.md)
 - [After a restart of all nodes, Spark's workers restarted once more](spark/worker-loses-its-grace.md)
+- [Reading a table needed Guava, which the jar for Spark lacks](spark/tables-need-guava.md)
 
 ## Tables
 
@@ -539,6 +556,13 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A table with revisions hid a conflict](tables/revised-table-hides-a-conflict.md)
 - [A second address held a correction back](tables/second-address-holds-a-correction-back.md)
 - [Strangers with other e-mail addresses passed for corrections](tables/strangers-pass-with-other-emails.md)
+- [A repeated header in a frame became a person](tables/header-in-a-frame-is-a-person.md)
+- [Two missing values were joined into the id of a filing](tables/joined-nulls-make-a-filing.md)
+- [A nickname in quotes, or a row of totals, refused a sound file](tables/quoted-words-and-rows-of-formulas.md)
+- [A frame took a rounded number for the id of a filing](tables/rounded-filings-in-a-frame.md)
+- [A birth year of two digits passed for the day](tables/short-birth-year-passes-for-the-day.md)
+- [Missing encodings, a mapped date, and private columns in the profile](tables/slips-of-encodings-dates-and-profiles.md)
+- [Strangers with near names passed for corrections](tables/strangers-with-near-names.md)
 
 ## Upgrades
 
@@ -563,6 +587,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A restore that the older version had staged never ended](upgrades/upgrade-during-a-restore.md)
 - [An upgrade dropped the tuning of a lost model that a backup had](upgrades/upgrade-without-its-model-drops-the-tuning.md)
 - [A node of 0.2.0 joined a cluster that was being upgraded](upgrades/old-node-joins-a-conversion.md)
+- [An id that was merged before the upgrade did not go back](upgrades/old-export-forgets-whom-an-id-named.md)
+- [The command of 0.2.0 wrote an export that lacked files](upgrades/older-command-exports-too-little.md)
+- [The tokens of a restore that 0.2.0 had staged were not suspended](upgrades/staged-tokens-stay-valid.md)
 
 ## Users
 
@@ -594,6 +621,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Watching a retired entity left no entry about it](users/watchlist-missing-from-audit.md)
 - [The trail of an entity lacked two kinds of read](users/reads-missing-from-an-entity.md)
 - [An unverified address signed in as an analyst](users/unverified-email-signs-in.md)
+- [A delayed second try of a removal undid a later grant](users/late-second-try-of-a-removal.md)
 
 ## Voters
 
@@ -620,3 +648,4 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The leader's death while a voter joins can stop the others](voters/leader-dies-while-a-voter-joins.md)
 - [The status did not name the newcomer that the voters waited for](voters/status-names-the-awaited-newcomer.md)
 - [A voter went on writing to a deleted log](voters/deleted-voter-log-counts-as-whole.md)
+- [A voter went on writing to a log that was cut in place](voters/emptied-voter-log.md)
