@@ -75,3 +75,18 @@ And after it:
 | patstat_companies | 3.18% of 7,550 | 12.82% of 2,277 | 0.28% of 2,127 | 4.95% of 202 |
 
 In a sample of the newly held rows, most of `historical_50k` change a given name, as "joan" for "john" does, and most of `ofac_sanctions` are aliases in which several words differ.
+
+## Rules in place of the sum
+
+A third independent test [broke the sum of weights](bugs/tables/strangers-pass-by-a-sum.md) in three ways: any agreement could pay for any contradiction. `PartyComparison` is now a table of what each change of a name needs, which is that of the manual. A doubtful row is held back, since a conflict loses nothing.
+
+| set | one field: held back | whole row: held back | random strangers that pass | neighbours that pass |
+| --- | --- | --- | --- | --- |
+| aminer_authors | 0.00% of 18,067 | 0.00% of 5,982 | 1.14% of 7,464 | 97.59% of 4,396 |
+| febrl3 | 0.00% of 6,943 | 3.61% of 2,995 | 0.00% of 4,990 | 0.00% of 3,006 |
+| fec_committees | 0.01% of 59,115 | 9.25% of 22,908 | 0.03% of 50,932 | 12.75% of 30,565 |
+| historical_50k | 3.00% of 107,405 | 20.84% of 45,355 | 0.15% of 50,494 | 14.02% of 23,048 |
+| ofac_sanctions | 12.57% of 17,619 | 31.80% of 11,723 | 0.02% of 20,008 | 6.95% of 14,594 |
+| patstat_companies | 3.18% of 7,550 | 12.82% of 2,277 | 0.28% of 2,127 | 4.95% of 202 |
+
+At first a whole new name needed the address itself beside the date of birth, and not only the postcode. That held back 4.47% of the single fields of `historical_50k`.

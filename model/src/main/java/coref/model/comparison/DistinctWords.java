@@ -67,7 +67,7 @@ public final class DistinctWords {
   }
 
   /** Whether two words of companies' names differ by a number, or by two contrasting words. */
-  static boolean areOfTwoCompanies(String one, String other) {
+  public static boolean areOfTwoCompanies(String one, String other) {
     if (contrast(one, other) || addsNumber(one, other) || addsNumber(other, one)) {
       return true;
     }

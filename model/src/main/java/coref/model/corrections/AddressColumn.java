@@ -21,6 +21,7 @@ record AddressColumn(String key, String kind) {
           "home",
           "residential",
           "registered",
+          "reg",
           "business",
           "office",
           "postal",
@@ -30,11 +31,11 @@ record AddressColumn(String key, String kind) {
   /** By itself, "office" is a kind. After another it is idle, as in "registeredoffice". */
   private static final String KIND = "(" + String.join("|", KINDS) + ")(\\Boffice)?";
 
-  private static final Pattern KEY = Pattern.compile(KIND + "address(line)?1?");
+  private static final Pattern KEY = Pattern.compile(KIND + "(address){1,2}(line)?1?");
   private static final Pattern PART_KEY =
       Pattern.compile(
           KIND
-              + "(address)?((line)?[2-9]|city|(post)?town|locality|suburb|post(al)?code|zip(code)?)");
+              + "(address){0,2}((line)?[2-9]|city|(post)?town|locality|suburb|post(al)?code|zip(code)?)");
 
   static AddressColumn mainOf(Stream<String> keys) {
     return keys.map(key -> KEY.matcher(AttributeKeys.identity(key)))

@@ -28,9 +28,9 @@ enum NameOverlap {
   WEAK,
   /** As after a marriage. */
   FIRST_WORD,
-  /** They would be {@link #WHOLE} but for a typo, or another romanization. */
-  RESPELLED,
-  /** They differ only in order, by nicknames, or by words that one of them leaves out. */
+  /** They differ by a typo, another romanization, or words that one of them leaves out. */
+  NEAR,
+  /** They differ at most in order, by nicknames or by initials. */
   WHOLE;
 
   private static final int MIN_LENGTH_FOR_TYPO = 3;
@@ -51,16 +51,16 @@ enum NameOverlap {
     if (person && Collections.disjoint(a, b) && isSyllabic(a) && isSyllabic(b)) {
       return NONE;
     }
-    if (areWhole(a, b, person, NameOverlap::areSame)) {
-      return WHOLE;
+    if (areNear(a, b, person, NameOverlap::areSame)) {
+      return a.size() == b.size() && covers(a, b, NameOverlap::areSame) ? WHOLE : NEAR;
     }
     boolean sharesWord = anyPair(a, b, (x, y) -> areSame(x, y) || areLongAndAlike(x, y));
     if (person && haveOtherGivenNames(a, b)) {
       return sharesWord ? LATER_WORD : NONE;
     }
-    if (areWhole(a, b, person, NameOverlap::areAlike)) {
+    if (areNear(a, b, person, NameOverlap::areAlike)) {
       boolean isOneTypo = EditDistance.between(String.join(" ", a), String.join(" ", b), 1) == 1;
-      return sharesWord || isOneTypo ? RESPELLED : WEAK;
+      return (sharesWord || isOneTypo) && (person || !contrast(a, b)) ? NEAR : WEAK;
     }
     if (!areSame(a.get(0), b.get(0))) {
       return areLongAndAlike(a.get(0), b.get(0)) ? WEAK : sharesWord ? LATER_WORD : NONE;
@@ -115,13 +115,19 @@ enum NameOverlap {
             x -> x.length() > 1 && b.stream().anyMatch(y -> y.length() > 1 && matches.test(x, y)));
   }
 
-  private static boolean areWhole(
+  private static boolean areNear(
       List<String> a, List<String> b, boolean person, BiPredicate<String, String> matches) {
     return covers(a, b, matches)
         || covers(b, a, matches)
         || (person
             && matches.test(a.get(0), b.get(0))
             && matches.test(a.get(a.size() - 1), b.get(b.size() - 1)));
+  }
+
+  /** As "Northern Homes" and "Southern Homes" do. */
+  private static boolean contrast(List<String> a, List<String> b) {
+    return anyPair(
+        a, b, (x, y) -> !b.contains(x) && !a.contains(y) && DistinctWords.areOfTwoCompanies(x, y));
   }
 
   /** Mark and Mary, or Tim and Tom, are no typos of each other. */

@@ -24,9 +24,10 @@ import java.util.stream.Stream;
 /**
  * Tells a corrected row from one that gives the same id to another person or company.
  *
- * <p>Agreements and disagreements have fixed weights, and a negative sum means another party. It
- * uses no fitted model: a first load has none, and a replayed log must be judged as it was the
- * first time. The error rates are in journal/strangers-under-one-id.md.
+ * <p>The more a name has changed, the more of the row has to support it; docs/loading.md has the
+ * table. A doubtful row counts as a stranger, since a conflict loses nothing. It uses no fitted
+ * model: a first load has none, and a replayed log must be judged as it was the first time. The
+ * error rates are in journal/strangers-under-one-id.md.
  */
 public final class PartyComparison {
   /** Admission has no quarantine, so the work on any mention has to be small. */
@@ -56,12 +57,39 @@ public final class PartyComparison {
   /** Columns that change with any correction, or with a name. */
   private static final Pattern INCIDENTAL_KEY =
       Pattern.compile(
-          "updat|modif|chang|^(last)?edit|time|version|batch|import|export|load|note|comment|title|salutation|marital|^email$|(sur|last|family|full|display)name");
+          "updat|modif|chang|^(last)?edit|time|version|batch|import|export|load|note|comment|title|salutation|marital|e?mail$|(sur|last|family|full|display)name");
 
   private static final Pattern NO_ADDRESS =
       Pattern.compile("(?i)\\b(no|not|none|unknown|unavailable|withheld|same)\\b");
 
   private static final Pattern HAN_OR_HANGUL = Pattern.compile("[\\p{IsHan}\\p{IsHangul}\\h]+");
+
+  /** Such as "home_phone" and "work_email". */
+  private static final Pattern EMAIL_KEY = Pattern.compile("e_?mail");
+
+  private static final Pattern PHONE_KEY = Pattern.compile("phone|mobile|(^|_)(tel|cell)(_|$)");
+
+  /** Of two identifiers, or of two dates of birth. */
+  private enum Agreement {
+    SAME,
+    /** Strangers may share it: a month of birth, a masked identifier, or a sender's own number. */
+    PARTLY,
+    UNKNOWN,
+    /** Consecutive numbers differ by as little. */
+    TYPO,
+    DIFFERENT
+  }
+
+  /**
+   * What has become of the contact details that both rows have.
+   *
+   * @param stays whether the address is the same, or without one a phone or an email
+   */
+  private record Contacts(boolean anySame, boolean stays, boolean moved, boolean newPhoneOrEmail) {
+    boolean changed() {
+      return moved || newPhoneOrEmail;
+    }
+  }
 
   private final Mention mention;
   private final Features features;
@@ -99,51 +127,83 @@ public final class PartyComparison {
     Mention.Type type = one.type() == other.type() ? one.type() : Mention.Type.PERSON;
     PartyComparison a = new PartyComparison(one, type);
     PartyComparison b = new PartyComparison(other, type);
-    return a.name(b) + a.identifier(b) + a.birthDate(b) + a.otherAttributes(b) < 0;
+    NameOverlap name = a.name(b);
+    boolean isNamedAfter = one.type() != other.type() && name == NameOverlap.NEAR;
+    return !a.isCorrectedBy(b, isNamedAfter ? NameOverlap.WEAK : name);
   }
 
-  private int name(PartyComparison other) {
+  private boolean isCorrectedBy(PartyComparison other, NameOverlap name) {
+    Agreement number = identifier(other);
+    Agreement born = birthDate(other);
+    if (number == Agreement.SAME) {
+      return born != Agreement.DIFFERENT || name.compareTo(NameOverlap.LATER_WORD) > 0;
+    }
+    if (born == Agreement.SAME && name.compareTo(NameOverlap.NEAR) >= 0) {
+      return true;
+    }
+    Contacts contacts = contacts(other);
+    boolean restStays = !contacts.changed() && (contacts.anySame || !hasOtherValues(other));
+    if (number == Agreement.DIFFERENT || born == Agreement.DIFFERENT) {
+      return name == NameOverlap.WHOLE && number != born && (contacts.stays || restStays);
+    }
+    boolean supported = born == Agreement.SAME || number == Agreement.PARTLY;
+    if (number == Agreement.TYPO && name != NameOverlap.WHOLE && !supported) {
+      return name == NameOverlap.NEAR && restStays;
+    }
+    if (mention.type() == Mention.Type.COMPANY && (supported || contacts.stays)) {
+      return true;
+    }
+    boolean likely = supported || born == Agreement.PARTLY;
+    return switch (name) {
+      case WHOLE -> true;
+      case NEAR -> likely || !(contacts.moved && contacts.newPhoneOrEmail);
+      case FIRST_WORD -> likely || restStays;
+      case WEAK -> likely || (restStays && contacts.anySame);
+      case LATER_WORD -> supported;
+      case NONE -> supported && (contacts.stays || (restStays && contacts.anySame));
+    };
+  }
+
+  private NameOverlap name(PartyComparison other) {
     if (features.name().isMissing() || other.features.name().isMissing()) {
-      return mention.name().equals(other.mention.name()) ? 1 : 0;
+      return mention.name().equals(other.mention.name())
+          ? NameOverlap.NEAR
+          : NameOverlap.FIRST_WORD;
     }
     boolean person = mention.type() == Mention.Type.PERSON;
     boolean syllabic =
         person && HAN_OR_HANGUL.matcher(mention.name() + other.mention.name()).matches();
     // Two aliases prove nothing: both may be "None known".
-    NameOverlap best =
-        syllabic
-            ? NameOverlap.ofSyllables(
-                features.name(), mention.name(), other.features.name(), other.mention.name())
-            : Stream.concat(
-                    names().map(mine -> NameOverlap.of(mine, other.features.name(), person)),
-                    other.names().map(theirs -> NameOverlap.of(features.name(), theirs, person)))
-                .max(Comparator.naturalOrder())
-                .orElseThrow();
-    return switch (best) {
-      case WHOLE -> 4;
-      case RESPELLED -> 3;
-      case FIRST_WORD -> 0;
-      case WEAK -> -1;
-      case LATER_WORD -> person ? -3 : -2;
-      case NONE -> person ? -5 : -2;
-    };
+    return syllabic
+        ? NameOverlap.ofSyllables(
+            features.name(), mention.name(), other.features.name(), other.mention.name())
+        : Stream.concat(
+                names().map(mine -> NameOverlap.of(mine, other.features.name(), person)),
+                other.names().map(theirs -> NameOverlap.of(features.name(), theirs, person)))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
   }
 
   private Stream<ParsedName> names() {
     return Stream.concat(Stream.of(features.name()), features.otherNames().stream());
   }
 
-  private int identifier(PartyComparison other) {
+  private Agreement identifier(PartyComparison other) {
     List<String> mine = identifiers();
     List<String> theirs = other.identifiers();
     if (mine.isEmpty() || theirs.isEmpty()) {
-      return sharedKeys(other).anyMatch(key -> holdsCode(key) && agrees(key, other)) ? 3 : 0;
+      return sharedKeys(other).anyMatch(key -> holdsCode(key) && agrees(key, other))
+          ? Agreement.PARTLY
+          : Agreement.UNKNOWN;
     }
     if (mine.stream().anyMatch(theirs::contains)) {
-      return mine.stream().filter(theirs::contains).allMatch(IdentifierParser::isMasked) ? 3 : 6;
+      return mine.stream().filter(theirs::contains).allMatch(IdentifierParser::isMasked)
+          ? Agreement.PARTLY
+          : Agreement.SAME;
     }
-    // Consecutive numbers differ by as little as a typo does.
-    return mine.stream().anyMatch(a -> theirs.stream().anyMatch(b -> isTypo(a, b))) ? -1 : -3;
+    return mine.stream().anyMatch(a -> theirs.stream().anyMatch(b -> isTypo(a, b)))
+        ? Agreement.TYPO
+        : Agreement.DIFFERENT;
   }
 
   private List<String> identifiers() {
@@ -164,45 +224,60 @@ public final class PartyComparison {
         && code.length() >= MIN_CODE_LENGTH;
   }
 
-  private int birthDate(PartyComparison other) {
+  private Agreement birthDate(PartyComparison other) {
     String mine = features.birthDate();
     String theirs = other.features.birthDate();
     if (mine == null || theirs == null) {
-      return 0;
+      return Agreement.UNKNOWN;
     }
     if (mine.startsWith(theirs) || theirs.startsWith(mine)) {
       boolean whole = Math.min(mine.length(), theirs.length()) == "yyyymmdd".length();
-      return whole ? 4 : mine.equals(theirs) && mine.length() > "yyyy".length() ? 2 : 1;
+      return whole
+          ? Agreement.SAME
+          : mine.equals(theirs) && mine.length() > "yyyy".length()
+              ? Agreement.PARTLY
+              : Agreement.UNKNOWN;
     }
     String swapped = mine.replaceFirst("^(.{4})(..)(..)$", "$1$3$2");
-    return isTypo(mine, theirs) || swapped.equals(theirs) ? 0 : -4;
+    return isTypo(mine, theirs) || swapped.equals(theirs) ? Agreement.TYPO : Agreement.DIFFERENT;
   }
 
   private static boolean isTypo(String a, String b) {
     return EditDistance.between(a, b, 1) == 1;
   }
 
-  /**
-   * A household shares its contact details, and a move changes them all, so they count once. Values
-   * such as a city or a status are common, so only their disagreement counts.
-   */
-  private int otherAttributes(PartyComparison other) {
-    List<String> contacts =
-        sharedKeys(other).filter(key -> holdsContact(key) && other.holdsContact(key)).toList();
-    List<String> agreeing =
-        contacts.stream()
-            .filter(key -> agrees(key, other) && !(key.equals("address") && isElsewhere(other)))
-            .toList();
-    if (!agreeing.isEmpty()
-        || contacts.stream()
-            .anyMatch(
-                key ->
-                    !key.equals("email")
-                        || !emailFollowsName(other)
-                        || isManWithOtherSurname(other))) {
-      boolean moved = contacts.contains("address") && !agreeing.contains("address");
-      return agreeing.isEmpty() ? -1 : moved || agreeing.equals(List.of("postcode")) ? 1 : 2;
+  private Contacts contacts(PartyComparison other) {
+    List<String> same = new ArrayList<>();
+    List<String> changed = new ArrayList<>();
+    for (String key :
+        sharedKeys(other).filter(it -> holdsContact(it) && other.holdsContact(it)).toList()) {
+      String kind = kindOf(key);
+      if (agrees(key, other) && !(kind.equals("address") && isElsewhere(other))) {
+        same.add(kind);
+      } else if (!kind.equals("email")
+          || !emailFollowsName(key, other)
+          || isManWithOtherSurname(other)) {
+        changed.add(kind);
+      }
     }
+    boolean sameAddress = same.contains("address");
+    return new Contacts(
+        !same.isEmpty(),
+        sameAddress
+            || (!changed.contains("address") && (same.contains("phone") || same.contains("email"))),
+        changed.contains("address") || (!sameAddress && changed.contains("postcode")),
+        changed.contains("phone") || changed.contains("email"));
+  }
+
+  private static String kindOf(String key) {
+    return EMAIL_KEY.matcher(key).find() ? "email" : PHONE_KEY.matcher(key).find() ? "phone" : key;
+  }
+
+  /**
+   * Whether two further values differ, or half of them. Values such as a country or a status are
+   * common, so no number of equal ones makes up for two.
+   */
+  private boolean hasOtherValues(PartyComparison other) {
     List<String> rest =
         sharedKeys(other)
             .filter(
@@ -211,12 +286,14 @@ public final class PartyComparison {
                         && (LASTING_DATE_KEY.matcher(key).find()
                             || values(key).stream().noneMatch(AttributeValue::isDate)))
             .toList();
-    List<String> differing = rest.stream().filter(key -> !agrees(key, other)).toList();
-    boolean telling =
-        differing.size() > 1
-            || differing.stream()
-                .anyMatch(key -> !INCIDENTAL_KEY.matcher(AttributeKeys.identity(key)).find());
-    return telling && 2 * differing.size() >= rest.size() ? -1 : 0;
+    long differing =
+        rest.stream()
+            .filter(
+                key ->
+                    !agrees(key, other)
+                        && !INCIDENTAL_KEY.matcher(AttributeKeys.identity(key)).find())
+            .count();
+    return differing >= (rest.size() > 2 ? 2 : 1);
   }
 
   /** Many buildings have a "Unit 1", and many towns a "1 High Street". */
@@ -234,11 +311,11 @@ public final class PartyComparison {
     return mention.type() == Mention.Type.PERSON
         && Stream.of(this, other)
             .allMatch(it -> DistinctWords.isMansName(it.features.name().words().get(0)))
-        && name(other) <= 0;
+        && name(other).compareTo(NameOverlap.NEAR) < 0;
   }
 
   /** Whether two e-mail addresses of one domain differ only in the words of the names. */
-  private boolean emailFollowsName(PartyComparison other) {
+  private boolean emailFollowsName(String key, PartyComparison other) {
     List<String> words =
         Stream.concat(features.name().words().stream(), other.features.name().words().stream())
             .sorted(
@@ -246,12 +323,12 @@ public final class PartyComparison {
                     .reversed()
                     .thenComparing(Comparator.naturalOrder()))
             .toList();
-    return !Collections.disjoint(emailsWithout(words), other.emailsWithout(words));
+    return !Collections.disjoint(emailsWithout(key, words), other.emailsWithout(key, words));
   }
 
-  private List<String> emailsWithout(List<String> words) {
+  private List<String> emailsWithout(String key, List<String> words) {
     List<String> remainders = new ArrayList<>();
-    for (AttributeValue value : values("email")) {
+    for (AttributeValue value : values(key)) {
       String email = value.exactForm();
       int at = Math.max(0, email.indexOf('@'));
       String local = WordNormalizer.allJoined(email.substring(0, at));
@@ -266,7 +343,7 @@ public final class PartyComparison {
   /** False for a placeholder, such as 000-000-0000. */
   private boolean holdsContact(String key) {
     String value = mention.attrs().get(key);
-    return switch (key) {
+    return switch (kindOf(key)) {
       case "address", "postcode" ->
           WordNormalizer.hasDigit(value) || !NO_ADDRESS.matcher(value).find();
       case "email" -> value.contains("@");
@@ -285,10 +362,10 @@ public final class PartyComparison {
   }
 
   private List<AttributeValue> values(String key) {
-    String identity = AttributeKeys.identity(key);
+    String identity = AttributeKeys.identity(kindOf(key));
     String text = mention.attrs().get(key);
     List<String> items =
-        key.equals("email") || key.equals("phone")
+        identity.equals("email") || identity.equals("phone")
             ? AttributeValue.items(identity, text)
             : List.of(text);
     return items.stream().map(item -> new AttributeValue(identity, item)).toList();

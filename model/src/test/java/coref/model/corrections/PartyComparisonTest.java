@@ -113,6 +113,14 @@ final class PartyComparisonTest {
           PERSON  | 王丽                              | 李旺
           PERSON  | 王小丽/address=1 Mill St          | 王小莉/address=9 High Rd
           COMPANY | Bell Foods Ltd                    | Pool Motors Ltd
+          COMPANY | Apex Ltd/crn=04471123             | Apex Roofing Ltd/crn=09920417
+          COMPANY | Northern Homes Ltd                | Southern Homes Ltd
+          COMPANY | Global Mill/crn=04829131/street=1 A | Global Freight/crn=04829132/street=1 A
+          COMPANY | Global Mill/a=1/b=1/c=1/d=1/e=1   | Global Freight/a=2/b=2/c=1/d=1/e=1
+          PERSON  | Ann Lee/work_email=a@x.org/zip=LS1 | Ann Marsh/work_email=b@y.org/zip=LS1
+          PERSON  | Ann Lee/home_phone=2467135/a=1/b=1 | Ann Marsh/home_phone=9081726/a=1/b=1
+          PERSON  | Al Lee/dob=1950-01-02/street=1 A/zip=LS1 | Al Lee/dob=1984-11-23/street=2 B/zip=LS1
+          PERSON  | Ann Hall/street=1 A/phone=2467135 | Ann Hill/street=2 B/phone=9081726
           PERSON  | Kim Minjun                        | Kim Seoyeon
           PERSON  | Cllr Ann Lee                      | Cllr Tom Orr
           COMPANY | Quill Ltd/naics_code=541110       | Nib Ltd/naics_code=541110
