@@ -4,4 +4,4 @@
 - **Cause:** all senders shared one document of each kind.
 - **Fix:** the tokens of each source have documents of their own. A prefix on the keys would still have let them evict the others' notes.
 - **Test:** `acceptance/test_sources.py`.
-- **Cost:** a feed that changes between a bound and an unbound token starts without notes.
+- **Cost:** a feed that changes between a bound and an unbound token [started without notes](kafka-new-token-hides-a-recreated-topic.md).

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The receipts of a client's requests, by which the service finds its mentions' conflicts. */
 public final class Receipts implements Closeable {
@@ -22,6 +23,11 @@ public final class Receipts implements Closeable {
   private final FileBackedOutputStream lines = new FileBackedOutputStream(8 << 20);
   private final FileBackedOutputStream replayedLines = new FileBackedOutputStream(8 << 20);
   private boolean isReplaying;
+
+  /** As {@link #outrankedBy} was after the earlier runs. Null unless a topic is read. */
+  private Set<String> reportedWinners;
+
+  private final Set<String> outrankedBy = new LinkedHashSet<>();
 
   /** {@link #start}, and those of the earlier runs that this one continues. */
   private final Set<String> starts = new LinkedHashSet<>();
@@ -41,8 +47,12 @@ public final class Receipts implements Closeable {
     return start;
   }
 
-  /** Also counts the mentions that were displaced since earlier runs began with these receipts. */
-  public synchronized void continueFrom(Collection<String> earlierStarts) {
+  /**
+   * Also counts the mentions that were displaced since earlier runs began with these receipts, and
+   * those that are still {@linkplain #outrankedBy outranked by} what those runs have reported.
+   */
+  public synchronized void continueFrom(Collection<String> earlierStarts, Set<String> winners) {
+    reportedWinners = winners;
     starts.addAll(earlierStarts);
   }
 
@@ -64,9 +74,15 @@ public final class Receipts implements Closeable {
    */
   public synchronized Optional<String> describeConflicts(CorefClient client)
       throws IOException, InterruptedException {
-    List<JsonNode> answers = new ArrayList<>(check(lines, "conflicts=true", client));
-    answers.addAll(check(replayedLines, "conflicts=true&replayed=true", client));
-    long conflicts = 0;
+    String query = "conflicts=true" + (reportedWinners == null ? "" : "&outranked=true");
+    List<JsonNode> answers = new ArrayList<>(check(lines, query, client));
+    List<JsonNode> replayed = check(replayedLines, query + "&replayed=true", client);
+    List<String> uncorrected =
+        winnersIn(replayed).filter(it -> reportedWinners.contains(it)).toList();
+    winnersIn(answers).forEach(outrankedBy::add);
+    outrankedBy.addAll(uncorrected);
+    answers.addAll(replayed);
+    long conflicts = uncorrected.size();
     String example = null;
     for (JsonNode answer : answers) {
       conflicts += CorefClient.confirm(answer, "conflicts").asLong();
@@ -74,12 +90,26 @@ public final class Receipts implements Closeable {
     }
     if (conflicts > 0) {
       return Optional.of(
-          ("%d mentions are left out, since a different one has the same id, such as \"%s\";"
+          ("%d mentions are left out, since a different one has the same id%s;"
                   + " /v1/conflicts lists them. Send other people with a --source of their own, and"
                   + " corrections with a higher \"revision\" or, for a table, with --shared-ids.")
-              .formatted(conflicts, example));
+              .formatted(conflicts, example == null ? "" : ", such as \"" + example + "\""));
     }
     return Optional.empty();
+  }
+
+  /**
+   * After {@link #describeConflicts}, the higher revisions of other parties that keep mentions out.
+   * They were not sent with these, and so are no corrections of them.
+   */
+  public synchronized Set<String> outrankedBy() {
+    return Set.copyOf(outrankedBy);
+  }
+
+  private static Stream<String> winnersIn(List<JsonNode> answers) {
+    return answers.stream()
+        .flatMap(it -> it.path("outranked_by").valueStream())
+        .map(JsonNode::asText);
   }
 
   private List<JsonNode> check(FileBackedOutputStream receipts, String query, CorefClient client)

@@ -265,6 +265,11 @@ public final class InputOptions implements Serializable {
     return numbered && !sharedIds;
   }
 
+  /** Null without --source. */
+  public String source() {
+    return source;
+  }
+
   public boolean namesSource() {
     return source != null;
   }

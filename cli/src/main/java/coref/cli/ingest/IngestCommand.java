@@ -171,19 +171,20 @@ public final class IngestCommand implements Callable<Integer> {
       }
       if (await) {
         awaitSettled(client, ingestClient, progress);
-        return reportConflicts(receipts.describeConflicts(client), topic);
+        return reportConflicts(receipts, client, topic);
       }
       return 0;
     }
   }
 
   /** The message comes before the topic's mark, so that no kill can hide a conflict. */
-  private int reportConflicts(Optional<String> conflicts, TopicReader topic)
+  private int reportConflicts(Receipts receipts, CorefClient client, TopicReader topic)
       throws IOException, InterruptedException {
+    Optional<String> conflicts = receipts.describeConflicts(client);
     conflicts.ifPresent(
         it -> spec.commandLine().getErr().println(spec.qualifiedName() + ": " + it));
     if (topic != null && conflicts.isPresent()) {
-      topic.markReported();
+      topic.markReported(receipts.outrankedBy());
     } else if (topic != null) {
       kafka.confirm(topic);
     }
@@ -292,7 +293,8 @@ public final class IngestCommand implements Callable<Integer> {
   private TopicReader openTopic(CorefClient client, Receipts receipts, ProgressReporter progress)
       throws IOException, InterruptedException {
     progress.setActivity("connecting to Kafka");
-    return kafka.open(names.get(0), service.retryTimeout(TIMEOUT), receipts, client);
+    return kafka.open(
+        names.get(0), service.retryTimeout(TIMEOUT), receipts, client, input.source());
   }
 
   private void sendTopic(

@@ -22,6 +22,9 @@ final class RemoteFedService implements FedService {
 
   private final CorefClient client;
 
+  /** The one that the feed names, or null. */
+  private final String source;
+
   /** Empty unless the service was restored. Notes from before a restore do not count. */
   private final String restoredHistory;
 
@@ -29,8 +32,9 @@ final class RemoteFedService implements FedService {
   private String barrier;
   private long renewed = System.nanoTime();
 
-  RemoteFedService(CorefClient client) throws IOException, InterruptedException {
+  RemoteFedService(CorefClient client, String source) throws IOException, InterruptedException {
     this.client = client;
+    this.source = source;
     JsonNode now = Barrier.take(client);
     barrier = now.path("barrier").asText();
     restoredHistory = now.path("restored").asBoolean() ? now.at("/snapshot/history").asText() : "";
@@ -55,7 +59,10 @@ final class RemoteFedService implements FedService {
   private String note(String feed, String topicId, boolean replaces)
       throws IOException, InterruptedException {
     String key = Long.toHexString(Hashes.of(feed + restoredHistory));
-    return client.note("topics", key, topicId, replaces).get(key);
+    String path =
+        "/v1/notes/topics?key=%s&value=%s&replace=%b".formatted(key, topicId, replaces)
+            + (source == null ? "" : "&source=" + CorefClient.encode(source));
+    return CorefClient.confirm(client.post(path, ""), "notes").path(key).asText();
   }
 
   @Override

@@ -94,7 +94,8 @@ final class TopicIngest {
   private RemoteFedService service;
 
   /** With {@code receipts}, records come again until a run has found them free of conflicts. */
-  TopicReader open(String address, Duration timeout, Receipts receipts, CorefClient client)
+  TopicReader open(
+      String address, Duration timeout, Receipts receipts, CorefClient client, String source)
       throws IOException, InterruptedException {
     Properties settings = new Properties();
     settings.put("group.id", "coref");
@@ -106,7 +107,7 @@ final class TopicIngest {
     if (group != null) {
       settings.put("group.id", group);
     }
-    service = new RemoteFedService(client);
+    service = new RemoteFedService(client, source);
     return TopicReader.open(
         address,
         settings,
@@ -151,7 +152,7 @@ final class TopicIngest {
       lag.accept(topic.lag());
     } while (!untilEnd || !topic.isGroupAtEnd());
     if (receipts != null) {
-      receipts.continueFrom(topic.startingReceipts());
+      receipts.continueFrom(topic.startingReceipts(), topic.outrankedBy());
     }
   }
 

@@ -1,6 +1,8 @@
 package coref.feeds.kafka;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -14,14 +16,24 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param receipt the service's, from before that record was first sent. Null if there is no such
  *     record, or if an earlier release has set the mark
  * @param reported the unconfirmed records before this one have had their conflicts reported
+ * @param outrankedBy fingerprints of the revisions that were no correction of those conflicts
  * @param barrier of the service that has the committed records. Null if an earlier release has set
  *     the mark
  */
-record OffsetMark(String topicId, Long unconfirmed, String receipt, long reported, String barrier) {
+record OffsetMark(
+    String topicId,
+    Long unconfirmed,
+    String receipt,
+    long reported,
+    Set<String> outrankedBy,
+    String barrier) {
+  /** A broker takes 4,096 characters by default. */
+  static final int MAX_FINGERPRINTS = 200;
+
   private static final Pattern TEXT =
       Pattern.compile(
           "coref topic (\\S+)(?: unconfirmed (\\d{1,18})(?: since ([\\w-]+))?)?"
-              + "(?: reported (\\d{1,18}))?(?: barrier ([\\w-]+))?");
+              + "(?: reported (\\d{1,18}))?(?: behind ([\\w.]+))?(?: barrier ([\\w-]+))?");
 
   /** Empty if there is no offset, or if another program has set it. */
   static Optional<OffsetMark> of(OffsetAndMetadata committed) {
@@ -35,7 +47,10 @@ record OffsetMark(String topicId, Long unconfirmed, String receipt, long reporte
                     text.group(2) == null ? null : Long.valueOf(text.group(2)),
                     text.group(3),
                     text.group(4) == null ? 0 : Long.parseLong(text.group(4)),
-                    text.group(5)));
+                    text.group(5) == null
+                        ? Set.of()
+                        : Set.copyOf(List.of(text.group(5).split("\\.", -1))),
+                    text.group(6)));
   }
 
   String text() {
@@ -44,6 +59,7 @@ record OffsetMark(String topicId, Long unconfirmed, String receipt, long reporte
         + (unconfirmed == null ? "" : " unconfirmed " + unconfirmed)
         + (receipt == null ? "" : " since " + receipt)
         + (reported == 0 ? "" : " reported " + reported)
+        + (outrankedBy.isEmpty() ? "" : " behind " + String.join(".", outrankedBy))
         + " barrier "
         + barrier;
   }

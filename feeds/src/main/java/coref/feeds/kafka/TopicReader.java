@@ -1,6 +1,7 @@
 package coref.feeds.kafka;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import coref.feeds.kafka.FedService.EarlierTopic;
 import coref.model.mentions.BadInputException;
@@ -62,13 +63,18 @@ public final class TopicReader implements AutoCloseable {
    * @param reported as in {@link OffsetMark}
    */
   private record Progress(
-      long first, String receipt, long reported, long committedBefore, OffsetAndMetadata next) {
+      long first,
+      String receipt,
+      long reported,
+      Set<String> outrankedBy,
+      long committedBefore,
+      OffsetAndMetadata next) {
     Progress at(OffsetAndMetadata later) {
-      return new Progress(first, receipt, reported, committedBefore, later);
+      return new Progress(first, receipt, reported, outrankedBy, committedBefore, later);
     }
 
-    Progress allReported() {
-      return new Progress(first, receipt, next.offset(), committedBefore, next);
+    Progress allReported(Set<String> winners) {
+      return new Progress(first, receipt, next.offset(), winners, committedBefore, next);
     }
 
     Delivery deliveryOf(long offset) {
@@ -291,7 +297,13 @@ public final class TopicReader implements AutoCloseable {
     long first = mark.map(OffsetMark::unconfirmed).orElse(next.offset());
     String receipt = mark.map(OffsetMark::receipt).orElse(options.receipt);
     long reported = mark.map(OffsetMark::reported).orElse(0L);
-    return new Progress(Math.max(oldest, first), receipt, reported, next.offset(), next);
+    return new Progress(
+        Math.max(oldest, first),
+        receipt,
+        reported,
+        mark.map(OffsetMark::outrankedBy).orElse(Set.of()),
+        next.offset(),
+        next);
   }
 
   private Optional<String> gap(long start, OffsetAndMetadata committed, long end) {
@@ -397,8 +409,13 @@ public final class TopicReader implements AutoCloseable {
           OffsetMark mark =
               isUnconfirmed
                   ? new OffsetMark(
-                      topicId, progress.first, progress.receipt, progress.reported, barrier)
-                  : new OffsetMark(topicId, null, null, 0, barrier);
+                      topicId,
+                      progress.first,
+                      progress.receipt,
+                      progress.reported,
+                      progress.outrankedBy,
+                      barrier)
+                  : new OffsetMark(topicId, null, null, 0, Set.of(), barrier);
           offsets.put(
               partition, new OffsetAndMetadata(next.offset(), next.leaderEpoch(), mark.text()));
         });
@@ -416,9 +433,17 @@ public final class TopicReader implements AutoCloseable {
   }
 
   /** Notes that the user was told of the conflicts of all that was polled. It comes again. */
-  public void markReported() {
-    assigned.replaceAll((partition, progress) -> progress.allReported());
+  public void markReported(Set<String> outrankedBy) {
+    if (outrankedBy.size() > OffsetMark.MAX_FINGERPRINTS) {
+      return; // The next run reports them as this one has.
+    }
+    assigned.replaceAll((partition, progress) -> progress.allReported(outrankedBy));
     commit();
+  }
+
+  /** What the earlier runs have passed to {@link #markReported}. */
+  public Set<String> outrankedBy() {
+    return assigned.values().stream().flatMap(it -> it.outrankedBy.stream()).collect(toSet());
   }
 
   /** The receipts from before the records that {@link #confirm} would cover were first sent. */

@@ -1,6 +1,9 @@
 package coref.query.shard;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import coref.dataflow.Sharding;
+import coref.dataflow.Table;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.BodyFingerprint;
@@ -34,7 +37,12 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
     /** It has lost, whatever has come since. */
     LOSER,
     /** It has lost, and the resolved body has the same revision. */
-    TIED_LOSER
+    TIED_LOSER,
+    /**
+     * It has lost to another party's higher revision, which is not among these bodies. The winner
+     * is found in place of the loser.
+     */
+    OUTRANKED
   }
 
   /** {@code losers} are fingerprints, and {@code example} is the id of one of them, or empty. */
@@ -89,24 +97,52 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
   public void answer(ShardLookup shard, ByteWriter out) {
     LongSet ids = LongOpenHashSet.toSet(fingerprints.longStream().map(BodyFingerprint::idPart));
     List<Found> each = new ArrayList<>();
-    shard
-        .rows()
-        .scan(
-            InferenceTables.CONFLICTS,
-            key(),
-            Sharding.colocatedKey(key(), -1),
-            (key, row) -> {
-              String id = ShardLookup.idOf(row);
-              if (ids.contains(BodyFingerprint.idPart(ShardLookup.keyOf(id)))
-                  && counts(shard.mention(shard.handleOf(id)), ShardLookup.mentionOf(row))) {
-                each.add(
-                    new Found(LongList.of(BodyFingerprint.of(ShardLookup.mentionOf(row))), id));
-              }
-              return true;
-            });
+    Map<String, List<Mention>> superseded = null;
+    for (Mention listed : bodies(InferenceTables.CONFLICTS, ids, shard)) {
+      Mention winner = shard.mention(shard.handleOf(listed.id()));
+      List<Mention> losers = List.of(listed);
+      if (mayHideStranger(winner, listed)) {
+        superseded = superseded == null ? superseded(ids, shard) : superseded;
+        losers = superseded.getOrDefault(listed.id(), List.of());
+      }
+      for (Mention loser : losers) {
+        if (loser.revision() == listed.revision() && counts(winner, loser)) {
+          Mention named = role == Role.OUTRANKED ? winner : loser;
+          each.add(new Found(LongList.of(BodyFingerprint.of(named)), listed.id()));
+        }
+      }
+    }
     Found found = Found.sum(each);
     write(found.losers, out);
     out.string(found.example);
+  }
+
+  /** Of two bodies of an outdated revision, the stranger may be the one that is not listed. */
+  private boolean mayHideStranger(Mention winner, Mention listed) {
+    return (role == Role.LEFT_OUT || role == Role.OUTRANKED)
+        && listed.revision() < winner.revision()
+        && !PartyComparison.areStrangers(winner, listed);
+  }
+
+  private Map<String, List<Mention>> superseded(LongSet ids, ShardLookup shard) {
+    return bodies(InferenceTables.SUPERSEDED, ids, shard).stream().collect(groupingBy(Mention::id));
+  }
+
+  private List<Mention> bodies(Table table, LongSet ids, ShardLookup shard) {
+    List<Mention> bodies = new ArrayList<>();
+    shard
+        .rows()
+        .scan(
+            table,
+            key(),
+            Sharding.colocatedKey(key(), -1),
+            (key, row) -> {
+              if (ids.contains(BodyFingerprint.idPart(ShardLookup.keyOf(ShardLookup.idOf(row))))) {
+                bodies.add(ShardLookup.mentionOf(row));
+              }
+              return true;
+            });
+    return bodies;
   }
 
   private boolean counts(Mention winner, Mention loser) {
@@ -117,6 +153,11 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
       case WINNER -> tied && fingerprints.contains(won);
       case LOSER -> fingerprints.contains(lost);
       case TIED_LOSER -> tied && lost != won && fingerprints.contains(lost);
+      case OUTRANKED ->
+          !tied
+              && fingerprints.contains(lost)
+              && !fingerprints.contains(won)
+              && PartyComparison.areStrangers(winner, loser);
       case LEFT_OUT ->
           fingerprints.contains(lost)
               && lost != won

@@ -56,14 +56,30 @@ public final class NotesEndpoint implements AutoCloseable {
           "\"key\" and \"value\" each need 1 to 64 letters, digits, dots, dashes or underscores. Nothing was stored.");
     }
     boolean replaces = request.flag("replace");
-    // A token that is bound to a source must not read, replace or evict the notes of other feeds.
+    // A token that is bound to a source must not list, replace or evict the notes of other feeds.
     String source = request.caller().source();
-    String document = source == null ? kind : kind + "-" + Long.toHexString(Hashes.of(source));
+    String document = documentOf(kind, source);
+    // A feed may have changed between a bound and an unbound token.
+    String earlier =
+        kind.equals("topics")
+            ? documentOf(kind, source == null ? request.parameter("source") : null)
+            : document;
     return epochs
         .latest()
-        .thenCompose(inTouch -> writer.call(() -> keep(document, key, value, replaces)))
+        .thenCompose(inTouch -> writer.call(() -> keep(document, earlier, key, value, replaces)))
         .orTimeout(TIMEOUT_SECONDS, SECONDS)
         .thenApply(NotesEndpoint::answer);
+  }
+
+  private static String documentOf(String kind, String source) {
+    return source == null ? kind : kind + "-" + Long.toHexString(Hashes.of(source));
+  }
+
+  private static Map<String, String> parse(byte[] document) {
+    return Splitter.on('\n')
+        .omitEmptyStrings()
+        .withKeyValueSeparator(' ')
+        .split(new String(document, US_ASCII));
   }
 
   private static boolean isValid(String text) {
@@ -71,21 +87,20 @@ public final class NotesEndpoint implements AutoCloseable {
   }
 
   /** It writes even an unchanged note, since only a write proves that the reading was current. */
-  private Map<String, String> keep(String document, String key, String value, boolean replaces)
+  private Map<String, String> keep(
+      String document, String earlierDocument, String key, String value, boolean replaces)
       throws IOException {
     OperatorRequests store = deployment.storage().pointer().requests();
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       byte[] stored = store.notes(document);
-      Map<String, String> notes =
-          new LinkedHashMap<>(
-              Splitter.on('\n')
-                  .omitEmptyStrings()
-                  .withKeyValueSeparator(' ')
-                  .split(new String(stored, US_ASCII)));
+      Map<String, String> notes = new LinkedHashMap<>(parse(stored));
       if (key == null) {
         return notes;
       }
       String earlier = notes.remove(key);
+      if (earlier == null && !earlierDocument.equals(document)) {
+        earlier = parse(store.notes(earlierDocument)).get(key);
+      }
       notes.put(key, earlier == null || replaces ? value : earlier);
       if (notes.size() > MAX_NOTES) {
         notes.remove(notes.keySet().iterator().next());

@@ -58,16 +58,20 @@ public final class ReceiptEndpoint implements AutoCloseable {
 
   public CompletableFuture<ApiResponse> check(ApiRequest request) {
     boolean withConflicts = request.flag("conflicts");
+    boolean withWinners = request.flag("outranked");
     Role losing = request.flag("replayed") ? Role.TIED_LOSER : Role.LEFT_OUT;
     return uploads
         .receiveSmall(request, MAX_BYTES)
         .thenCompose(
             body ->
                 epochs.readLatest(
-                    snapshot -> checks.call(() -> check(body, snapshot, withConflicts, losing))));
+                    snapshot ->
+                        checks.call(
+                            () -> check(body, snapshot, withConflicts, withWinners, losing))));
   }
 
-  private ApiResponse check(byte[] body, Manifest snapshot, boolean withConflicts, Role losing) {
+  private ApiResponse check(
+      byte[] body, Manifest snapshot, boolean withConflicts, boolean withWinners, Role losing) {
     List<Lineage.Token> given =
         new String(body, US_ASCII)
             .lines()
@@ -84,6 +88,14 @@ public final class ReceiptEndpoint implements AutoCloseable {
             .toList();
     boolean lost = !receipts.stream().allMatch(receipt -> receipt.lineage().leadsTo(snapshot));
     Conflicts found = withConflicts && !lost ? conflicts(receipts, losing, snapshot) : null;
+    List<String> winners =
+        withWinners && found != null
+            ? find(fingerprintsOf(receipts), Role.OUTRANKED, snapshot)
+                .losers()
+                .longStream()
+                .mapToObj(Long::toHexString)
+                .toList()
+            : null;
     return ApiResponse.object(
         json -> {
           json.writeNumberField("epoch", snapshot.epoch());
@@ -91,6 +103,9 @@ public final class ReceiptEndpoint implements AutoCloseable {
           if (found != null) {
             json.writeNumberField("conflicts", found.count);
             json.writeStringField("example", found.count == 0 ? null : found.example());
+          }
+          if (winners != null) {
+            json.writeObjectField("outranked_by", winners);
           }
         });
   }
@@ -100,14 +115,19 @@ public final class ReceiptEndpoint implements AutoCloseable {
     return Hashes.of(snapshot.resolution().conflicts(), snapshot.erasures().applied());
   }
 
-  /** Those that the mentions have lost; or if there are none, those that they have newly won. */
-  private Conflicts conflicts(List<Lineage.Token> receipts, Role losing, Manifest snapshot) {
+  private static LongList fingerprintsOf(List<Lineage.Token> receipts) {
     LongList fingerprints = new LongArrayList();
     for (Lineage.Token receipt : receipts) {
       for (int i = 1; i < receipt.values().limit(); i++) {
         fingerprints.add(receipt.values().get(i) & Long.MAX_VALUE);
       }
     }
+    return fingerprints;
+  }
+
+  /** Those that the mentions have lost; or if there are none, those that they have newly won. */
+  private Conflicts conflicts(List<Lineage.Token> receipts, Role losing, Manifest snapshot) {
+    LongList fingerprints = fingerprintsOf(receipts);
     Found lost = find(fingerprints, losing, snapshot);
     if (!lost.losers().isEmpty()) {
       return new Conflicts(lost.losers().size(), lost.example());
