@@ -9,7 +9,7 @@ from urllib.parse import parse_qs
 
 import pandas as pd
 import pytest
-from coref import BadInput, Client, Mention, NotFound, Reason
+from coref import BadInput, Client, Mention, NotFound, Reason, Refused
 from playwright.sync_api import Browser, Locator, Page, Route, expect
 from running import TIMEOUT_MILLIS, Service, coref, eventually, started
 
@@ -169,6 +169,15 @@ def test_a_suggestion_that_another_analyst_has_answered_is_refused_and_marked(pa
     page.reload()
     expect(row).to_contain_text("no longer suggested")
     expect(page.get_by_role("link", name="Decide").first).to_be_visible()
+    undo(client, decision_id)
+
+
+def test_a_program_cannot_answer_a_suggestion_that_is_answered(client: Client) -> None:
+    one = next(one for one in client.suggestions() if one.kind == "same")
+    decision_id = client.decide("different", *one.mentions, suggestion=one.id).id
+    with pytest.raises(Refused):
+        client.merge(*one.entities, suggestion=one.id)
+    eventually(lambda: decision_id in [decision.id for decision in client.decisions()])
     undo(client, decision_id)
 
 

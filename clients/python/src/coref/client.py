@@ -132,22 +132,33 @@ class Client(Analysis, Backups, Following, Review, Screening):
         author: str | None = None,
         note: str | None = None,
         reference: str | None = None,
+        suggestion: str | None = None,
     ) -> Decision:
         """Rules on two mentions. It is durable at once, and shows within two epochs.
 
         `author` is for shared tokens. `reference` is a case number, which the audit trail keeps.
+        With the id of a `suggestion`, it is refused if that is no longer made, or has been answered.
         """
-        return self._decide({"kind": kind, "mentions": [a, b], "author": author, "note": note}, reference)
+        return self._decide(
+            {"kind": kind, "mentions": [a, b], "author": author, "note": note, "suggestion": suggestion}, reference
+        )
 
     def merge(
-        self, a: Entity, b: Entity, *, author: str | None = None, note: str | None = None, reference: str | None = None
+        self,
+        a: Entity,
+        b: Entity,
+        *,
+        author: str | None = None,
+        note: str | None = None,
+        reference: str | None = None,
+        suggestion: str | None = None,
     ) -> Decision:
         """Rules that two entities are one. It is refused if either was merged or split since you fetched it.
 
         It binds the mentions that they had when you fetched the later of the two.
         """
         ruling = {"kind": "same", "epoch": max(a.epoch, b.epoch), "entities": [a.id, b.id], "seen": [a.epoch, b.epoch]}
-        return self._decide(ruling | {"author": author, "note": note}, reference)
+        return self._decide(ruling | {"author": author, "note": note, "suggestion": suggestion}, reference)
 
     def set_apart(
         self,
@@ -157,11 +168,12 @@ class Client(Analysis, Backups, Following, Review, Screening):
         author: str | None = None,
         note: str | None = None,
         reference: str | None = None,
+        suggestion: str | None = None,
     ) -> Decision:
         """Rules that the mentions with these ids are different from all the others that the entity has."""
         apart = [mentions] if isinstance(mentions, str) else list(mentions)
         ruling = {"kind": "different", "epoch": entity.epoch, "entity": entity.id, "apart": apart}
-        return self._decide(ruling | {"author": author, "note": note}, reference)
+        return self._decide(ruling | {"author": author, "note": note, "suggestion": suggestion}, reference)
 
     def _decide(self, ruling: Json, reference: str | None) -> Decision:
         body = json.dumps({key: value for key, value in ruling.items() if value is not None}).encode()

@@ -21,6 +21,7 @@ class Suggestion:
     terms: Mapping[str, int]
     apart: list[str] = field(default_factory=list)
     apart_size: int = 0
+    id: str | None = None
 
 
 @dataclass(frozen=True)
