@@ -1,7 +1,6 @@
 package coref.replication.patches;
 
 import coref.store.DurableFiles;
-import coref.store.FileIdentity;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -46,7 +45,7 @@ final class EntryLogContents {
   /** By log and ledger. */
   private final Map<Long, Map<Long, Long>> bytes = new ConcurrentHashMap<>();
 
-  private final Map<Long, FileIdentity> identities = new HashMap<>();
+  private final Map<Long, GrowingFile> watched = new HashMap<>();
 
   private interface LocationConsumer {
     void accept(EntryLocation entry) throws IOException;
@@ -125,19 +124,21 @@ final class EntryLogContents {
     boolean deleted = deletion.test(log);
     if (deleted) {
       bytes.remove(log);
-      identities.remove(log);
+      watched.remove(log);
     }
     return deleted;
   }
 
-  /** Whether a log with entries has been deleted or replaced by another program. */
+  /** Whether a log with entries has been deleted, replaced or cut by another program. */
   synchronized boolean hasLostALog() {
     return bytes.entrySet().stream()
-        .anyMatch(log -> !log.getValue().isEmpty() && !identityOf(log.getKey()).isInPlace());
+        .anyMatch(log -> !log.getValue().isEmpty() && !isIntact(log.getKey()));
   }
 
-  private FileIdentity identityOf(long log) {
-    return identities.computeIfAbsent(log, none -> new FileIdentity(fileOf(log)));
+  private boolean isIntact(long log) {
+    return watched
+        .computeIfAbsent(log, none -> new GrowingFile(fileOf(log), LOG_HEADER_BYTES))
+        .isIntact(Long.MAX_VALUE);
   }
 
   /** How many bytes of the log each ledger has. */

@@ -131,7 +131,7 @@ abstract class FailStopStorage extends DbLedgerStorage {
     compactThrough = log;
   }
 
-  /** Whether an entry log that is in use has been deleted or replaced by another program. */
+  /** Whether an entry log that is in use has been deleted, replaced or cut by another program. */
   public boolean hasLostAnEntryLog() {
     return contents.hasLostALog();
   }

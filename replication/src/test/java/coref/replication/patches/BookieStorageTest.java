@@ -102,6 +102,16 @@ class BookieStorageTest {
   }
 
   @Test
+  void anEntryLogThatIsEmptiedAndWrittenOnIsMissed() throws Exception {
+    storage.flush();
+    assertThat(storage.hasLostAnEntryLog()).isFalse();
+    Files.write(dir.resolve("current/0.log"), new byte[0]);
+    add(STREAM, 0, 100);
+    storage.flush();
+    assertThat(storage.hasLostAnEntryLog()).isTrue();
+  }
+
+  @Test
   void anEntryLogThatIsReplacedByItsCopyIsMissed() throws Exception {
     storage.flush();
     assertThat(storage.hasLostAnEntryLog()).isFalse();

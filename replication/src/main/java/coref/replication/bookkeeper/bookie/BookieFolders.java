@@ -1,7 +1,7 @@
 package coref.replication.bookkeeper.bookie;
 
+import coref.replication.patches.GrowingFile;
 import coref.replication.patches.LogBookie;
-import coref.store.FileIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,9 +11,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Notices that a running bookie's folders, its journal or an entry log have vanished. Writes to an
- * open file succeed after it has been deleted, so a bookie that went on would acknowledge entries
- * that no disk has. A new start makes the files again, and refills them.
+ * Notices that a running bookie's folders, its journal or an entry log have vanished or been cut.
+ * Writes to an open file succeed after it has been deleted, so a bookie that went on would
+ * acknowledge entries that no disk has. A new start makes the files again, and refills them.
  */
 final class BookieFolders {
   private static final Logger LOG = LoggerFactory.getLogger(BookieFolders.class);
@@ -23,7 +23,7 @@ final class BookieFolders {
 
   private final Path root;
   private long journalId;
-  private FileIdentity journalFile;
+  private GrowingFile journalFile;
 
   BookieFolders(Path root) {
     this.root = root;
@@ -43,6 +43,8 @@ final class BookieFolders {
     if (lostJournal) {
       // BookKeeper would refuse to start without the journal that this names.
       Files.deleteIfExists(root.resolve(ENTRY_LOGS).resolve("lastMark"));
+      // A record that is cut in two would replace the entry that has just been saved.
+      Files.deleteIfExists(journalPath());
     }
     return false;
   }
@@ -55,15 +57,20 @@ final class BookieFolders {
             .getLastLogMark()
             .getCurMark();
     long journal = written.getLogFileId();
+    long offset = written.getLogFileOffset();
     // The bookie itself deletes a journal once it has gone on to the next.
-    return isJournalMissing(journal) && written.getLogFileId() == journal;
+    return isJournalDamaged(journal, offset) && written.getLogFileId() == journal;
   }
 
-  private boolean isJournalMissing(long id) {
+  private boolean isJournalDamaged(long id, long written) {
     if (id != journalId) {
       journalId = id;
-      journalFile = new FileIdentity(root.resolve(JOURNALS).resolve(Long.toHexString(id) + ".txn"));
+      journalFile = new GrowingFile(journalPath(), 0);
     }
-    return id > 0 && !journalFile.isInPlace();
+    return id > 0 && !journalFile.isIntact(written);
+  }
+
+  private Path journalPath() {
+    return root.resolve(JOURNALS).resolve(Long.toHexString(journalId) + ".txn");
   }
 }
