@@ -41,5 +41,5 @@ to a reconciliation service. An open endpoint would give away the register, so t
 token in its URL. URLs are saved in projects and logs, so only the read token is good there.
 
 It is tested with the `reconciler` client from PyPI (`acceptance/test_reconcile.py`). Once, by hand, we
-also validated the manifest and 500 results against the parts of the 0.2 schemas that we use. We have not
-run OpenRefine itself.
+also validated the manifest and 500 results against the parts of the 0.2 schemas that we use.
+`acceptance/test_openrefine.py` runs the client of OpenRefine 3.9.5 itself, without its pages.

@@ -45,3 +45,8 @@ No pass fails, and nothing is left pending. What is in the entity stays. A retry
 
 The decisions on the quarantined mentions are not in force until there is more memory. Enforcing them all was tried: that is the code before this fix, which ran out of memory at 17 times the row.
 An exact score needs the entity's distinct values, [paging the row lost](../accuracy/person-stops-growing.md), and a refit can shrink only mentions that share an identifier or a name. Such a decision is [now refused](chain-beyond-the-heap.md).
+
+## The case's 45 seconds
+
+It has twice had no epoch in time, on a loaded machine. Seven further runs all held, so the cause is inferred. The gateway acknowledges some 2,100 decisions in 10 to 20 s, and the epochs fall behind.
+In three measured runs they needed 13, 19 and 31 s of CPU after the last one, partly for passes that overflow a task and are halved. Pinned to one core, that took 32 s. So the case fails with less than about two thirds of a core. Epochs never stopped.

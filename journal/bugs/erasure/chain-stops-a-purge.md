@@ -7,3 +7,5 @@
   The last pass runs without the budget if it still exceeds it. That pass never refits at once either, which had a refit of 10,000 wide mentions fail as it had before.
 - **Tests:** the case, also with twelve chains. In `EpochBuilderTest`, `thePurgesRefitIsNotGivenUp...`, `norIsOneThatWasAskedFor` and `aRefitRewritesNoMoreChains...`; `QuarantineTest.aRefitThatTheHeapCannotHoldAtOnce...`.
 - **Cost:** one more stage for each slice, and two if it has decided mentions. A slice takes an epoch for each heap's worth of chains.
+
+**The case's set-up.** Its chains come so near [the heap's limit](../decisions/chain-beyond-the-heap.md) that some decisions get a 429. It sends those again. All 4,995 are then taken, and any other refusal still ends it.

@@ -1,0 +1,10 @@
+# The test of a refit's trial failed once
+
+**Found by** a run of `EpochResolverTest.aTrialCallsForARefitOnlyIfTheNewMentionsAreUnlikeTheOld`.
+
+**Cause.** It draws a new population each time, and expects a regret above 0.03 if the new mentions are unlike the old. Of 145 seeds, 42 gave 0.029 and 95 gave 0.022; the median was 0.098.
+With like mentions none passed 0.0014. On those two seeds the new fit itself differs little: it makes 91 and 65 entities fewer than the old one, where others make about 200 fewer. So the trial judges the two models rightly.
+
+**What failed.** Ten rounds of EM for four gave the same fits.
+
+**Not fixed.** The threshold was [chosen for the load of a base](../../loading-a-base.md), and a lower one would rescore corpora more often. The test is unchanged, and fails about once in 70 runs. `-Dseed=95` shows it.
