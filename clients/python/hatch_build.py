@@ -28,6 +28,9 @@ CLUSTER_LIBRARIES = (
 OTHER_PLATFORM = re.compile(
     r"(^|/)(aix|freebsd|sunos|arm(v.)?|i386|x86|(loongarch|mips|ppc|riscv|s390)\w*)/.*\.(so|dll)$", re.I
 )
+# Of ICU's encodings of several bytes, which are large, only those of Windows are kept. Java has the other usual ones.
+OTHER_ENCODING = re.compile(r"/(?!windows-9|ibm-943_P15A)[^/]*\.cnv$")
+MAX_ENCODING_BYTES = 20_000
 
 
 class JarsHook(BuildHookInterface[WheelBuilderConfig]):
@@ -56,5 +59,6 @@ def copy_uncompressed(jar: Path, target: Path) -> None:
     """The wheel then compresses the jar as a whole, which takes much less room than class by class."""
     with ZipFile(jar) as source, ZipFile(target, "w") as copy:
         for entry in source.infolist():
-            if not OTHER_PLATFORM.search(entry.filename):
+            is_rare_encoding = OTHER_ENCODING.search(entry.filename) and entry.file_size > MAX_ENCODING_BYTES
+            if not OTHER_PLATFORM.search(entry.filename) and not is_rare_encoding:
                 copy.writestr(entry, source.read(entry), compress_type=ZIP_STORED)

@@ -8,4 +8,4 @@ All three were leads of independent tests of files.
 | With `--map`, `{"month":4,"day":9,"year":1971}` was read as 4 September | The parts were joined in their order, without their names | The year goes first, then the month | `OrdinaryFilesTest` |
 | The profile called the filled columns `_` and `_batch` empty evidence | It counted only values that are evidence | Private columns are listed as not used | `private-column-is-called-empty` |
 
-**Cost:** a library of 3 MB. A table with revisions and such a date conflicts with its earlier reading, until its revisions are raised.
+**Cost:** a library of 3 MB. With all of it the wheel had 101.2 MB, over PyPI's limit, so it lacks the large encodings other than those of Windows. A table with revisions and such a date conflicts with its earlier reading, until its revisions are raised.
