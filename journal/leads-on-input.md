@@ -15,5 +15,6 @@ Independent tests of files, connectors and S3 left these leads without a case.
 | `1, "Bud" Ray` under a header with spaces | [fixed](bugs/tables/quoted-words-and-rows-of-formulas.md) |
 | a last row with only an ignored formula that has no result | [fixed](bugs/tables/quoted-words-and-rows-of-formulas.md) |
 | a Java runtime without the encoding windows-1256 | [fixed](bugs/tables/slips-of-encodings-dates-and-profiles.md) |
+| the notes on three nodes, while each in turn is killed | held: no answer lacked one of the 182 notes that were acknowledged |
 
 69 variants of `docs/officers.csv`, as people save or type it, were also read. None lost a row, and the eight refusals named their causes. An id that is written as `12.0` stays so.

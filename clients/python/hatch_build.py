@@ -29,7 +29,7 @@ OTHER_PLATFORM = re.compile(
     r"(^|/)(aix|freebsd|sunos|arm(v.)?|i386|x86|(loongarch|mips|ppc|riscv|s390)\w*)/.*\.(so|dll)$", re.I
 )
 # Of ICU's encodings of several bytes, which are large, only those of Windows are kept. Java has the other usual ones.
-OTHER_ENCODING = re.compile(r"/(?!windows-9|ibm-943_P15A)[^/]*\.cnv$")
+OTHER_ENCODING = re.compile(r"/(?!ibm-(942|943|1363|1373|1386)_)[^/]*\.cnv$")
 MAX_ENCODING_BYTES = 20_000
 
 
