@@ -24,6 +24,8 @@ An independent review found these after [ids were redesigned](retired-ids.md):
 - `random-histories` and the checker's `the_largest_part_inherits_the_id` excuse any outcome around a revoked merge. They should demand that the id goes back to its own side.
 - The checker's `successors.py` lets missing and needless redirects pass. `check_successors` of `random-histories` has the strict rule.
 
+All three now demand [the present rule](retired-ids.md#an-id-that-survives-a-merge). The checker can do so only for the epochs whose streams it has read.
+
 ## The cases outside the tests
 
 With `SEED=7`, at `ec5ca48b`, 184 of 190 held in the themes backups, commands, decisions, erasure, promises, queries, refits, restores, salvage, tables and users. The load was about 130 on 32 cores.

@@ -99,8 +99,11 @@ class BackupUpgradeTest {
 
       ExportContents restored = fresh.export();
       for (ExportFile kind : ExportFile.values()) {
-        assertThat(restored.lines(kind)).as(kind.label()).isEqualTo(export.lines(kind));
+        assertThat(restored.linesAsIn(export, kind)).as(kind.label()).isEqualTo(export.lines(kind));
       }
+      assertThat(restored.lines(ExportFile.FORMER_IDS))
+          .hasSize(5)
+          .contains("m1\te37ffa10a6@2", "m2\te37ffa10a6@joined");
       assertThat(fresh.client.get("/v1/users").findValuesAsText("name")).containsExactly("ana");
     }
     assertThat(BackupFixture.filesIn(target)).isEqualTo(files);

@@ -13,9 +13,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** An export, as the tests of restores and upgrades compare it. */
 record ExportContents(Path folder) {
+  private static final Pattern SIDES = Pattern.compile("([\t,]\\w+@\\w+)+$");
+
   /** Exports the newest snapshot into a new folder, and verifies it. */
   static ExportContents from(CorefClient client, Path parent)
       throws IOException, InterruptedException {
@@ -45,5 +49,16 @@ record ExportContents(Path folder) {
       }
     }
     return lines;
+  }
+
+  /** The same without the sides of merges, if the older export has none: an upgrade adds those. */
+  Set<String> linesAsIn(ExportContents older, ExportFile kind) throws IOException {
+    if (kind != ExportFile.FORMER_IDS || older.lines(kind).stream().anyMatch(SIDES.asPredicate())) {
+      return lines(kind);
+    }
+    return lines(kind).stream()
+        .map(line -> SIDES.matcher(line).replaceAll(""))
+        .filter(line -> line.contains("\t"))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 }
