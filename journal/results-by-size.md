@@ -19,6 +19,9 @@ When an entity's size changes, its home tells just those. The copy is an ordinar
 **What it replaced.** `ResultOrder`, its two numbers in the cursor, and the rule that a narrowed search ranks only the first 1,024 of a long list.
 A page now also reads all similar names of one score together. They came 32 at a time, so the largest entity could lie in a later batch.
 
+**A mistake on the way.** The further exchange first came between the two stages that note the sides of a merge, so their messages were lost. `random-histories` showed it on seed 7.
+`SearchPagesTest.aMergeOnALongList...` tests it.
+
 **The cost.** It was not timed.
 
 - A long list is stored twice, and each of its entities has one more short row.

@@ -12,6 +12,7 @@ public final class FusingWorkers implements Workers {
   private final Workers workers;
   private final List<Counters> accounts = new ArrayList<>();
   private Stage deferred;
+  private Stage following;
 
   public FusingWorkers(Workers workers) {
     this.workers = workers;
@@ -25,6 +26,11 @@ public final class FusingWorkers implements Workers {
   /** Leaves the stage to run just before the next, which must need none of its messages. */
   public void defer(Stage stage) {
     deferred = deferred == null ? stage : deferred.then(stage);
+  }
+
+  /** Defers the stage once the next task has run, so that it gets that one's messages. */
+  public void deferAfterNext(Stage stage) {
+    following = following == null ? stage : following.then(stage);
   }
 
   /** The counters include those of the stages that were deferred. */
@@ -50,7 +56,8 @@ public final class FusingWorkers implements Workers {
   /** Runs what was deferred, if anything. */
   public Counters flush() {
     Stage stage = deferred;
-    deferred = null;
+    deferred = following;
+    following = null;
     if (stage == null) {
       return new Counters();
     }

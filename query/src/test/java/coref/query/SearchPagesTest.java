@@ -6,6 +6,7 @@ import static coref.query.ScriptedCorpus.entity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.inference.schema.InferenceTables;
 import coref.dataflow.Table;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
@@ -155,6 +156,18 @@ final class SearchPagesTest {
             .containsExactly(entity(largest), entity(largest + 1));
       }
     }
+  }
+
+  /** Both take further stages after the query index's second. */
+  @Test
+  void aMergeOnALongListIsRankedByItsSizeAndHasItsSidesNoted() {
+    IntStream.range(0, 200).forEach(i -> add(i, "Wei Wang", Map.of()));
+    corpus.publish();
+    corpus.constrain("m2", true);
+    corpus.put(corpus.mentions.get("m2"), entity(1));
+    SearchRequest query = new SearchRequest("Wei Wang", null, Map.of(), 1);
+    assertThat(ids(corpus.publish().search(query, null).join())).containsExactly(entity(1));
+    assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSize(2);
   }
 
   @Test

@@ -100,9 +100,12 @@ public final class QueryIndex {
     }
     Counters counted = run(workers, history, totals);
     workers.defer(afterHistory);
-    storeSizes(workers, counted);
     if (counted.get(MergeSides.CHANGED) > 0) {
+      // Its first stage needs the same messages as the deferred ones, so those must not run alone.
+      workers.deferAfterNext(new SizeIndex.StoreSizesStage());
       MergeSides.note(workers, resolution.generation());
+    } else {
+      storeSizes(workers, counted);
     }
     if (position == PassPosition.LAST) {
       workers.defer(new MultiPassChanges.ForgetOriginsStage());
