@@ -7,6 +7,8 @@
 **Fix.** The purge lowers the journal's limit for one write, and raises BookKeeper's own flag for a new entry log. It needs room only to compact one entry log, and may take that from the reserve.
 A restart of the bookie would begin new files too, without private fields, but would take its copies away meanwhile.
 
-**Test.** The case `purge-on-a-full-node`, with 20 MiB free.
+A later test of full disks found a second cause: RocksDB preallocated 71 MiB at the first write to the index of ledgers. That index now has a write buffer of 1 MiB, and not 64.
+
+**Test.** The cases `purge-on-a-full-node`, with 20 MiB free, and `purge-on-a-fresh-bookie-needs-more-room`, with 79. The first fix alone passed that with 74, where the preallocation finds no room.
 
 **Cost.** It reads or writes three private fields of BookKeeper's. A disk that another program has filled to its last 8 to 24 MiB still holds the purge up.

@@ -1,5 +1,7 @@
 package coref.replication.bookkeeper.bookie;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coref.config.NodeConfig;
 import coref.config.NodePort;
 import coref.coordination.zookeeper.ZooKeeperClients;
@@ -14,6 +16,7 @@ import coref.replication.patches.TakeoverRegistrationManager;
 import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.bookkeeper.bookie.BookieResources;
@@ -40,6 +43,23 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
 
   /** Left free when the bookie stops taking entries, for the voter, compaction and the logs. */
   private static final long RESERVE_BYTES = 256 * MB;
+
+  /**
+   * For the index of ledgers, which BookKeeper lets only a file configure. RocksDB preallocates its
+   * log by the write buffer, and the default would take 71 MiB of a full disk at the first write.
+   */
+  private static final String INDEX_OPTIONS =
+      """
+      [DBOptions]
+      create_if_missing=true
+      keep_log_file_num=30
+      log_file_time_to_roll=86400
+      [CFOptions "default"]
+      write_buffer_size=1048576
+      [TableOptions/BlockBasedTable "default"]
+      format_version=5
+      checksum=kxxHash
+      """;
 
   /** The ledgers that it has any entry of. */
   List<Long> ledgers() throws IOException {
@@ -111,6 +131,9 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
     settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
     settings.setProperty("dbStorage_rocksDB_blockCacheSize", 8 * MB);
     settings.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 4);
+    Path indexOptions = Bookies.folder(node).resolve("index-options");
+    DurableFiles.replace(indexOptions, INDEX_OPTIONS.getBytes(UTF_8));
+    settings.setLedgerMetadataRocksdbConf(indexOptions.toString());
     configureFastGc(settings);
     configureDiskReserve(settings, Files.getFileStore(Bookies.folder(node)).getTotalSpace());
     return settings;
