@@ -80,13 +80,13 @@ An id that named A, and then A and B, was stored by users who meant either. The 
 
 - After a right merge, the entity may grow far beyond the id's first mentions. If most of those are then set apart or corrected, the id goes with them.
 - If all of the id's own side is erased, the id stays with the rest. To retire it would break the links to a person who was rightly merged.
-- Of an entity of over 4,096 mentions, a sample of about that size is noted, chosen by a hash. Otherwise one `same` on two mentions could write millions of rows. If the whole sample is erased, the largest part inherits.
+- Of an own side of over 4,096 mentions, a sample of about that size is noted, chosen by a hash. Otherwise one `same` on two mentions could write millions of rows. If the whole sample is erased, the largest part inherits.
 
 ### Cost
 
 - One more read for each mention that moves.
-- Three more exchanges in an epoch in which an analyst's merge begins or is undone. It reads the pages of that entity.
-- Up to about 4,096 rows for each side of a merge.
+- Three more exchanges in an epoch in which an analyst's merge begins or is undone. It visits every mention of that entity, as a decision on entities does.
+- A note for each joined mention, and up to about 4,096 for the id's own side.
 - Record format 8 and export format 6. The successor in a `merged` change need no longer have the largest share.
 
 Two entities of a million mentions each were merged and parted again, in `coref serve --threads 3 --shards 16` with a heap of 400 MB. That took 29 and 28 s, against 39 and 31 s before, and neither version ran out of memory. It was one run each on an overloaded machine, so the times show only that nothing has become much slower.

@@ -148,7 +148,11 @@ final class RetiredIdsTest {
     assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSizeBetween(3800, 4600);
 
     corpus.constrain("b0", false);
-    IntStream.range(0, 100).forEach(i -> put("b" + i, entity(3)));
+    IntStream.range(1, 100).forEach(i -> put("b" + i, entity(3)));
+    corpus.publish();
+    assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSizeBetween(3800, 4600);
+
+    put("b0", entity(3));
     corpus.publish();
     assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSize(100);
   }

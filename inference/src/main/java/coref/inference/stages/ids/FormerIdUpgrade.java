@@ -16,14 +16,18 @@ import coref.inference.schema.MessageChannels;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.Decision;
 import coref.model.factors.Bindings;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Converts a record from before format 8, which has no sides of merges, or from before 7, which has
@@ -73,6 +77,18 @@ public final class FormerIdUpgrade {
       workers.run(new NoteBoundSidesStage(byEnd, hasFormerIds));
     }
     if (!byEnd.isEmpty() || loggedSince.isPresent()) {
+      FormerIdRecovery.recount(workers, generation);
+      forgetUndoneMerges(workers, generation);
+    }
+  }
+
+  private static void forgetUndoneMerges(Workers workers, int generation) {
+    Set<Long> undone = new HashSet<>();
+    for (byte[] payload : workers.run(new FindUndoneMergesStage()).payloads()) {
+      undone.add(new ByteReader(payload).key());
+    }
+    if (!undone.isEmpty()) {
+      workers.run(new DropSidesStage(undone));
       FormerIdRecovery.recount(workers, generation);
     }
   }
@@ -144,7 +160,40 @@ public final class FormerIdUpgrade {
       }
       if (MergeSides.isSampled(handle, side.bound)) {
         history.add(new MergeSide(side.id, side.epoch));
-        history.add(new MergeSide(side.other, MergeSide.JOINED));
+      }
+      history.add(new MergeSide(side.other, MergeSide.JOINED));
+    }
+  }
+
+  /** Its payloads are the ids that have sides, but no joined mention. */
+  private record FindUndoneMergesStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.scan(
+          InferenceTables.ID_SHARES,
+          (id, row) -> {
+            SideCounts sides =
+                IdShare.fromRow(row).stream()
+                    .map(IdShare::sides)
+                    .reduce(SideCounts.NONE, SideCounts::plus);
+            if (!sides.isEmpty() && !sides.hasJoined()) {
+              counters.addPayload(new ByteWriter().key(id).toBytes());
+            }
+            return true;
+          });
+    }
+  }
+
+  private record DropSidesStage(Set<Long> ids) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      LongList handles = new LongArrayList();
+      shard.scan(InferenceTables.FORMER_IDS, (handle, row) -> handles.add(handle));
+      for (long handle : handles) {
+        IdHistory history = IdHistory.of(shard, handle);
+        if (history.sides().removeIf(side -> ids.contains(side.id()))) {
+          history.store(shard, handle);
+        }
       }
     }
   }

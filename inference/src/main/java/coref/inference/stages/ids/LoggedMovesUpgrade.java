@@ -18,11 +18,12 @@ import coref.inference.schema.MentionLog;
 import coref.inference.schema.MergeSide;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
-import coref.inference.stages.decisions.MentionConstraints;
-import coref.model.factors.Bindings;
-import coref.model.factors.ConstraintFactor;
-import java.util.Arrays;
+import coref.inference.stages.decisions.DecisionState;
+import coref.model.Decision;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -32,7 +33,7 @@ import java.util.function.BiConsumer;
 
 /**
  * The part of {@link FormerIdUpgrade} that reads the {@link MentionLog}. For the epochs that it
- * covers, that says whom each retired id named, and each id that survived a "same" on two mentions.
+ * covers, that says whom each retired id named, and each id that survived a "same".
  */
 final class LoggedMovesUpgrade {
   private static final long NOW = Long.MAX_VALUE;
@@ -47,16 +48,69 @@ final class LoggedMovesUpgrade {
 
   /** The log has every epoch after {@code since}. A recount must follow. */
   static void run(Workers workers, int generation, long since) {
-    Map<Long, Set<Long>> merges = new HashMap<>();
-    for (byte[] payload : workers.run(new SendLoggedMovesStage(generation, since)).payloads()) {
-      ByteReader in = new ByteReader(payload);
-      merges.computeIfAbsent(in.key(), id -> new TreeSet<>()).add(in.varint());
+    List<List<Long>> mentionPairs = new ArrayList<>();
+    Set<Set<Long>> entityPairs = new HashSet<>();
+    for (byte[] payload : workers.run(new ListSamesStage()).payloads()) {
+      Decision same = Decision.readFrom(new ByteReader(payload));
+      if (same.isOnEntities()) {
+        entityPairs.add(new HashSet<>(same.entities().stream().map(EntityIds::parse).toList()));
+      } else {
+        mentionPairs.add(same.mentions().stream().map(ShardLookup::keyOf).toList());
+      }
     }
+    Set<Long> named = new HashSet<>();
+    mentionPairs.forEach(named::addAll);
+    Counters sent = workers.run(new SendLoggedMovesStage(generation, since, named, entityPairs));
+    Map<Long, Set<Long>> merges = mergesIn(sent.payloads(), mentionPairs, entityPairs);
     workers.run(new FindLastMovesStage());
     workers.run(new NoteLoggedIdsStage());
     if (!merges.isEmpty()) {
       workers.run(new NoteLoggedSidesStage(generation, since, merges));
     }
+  }
+
+  /** For each id, the epochs in which the two subjects of a "same" came together under it. */
+  private static Map<Long, Set<Long>> mergesIn(
+      List<byte[]> payloads, List<List<Long>> mentionPairs, Set<Set<Long>> entityPairs) {
+    Map<Long, NavigableMap<Long, Long>> paths = new HashMap<>();
+    for (byte[] payload : payloads) {
+      ByteReader in = new ByteReader(payload);
+      NavigableMap<Long, Long> path = paths.computeIfAbsent(in.key(), handle -> new TreeMap<>());
+      while (in.hasMore()) {
+        path.put(in.varint(), in.signed());
+      }
+    }
+    Map<Long, List<NavigableMap<Long, Long>>> partners = new HashMap<>();
+    for (List<Long> pair : mentionPairs) {
+      for (int i = 0; i < 2 && paths.keySet().containsAll(pair); i++) {
+        partners
+            .computeIfAbsent(pair.get(i), handle -> new ArrayList<>())
+            .add(paths.get(pair.get(1 - i)));
+      }
+    }
+    Map<Long, Set<Long>> merges = new HashMap<>();
+    paths.forEach(
+        (handle, path) -> {
+          for (long epoch : path.headMap(NOW).keySet()) {
+            Departure move = during(epoch, path);
+            if (isBetween(entityPairs, move)
+                || partners.getOrDefault(handle, List.of()).stream()
+                    .map(partner -> during(epoch, partner))
+                    .anyMatch(other -> other.to() == move.to() && other.from() != move.from())) {
+              merges.computeIfAbsent(move.to(), id -> new TreeSet<>()).add(epoch);
+            }
+          }
+        });
+    merges.remove(EntityIds.NONE);
+    return merges;
+  }
+
+  private static Departure during(long epoch, NavigableMap<Long, Long> path) {
+    return new Departure(path.ceilingEntry(epoch).getValue(), path.higherEntry(epoch).getValue());
+  }
+
+  private static boolean isBetween(Set<Set<Long>> entityPairs, Departure move) {
+    return move.from() != move.to() && entityPairs.contains(Set.of(move.from(), move.to()));
   }
 
   /**
@@ -91,32 +145,55 @@ final class LoggedMovesUpgrade {
     }
   }
 
-  /** Its payloads are the id and the epoch of each arrival of a mention that a "same" names. */
-  private record SendLoggedMovesStage(int generation, long since) implements Stage {
+  /** Its payloads are each "same", revoked or not: another may still hold its merge together. */
+  private record ListSamesStage() implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.scan(
+          InferenceTables.DECISION_STATES,
+          (key, row) -> {
+            Decision decision = DecisionState.fromRow(row).decision();
+            if (decision.kind() == Decision.Kind.SAME) {
+              ByteWriter payload = new ByteWriter();
+              decision.writeTo(payload);
+              counters.addPayload(payload.toBytes());
+            }
+            return true;
+          });
+    }
+  }
+
+  /**
+   * Its payloads are the paths of the named mentions, and of one that made each merge of entities.
+   */
+  private record SendLoggedMovesStage(
+      int generation, long since, Set<Long> named, Set<Set<Long>> entityPairs) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      Set<Departure> reported = new HashSet<>();
       forEachMention(
           shard,
           generation,
           since,
-          (handle, entities) -> {
-            for (long epoch : entities.headMap(NOW).keySet()) {
-              long from = entities.get(epoch);
-              long to = entities.higherEntry(epoch).getValue();
-              if (from == EntityIds.NONE || from == to) {
-                continue;
-              }
-              exchange.send(MessageChannels.DEPARTURES, from).varint(epoch).key(handle).signed(to);
-              if (to != EntityIds.NONE && isNamedBySame(shard, handle)) {
-                counters.addPayload(new ByteWriter().key(to).varint(epoch).toBytes());
+          (handle, path) -> {
+            boolean wanted = named.contains(handle);
+            for (long epoch : path.headMap(NOW).keySet()) {
+              Departure move = during(epoch, path);
+              if (move.from() != EntityIds.NONE && move.from() != move.to()) {
+                exchange
+                    .send(MessageChannels.DEPARTURES, move.from())
+                    .varint(epoch)
+                    .key(handle)
+                    .signed(move.to());
+                wanted |= isBetween(entityPairs, move) && reported.add(move);
               }
             }
+            if (wanted) {
+              ByteWriter payload = new ByteWriter().key(handle);
+              path.forEach((epoch, entity) -> payload.varint(epoch).signed(entity));
+              counters.addPayload(payload.toBytes());
+            }
           });
-    }
-
-    private static boolean isNamedBySame(Shard shard, long handle) {
-      return Arrays.stream(ConstraintFactor.pairEnds(MentionConstraints.current(shard, handle)))
-          .anyMatch(Bindings::isOfSame);
     }
   }
 

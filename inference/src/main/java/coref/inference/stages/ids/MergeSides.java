@@ -35,7 +35,7 @@ public final class MergeSides {
   /** A counter: the entities for which {@link #note} has to run. */
   public static final String CHANGED = "merge_sides_changed";
 
-  /** About so many of an id's mentions stand for all, so that a small merge writes few rows. */
+  /** About so many of an id's own mentions stand for all, so that a small merge writes few rows. */
   private static final int SAMPLED_MENTIONS = 4096;
 
   /** In place of a merge's number: all merges are undone. */
@@ -133,9 +133,7 @@ public final class MergeSides {
           (key, in) -> {
             Request request = Request.read(in);
             for (long handle : in.varint() == 1 ? lookup.page(key) : in.longs()) {
-              if (isSampled(handle, request.sampleOf)) {
-                exchange.send(MessageChannels.BOUND_MENTIONS, handle).signed(request.merge);
-              }
+              request.send(handle, exchange);
             }
           });
     }
@@ -148,12 +146,12 @@ public final class MergeSides {
       IdShareUpdates updates = new IdShareUpdates(exchange);
       exchange.forEachKey(
           MessageChannels.BOUND_MENTIONS,
-          ByteReader::signed,
-          (handle, merges) -> {
+          Request::read,
+          (handle, requests) -> {
             long id = lookup.assignment(handle).entity();
             IdHistory history = IdHistory.of(shard, handle);
             SideCounts before = SideCounts.ofMention(id, history);
-            if (change(history, id, merges.get(0), handle, lookup)) {
+            if (change(history, id, requests.get(0), handle, lookup)) {
               history.store(shard, handle);
               updates.addToLiveId(id, 0, SideCounts.ofMention(id, history).plus(before.times(-1)));
             }
@@ -162,14 +160,16 @@ public final class MergeSides {
     }
 
     private static boolean change(
-        IdHistory history, long id, long merge, long handle, ShardLookup lookup) {
-      if (merge == UNDONE) {
+        IdHistory history, long id, Request request, long handle, ShardLookup lookup) {
+      if (request.merge == UNDONE) {
         return history.sides().removeIf(side -> side.id() == id);
       }
-      // Nothing says on which side a mention is that has come with this epoch.
       long origin = Departure.origin(lookup, handle);
-      return origin != EntityIds.NONE
-          && history.add(new MergeSide(id, origin == id ? merge : MergeSide.JOINED));
+      if (origin == id) {
+        return isSampled(handle, request.sampleOf) && history.add(new MergeSide(id, request.merge));
+      }
+      // Nothing says on which side a mention is that has come with this epoch.
+      return origin != EntityIds.NONE && history.add(new MergeSide(id, MergeSide.JOINED));
     }
   }
 }
