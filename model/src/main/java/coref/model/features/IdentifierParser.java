@@ -105,11 +105,6 @@ public final class IdentifierParser {
     return code.length() >= 8 && isTrivial(code);
   }
 
-  /** Whether strangers may well have the code too, as they have a mask, 1 or 9999. */
-  public static boolean isEasilyShared(String code) {
-    return isMasked(code) || isTrivial(code);
-  }
-
   private static boolean isTrivial(String code) {
     return "1234567890".startsWith(code) || code.regionMatches(0, code, 1, code.length() - 1);
   }

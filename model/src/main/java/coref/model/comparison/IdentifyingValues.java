@@ -1,0 +1,76 @@
+package coref.model.comparison;
+
+import coref.model.features.IdentifierParser;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Which equal values tell a party from its relatives and namesakes, and so may make a row an
+ * automatic match. The model's scores do not depend on this.
+ */
+public final class IdentifyingValues {
+  /** A short number, which may be the end of a longer one. A code has no leading zeros. */
+  private static final Pattern LAST_DIGITS = Pattern.compile("(?:(.)\\1{3,})?\\d{1,4}");
+
+  /** Digits in place of the hidden beginning, end or middle of a number. */
+  private static final Pattern FILLED =
+      Pattern.compile("(\\d)\\1{4,}\\d{4}|\\d{1,5}(?:0{4,}|9{4,})|\\d{4,6}(?:0{6,}|9{6,})\\d{4}");
+
+  /** As 0000, 121212 and 111223333 do. */
+  private static final Pattern REPEATING =
+      Pattern.compile("(\\d)\\1*|(\\d{2,3})\\2{2,}|(?:(\\d)\\3++){3,9}");
+
+  /** Unknown days are filed as 1 January. The others are day 0 of Unix in America, and fillers. */
+  private static final Pattern DEFAULT_DATE =
+      Pattern.compile("\\d{4}0101|19691231|1[19]111111|19990909|(?:9999|2[09]99)\\d{4}");
+
+  private IdentifyingValues() {}
+
+  /** Whether a date, as yyyy, yyyymm or yyyymmdd, names a day that is no usual default. */
+  public static boolean isBirthDate(String date) {
+    return date.length() == "yyyymmdd".length() && !DEFAULT_DATE.matcher(date).matches();
+  }
+
+  /** Whether a {@linkplain IdentifierParser code} is neither masked nor a placeholder. */
+  public static boolean isIdentifier(String code) {
+    if (IdentifierParser.isMasked(code)
+        || LAST_DIGITS.matcher(code).matches()
+        || code.chars().distinct().count() == 1) {
+      return false;
+    }
+    String digits = code.replaceAll("\\D", "");
+    boolean mostlyLetters = digits.length() < 3 && code.length() - digits.length() > 2;
+    return mostlyLetters
+        || !(isPlain(digits)
+            || isPlain(IdentifierParser.number(code))
+            || FILLED.matcher(digits).matches());
+  }
+
+  private static boolean isPlain(String digits) {
+    return "12345678901234567890".startsWith(digits)
+        || "9876543210".startsWith(digits)
+        || "987654321".endsWith(digits)
+        || REPEATING.matcher(digits).matches();
+  }
+
+  /** Whether a name may be that of a twin of the person who has these names. */
+  public static boolean mayBeTwin(
+      ValueWords name, List<ValueWords> known, NameVocabulary vocabulary) {
+    // An initial fits both twins, so it counts only if no more is known.
+    List<ValueWords> full = known.stream().filter(it -> it.first().length() > 1).toList();
+    return (full.isEmpty() ? known : full)
+        .stream().noneMatch(other -> shareGivenName(name, other, vocabulary));
+  }
+
+  private static boolean shareGivenName(
+      ValueWords name, ValueWords other, NameVocabulary vocabulary) {
+    return switch (ValueComparison.level(NameAlignment.compare(name, other, vocabulary))) {
+      case PART, REFINEMENT -> true;
+      // Twins are often named a letter apart, as Dana and Dina are.
+      case SPELLING, TYPO, TYPOS, LOOKALIKE, RENAMING ->
+          name.joined().equals(other.joined())
+              || (name.first().equals(other.first()) && !name.last().equals(other.last()));
+      case VARIANT, CONFLICT -> false;
+    };
+  }
+}
