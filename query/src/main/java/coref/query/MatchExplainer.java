@@ -59,7 +59,7 @@ record MatchExplainer(ShardClient client, SearchRequest query) {
 
   private static String nameOf(long list, List<Mention> mentions) {
     return mentions.stream()
-        .map(NameSpelling::of)
+        .flatMap(mention -> NameSpelling.allOf(mention).stream())
         .distinct()
         .filter(name -> Arrays.stream(NamePostingList.keysOf(name)).anyMatch(key -> key == list))
         .map(NameSpelling::text)

@@ -9,6 +9,7 @@ import coref.model.text.WordList;
 import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +32,7 @@ public final class AttributeValue {
   private static final String LOCAL_PART = "LOCAL";
   private static final String ENDING = "ENDING";
   private static final String IF_DATE = "IFDATE";
+  private static final String SOUND = "SOUND";
 
   /** In "Co-op" it is no legal form. */
   private static final Pattern CO_AS_PREFIX =
@@ -51,6 +53,9 @@ public final class AttributeValue {
   /** Its letters and digits, as its key has them read. */
   private final String letters;
 
+  /** Whether it has Chinese characters or Hangul, of which many have the same letters. */
+  private final boolean syllabic;
+
   /** The text is one of a value's {@link #items}. */
   public AttributeValue(String key, String text) {
     this.key = key;
@@ -60,6 +65,8 @@ public final class AttributeValue {
     phone = numbers.isEmpty() ? null : numbers.get(0);
     date = identifier ? null : DateValue.of(key, text);
     letters = phone == null ? readLetters() : phone.digits();
+    syllabic =
+        phone == null && date == null && !key.equals("gender") && SyllabicNames.hasSyllables(text);
   }
 
   /**
@@ -91,12 +98,44 @@ public final class AttributeValue {
         switch (key) {
           case "gender" -> GENDERS.get(all);
           case "address" -> StreetAddresses.normalForm(text);
-          case "org" ->
-              String.join(
-                  "", ParsedName.ofCompany(CO_AS_PREFIX.matcher(text).replaceAll("co")).words());
+          case "org" -> String.join("", organization().words());
           default -> identifier && mayBePadded(all) ? IdentifierParser.code(text) : null;
         };
     return all.isEmpty() ? text.strip() : form == null ? all : form;
+  }
+
+  private ParsedName organization() {
+    return ParsedName.ofCompany(CO_AS_PREFIX.matcher(text).replaceAll("co"));
+  }
+
+  /** What tells it from the values that only sound the same, as 山西 and 陕西 do. */
+  private String characters() {
+    if (!syllabic) {
+      return "";
+    }
+    return key.equals("org")
+        ? organization().characters().toString()
+        : SyllabicNames.allCharacters(text);
+  }
+
+  /** Each way to write it in letters, with the characters that those stand for. */
+  private Map<String, String> spellings() {
+    Map<String, String> spellings = new LinkedHashMap<>();
+    spellings.put(letters, characters());
+    if (phone == null && formsOverlap()) {
+      spellings.putIfAbsent(
+          WordNormalizer.allJoined(text), syllabic ? SyllabicNames.allCharacters(text) : "");
+    }
+    return spellings;
+  }
+
+  /** The form by which letters find characters. A value has only one {@link #lookupForm}. */
+  private String soundOf(String spelling) {
+    return hasLookupKey() ? spelling : SOUND + spelling;
+  }
+
+  private boolean hasLookupKey() {
+    return identifier || CONTACT_KEYS.contains(key);
   }
 
   /** Only zeros in front or after a decimal point make an identifier differ from its letters. */
@@ -118,7 +157,7 @@ public final class AttributeValue {
   /** The one of its indexed forms that stands for all of it. */
   public String mainForm() {
     String form = normalForm();
-    return date != null && form.equals(date.usual()) ? date.usualForm() : form;
+    return date != null && form.equals(date.usual()) ? date.usualForm() : form + characters();
   }
 
   /** "LS1 4AP" gives ls14ap, and "9 May 1971" gives 19710509. */
@@ -152,10 +191,11 @@ public final class AttributeValue {
           .toLowerCase(Locale.ROOT);
     }
     if (identifier || AttributeKeys.isWellKnown(key) || (isDate() && form.equals(date.usual()))) {
-      return form;
+      return form + characters();
     }
     String bare = IDLE_IN_NUMBER.matcher(text).replaceAll("");
     return new AttributeValue(key, bare).letters
+        + characters()
         + NUMBER.matcher(bare).results().map(MatchResult::group).toList();
   }
 
@@ -168,7 +208,7 @@ public final class AttributeValue {
       return LOCAL_PART + phone.localPart();
     }
     boolean identifies =
-        (identifier || CONTACT_KEYS.contains(key))
+        hasLookupKey()
             && !MissingValues.isMissing(text)
             && !letters.chars().allMatch(c -> c == '0');
     return identifies ? letters : null;
@@ -176,6 +216,10 @@ public final class AttributeValue {
 
   public Set<String> indexedForms() {
     Set<String> forms = new LinkedHashSet<>();
+    if (syllabic) {
+      spellings().forEach((latin, own) -> Collections.addAll(forms, latin + own, soundOf(latin)));
+      return forms;
+    }
     if (date != null) {
       forms.addAll(date.indexedForms());
       if (!DateValue.isDateKey(key) && date.usual() != null) {
@@ -213,12 +257,19 @@ public final class AttributeValue {
       }
       return forms;
     }
-    Set<String> forms = new LinkedHashSet<>(List.of(letters));
+    Set<String> forms = new LinkedHashSet<>();
+    spellings()
+        .forEach(
+            (latin, own) -> {
+              forms.add(latin + own);
+              // The same in the other script. Under a lookup key, that would be any homophone.
+              if (!hasLookupKey()) {
+                forms.add(syllabic ? latin : soundOf(latin));
+              }
+            });
     if (phone != null) {
       forms.add(ENDING + letters);
       forms.addAll(phone.endings());
-    } else if (formsOverlap()) {
-      forms.add(WordNormalizer.allJoined(text));
     }
     return forms;
   }

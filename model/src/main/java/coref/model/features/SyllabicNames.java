@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Reads names in Chinese characters or in Hangul, where each character is a syllable. */
 public final class SyllabicNames {
@@ -97,12 +98,7 @@ public final class SyllabicNames {
     if (!hasSyllables(text)) {
       return List.of();
     }
-    int[] unused =
-        Transliteration.normalize(text)
-            .codePoints()
-            .filter(Transliteration::isSyllable)
-            .limit(2 * ParsedName.MAX_WORDS)
-            .toArray();
+    int[] unused = syllablesIn(text).limit(2 * ParsedName.MAX_WORDS).toArray();
     List<Integer> codes = new ArrayList<>();
     for (int w = 0; w < words.size() && unused.length > 0; w++) {
       int code = 0;
@@ -114,6 +110,16 @@ public final class SyllabicNames {
       codes.add(code);
     }
     return codes;
+  }
+
+  /** The Chinese characters, simplified, and the Hangul of a text. */
+  static String allCharacters(String text) {
+    int[] all = syllablesIn(text).map(SyllabicNames::simplified).toArray();
+    return new String(all, 0, all.length);
+  }
+
+  private static IntStream syllablesIn(String text) {
+    return Transliteration.normalize(text).codePoints().filter(Transliteration::isSyllable);
   }
 
   /** If the characters from here on spell the word, clears them and returns their code. Else 0. */

@@ -189,7 +189,7 @@ record EmitIndexDeltasStage(
   static final class DeltaCombiner {
     private static final int MAX_SENT_SINGLY = 8;
 
-    private record Key(long entity, NameSpelling spelling) {}
+    private record Key(long entity, List<NameSpelling> names) {}
 
     private final Exchange exchange;
     private final Sharding sharding;
@@ -226,7 +226,8 @@ record EmitIndexDeltasStage(
       if (!anyListIsFull) {
         return false;
       }
-      LongList lists = new LongArrayList(NamePostingList.keysOf(mention.spelling()));
+      LongList lists = new LongArrayList();
+      mention.names().forEach(name -> lists.addAll(LongList.of(NamePostingList.keysOf(name))));
       ValueIndex.forEachChange(entity, mention, sharding, (change, list) -> lists.add(list));
       return lists.longStream().anyMatch(list -> postings[Sharding.bucketOf(list)] >= maxPostings);
     }
@@ -237,14 +238,14 @@ record EmitIndexDeltasStage(
     }
 
     void add(long entity, ProfileDelta mention, boolean textChanged) {
-      NameSpelling spelling = mention.spelling();
       int terms = mention.terms().length;
       if (seen.addTo(entity, 1) < MAX_SENT_SINGLY) {
         send(entity, mention);
       } else {
         ProfileDelta.Accumulator sum =
             sums.computeIfAbsent(
-                new Key(entity, spelling), key -> new ProfileDelta.Accumulator(exchange.budget()));
+                new Key(entity, mention.names()),
+                key -> new ProfileDelta.Accumulator(exchange.budget()));
         terms = sum.add(mention);
       }
       if (!textChanged) {
@@ -253,7 +254,7 @@ record EmitIndexDeltasStage(
     }
 
     void close() {
-      sums.forEach((key, sum) -> send(key.entity, sum.total(key.spelling)));
+      sums.forEach((key, sum) -> send(key.entity, sum.total(key.names)));
     }
 
     private void send(long entity, ProfileDelta mentions) {
@@ -263,14 +264,19 @@ record EmitIndexDeltasStage(
           sharding,
           (change, list) -> change.writeChange(sendPosting(MessageChannels.VALUE_DELTAS, list)));
       Posting posting = new Posting(entity, mentions.mentions());
-      List<SearchName> names = SearchName.readings(mentions.spelling());
-      long[] lists = new long[names.size()];
-      for (int i = 0; i < lists.length; i++) {
-        lists[i] = NamePostingList.keyOf(names.get(i), mentions.spelling().type());
-        NameDelta.of(posting, names.get(i))
-            .writeTo(sendPosting(MessageChannels.POSTING_DELTAS, lists[i]));
+      LongList lists = new LongArrayList(1);
+      for (NameSpelling spelling : mentions.names()) {
+        for (SearchName name : SearchName.readings(spelling)) {
+          long list = NamePostingList.keyOf(name, spelling.type());
+          if (!lists.contains(list)) {
+            lists.add(list);
+            NameDelta.of(posting, name).writeTo(sendPosting(MessageChannels.POSTING_DELTAS, list));
+          }
+        }
       }
-      mentions.withLists(lists).writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
+      mentions
+          .withLists(lists.toLongArray())
+          .writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
     }
   }
 }

@@ -1,6 +1,9 @@
 package coref.query.names;
 
+import coref.model.features.DeclaredNames;
 import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A name as it was written. A revision may change the type of an entity's only mention. */
 public record NameSpelling(Mention.Type type, String text) {
@@ -9,6 +12,15 @@ public record NameSpelling(Mention.Type type, String text) {
 
   public static NameSpelling of(Mention mention) {
     return new NameSpelling(mention.type(), shorten(mention.name()));
+  }
+
+  /** All by which a mention is found: its name, and then the aliases that it declares. */
+  public static List<NameSpelling> allOf(Mention mention) {
+    List<NameSpelling> all = new ArrayList<>(1);
+    all.add(of(mention));
+    DeclaredNames.written(mention)
+        .forEach(name -> all.add(new NameSpelling(mention.type(), shorten(name))));
+    return all;
   }
 
   public static String shorten(String name) {

@@ -141,10 +141,6 @@ public final class SearchName {
     return word.length() <= 1 || NameWords.MINOR.contains(word);
   }
 
-  public static boolean isMistypedMinor(String word) {
-    return NameWords.MINOR.stream().anyMatch(minor -> minor.length() > 2 && isTypo(word, minor));
-  }
-
   /**
    * How well another name answers a search for this one, from {@link #NO_MATCH} to {@link #EXACT}.
    * Words are paired off: equal ones first, then other spellings, then by a typo, by sound, and by

@@ -88,6 +88,13 @@ final class AttributeTermsTest {
           phone        | 212\t555\t0147\t496 0123   | 555 0147             | 555 0148
           phone        | 0411 888 123 shop          | 0411 888 123         | 888 123 7467
           org          | Co-op Bank Ltd             | Coop Bank            | OP Bank
+          region       | 山西                       | Shanxi               | 陕西
+          city         | 苏州                       | 蘇 州                | 宿州
+          city         | Suzhou                     | 苏州                 | 福州
+          address      | 苏州市人民路5号            | 蘇州市 人民路 5 號   | 宿州市人民路5号
+          org          | 华为技术有限公司           | 華為技術             | 华威技术有限公司
+          identifier   | 冀A12345                   | 冀 a-12345           | 吉A12345
+          associates   | 王伟; 李娜                 | Li Na                | 王威
           """)
   void aValueIsFoundByAnotherSpellingAndNotByAnotherValue(
       String key, String stored, String same, String other) {
@@ -116,6 +123,8 @@ final class AttributeTermsTest {
       textBlock =
           """
           stake      | 1.5        | 1,5         | 15
+          region     | 陕西       | 陝西        | 山西
+          city       | 苏州       | 蘇州        | 宿州
           balance    | -1000      | -1,000.00   | 1000
           email      | a.b@x.org  | A.B@X.org   | ab@x.org
           birth_date | 1971-04-19 | 19/04/1971  | 1971

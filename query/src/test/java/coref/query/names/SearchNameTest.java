@@ -81,7 +81,7 @@ final class SearchNameTest {
 
   @Test
   void aValueKeepsItsOrder() {
-    assertThat(new AttributeValue("city", "北京 市").mainForm()).isEqualTo("beijingshi");
+    assertThat(new AttributeValue("city", "北京 市").mainForm()).isEqualTo("beijingshi北京市");
   }
 
   /**
