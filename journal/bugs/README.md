@@ -152,6 +152,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A part that ended before the others began left files unsent](connectors/early-part-leaves-files-unsent.md)
 - [After a restore, a feed went on behind records that the service lacked](connectors/kafka-feed-skips-what-a-restore-lacks.md)
 - [A killed `--wait` hid a stranger behind a higher revision](connectors/kafka-killed-wait-hides-a-stranger.md)
+- [A feed's new token hid that its topic was created again](connectors/kafka-new-token-hides-a-recreated-topic.md)
+- [A second `--wait` forgot a stranger under an id that had been revised before](connectors/kafka-retry-forgets-a-stranger.md)
 
 ## Decisions
 
@@ -196,6 +198,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Revoking a `same` on two mentions does not give the id back](decisions/revoked-pair-hands-an-id-to-a-stranger.md)
 - [An id that survived one merge and was retired by the next stays with the other side](decisions/twice-merged-id-stays-with-a-stranger.md)
 - [A revocation or a revision got mentions quarantined](decisions/revocation-joins-chains-beyond-the-heap.md)
+- [A revoked `same` that had moved only some mentions retired an id to the other person](decisions/partial-merge-retires-an-id-to-a-stranger.md)
+- [Python could not name the suggestion that it answered](decisions/python-cannot-name-a-suggestion.md)
+- [The first version of the sides of merges kept some too long, and missed others](decisions/sides-outlive-their-merge.md)
 
 ## Disks
 
@@ -232,6 +237,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [`serve` took a deleted log for a trimmed one](disks/deleted-log-of-serve-is-not-listed.md)
 - [A new distributor gave shards back to full nodes](disks/new-distributor-and-full-nodes.md)
 - [A purge waited for good for a node with under 200 MiB free](disks/purge-on-a-full-node.md)
+- [A bookie went on writing to an emptied journal or entry log](disks/emptied-log-counts-as-whole.md)
 
 ## Epochs
 
@@ -338,6 +344,12 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [OpenRefine was offered only namesakes](queries/reconcile-misses-among-namesakes.md)
 - [A watchlist misses a retired id that has moved](queries/watchlist-misses-a-revoked-merge.md)
 - [A quarantined mention's entity listed links](queries/quarantined-mention-has-links.md)
+- [Search and screening did not know a mention's aliases](queries/alias-is-missed.md)
+- [A search missed an acronym with dots](queries/dotted-acronym-is-missed.md)
+- [A Chinese value found all that sound the same](queries/narrowing-finds-another-province.md)
+- [A search with a word more missed a name of one word](queries/one-word-company-is-missed.md)
+- [A twin with a rare name was a match](queries/twin-is-a-match.md)
+- [A placeholder, or an identifier masked with digits, made a match](queries/zero-mask-is-a-match.md)
 
 ## Refits
 
@@ -352,6 +364,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A source that arrived while a refit was on trial got none of its own](refits/source-arrives-during-a-trial.md)
 - [A small corpus of long mentions was refitted at once, and ran out of memory](refits/wide-corpus-refitted-at-once.md)
 - [Of two tunings at once, one was lost](refits/tunings-at-once-lose-one.md)
+- [The test of a refit's trial failed once](refits/trial-test-fails-now-and-then.md)
 
 ## Restores
 
@@ -451,6 +464,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [After a salvage, a retired id no longer followed its mentions](salvage/salvaged-id-no-longer-follows-its-mentions.md)
 - [After a salvage, a refused stranger kept a feed out](salvage/salvaged-stranger-keeps-a-feed-out.md)
 - [A salvage that lacked some cuts served refused strangers](salvage/salvage-without-cuts-lets-strangers-win.md)
+- [A salvage moves mentions that it does not list](salvage/salvage-moves-an-unlisted-mention.md)
 
 ## Security
 
@@ -563,6 +577,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A birth year of two digits passed for the day](tables/short-birth-year-passes-for-the-day.md)
 - [Missing encodings, a mapped date, and private columns in the profile](tables/slips-of-encodings-dates-and-profiles.md)
 - [Strangers with near names passed for corrections](tables/strangers-with-near-names.md)
+- [One agreement paid for any number of contradictions](tables/strangers-pass-by-a-sum.md)
 
 ## Upgrades
 
