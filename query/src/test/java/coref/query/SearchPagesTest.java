@@ -6,10 +6,10 @@ import static coref.query.ScriptedCorpus.entity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.schema.InferenceTables;
 import coref.dataflow.Table;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
+import coref.inference.schema.InferenceTables;
 import coref.model.features.AttributeKeys;
 import coref.model.mentions.Mention;
 import coref.query.SearchPage.Reason;
