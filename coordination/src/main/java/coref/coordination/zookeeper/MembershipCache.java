@@ -165,7 +165,8 @@ public final class MembershipCache implements AutoCloseable {
         });
   }
 
-  private boolean isDrained(String id) throws IOException {
+  /** Whether its drain has ended, so that it may be stopped. */
+  public boolean isDrained(String id) throws IOException {
     Stat flag = ZooKeeperClients.call(() -> curator.checkExists().forPath(DRAINING + "/" + id));
     return flag != null && flag.getDataLength() > 0;
   }

@@ -135,7 +135,12 @@ final class ClusterView {
   private List<ClusterMember> withLostNodes() throws IOException {
     Map<String, ClusterMember> byId = new TreeMap<>();
     LostNodes.read(curator).forEach(node -> byId.put(node.id(), node));
-    members().all().forEach(node -> byId.put(node.id(), node));
+    for (ClusterMember node : members().all()) {
+      boolean hasLeft = !node.live() && node.draining() && membership.isDrained(node.id());
+      if (!hasLeft) {
+        byId.put(node.id(), node);
+      }
+    }
     return List.copyOf(byId.values());
   }
 
