@@ -79,6 +79,7 @@ These were ruled out by reading the code. None was built.
 An id that named A, and then A and B, was stored by users who meant either. The rule serves those who stored it first.
 
 - After a right merge, the entity may grow far beyond the id's first mentions. If most of those are then set apart or corrected, the id goes with them.
+- Any arrival of a mention under a `same` counts as a merge, also if the search or a revocation brings it. The id then goes with the mentions that it had at that time.
 - If all of the id's own side is erased, the id stays with the rest. To retire it would break the links to a person who was rightly merged.
 - Of an own side of over 4,096 mentions, a sample of about that size is noted, chosen by a hash. Otherwise one `same` on two mentions could write millions of rows. If the whole sample is erased, the largest part inherits.
 

@@ -12,6 +12,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultimap;
 import coref.client.backup.ExportClient;
 import coref.client.backup.RestoreClient;
 import coref.inference.stages.decisions.DecisionEvent;
@@ -33,6 +34,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +43,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -345,7 +348,7 @@ class AnalystEndpointsTest {
     return change.path("kind").asText().equals("redirected");
   }
 
-  /** By the feed, each retired id always leads to most of the mentions that it last named. */
+  /** By the feed, each retired id leads to its own side, or else to most of its mentions. */
   private void checkRedirects(List<JsonNode> changes, long last) throws Exception {
     Map<String, String> successors = new HashMap<>();
     Multimap<String, String> lastNamed = ArrayListMultimap.create();
@@ -359,16 +362,35 @@ class AnalystEndpointsTest {
           successors.put(entity, change.at("/into/0/entity").asText());
         }
       }
+      String notes = fixture.get("/v1/snapshots/" + epoch + "/former_ids").response().body();
       for (String id : lastNamed.keySet()) {
-        Multiset<String> shares =
-            HashMultiset.create(lastNamed.get(id).stream().map(after::get).toList());
-        assertThat(shares).allMatch(it -> shares.count(it) <= shares.count(successors.get(id)));
+        Set<String> heirs = new HashSet<>(after.values());
+        ownSides(id, notes).forEach(side -> keepThoseWithMost(side, after, heirs));
+        keepThoseWithMost(lastNamed.get(id), after, heirs);
+        assertThat(heirs).contains(successors.get(id));
       }
     }
     for (String id : lastNamed.keySet()) {
       assertThat(fixture.client().get("/v1/entities/" + id).path("id").asText())
           .isEqualTo(successors.get(id));
     }
+  }
+
+  /** The oldest merge first. */
+  private static Collection<Collection<String>> ownSides(String id, String formerIds) {
+    Multimap<Long, String> byMerge = TreeMultimap.create();
+    Pattern.compile("(.+)\t.*" + id + "@(\\d+)")
+        .matcher(formerIds)
+        .results()
+        .forEach(note -> byMerge.put(Long.parseLong(note.group(2)), note.group(1)));
+    return byMerge.asMap().values();
+  }
+
+  private static void keepThoseWithMost(
+      Collection<String> mentions, Map<String, String> entityOf, Set<String> entities) {
+    Multiset<String> shares = HashMultiset.create(mentions.stream().map(entityOf::get).toList());
+    int most = entities.stream().mapToInt(shares::count).max().orElseThrow();
+    entities.removeIf(entity -> shares.count(entity) < most);
   }
 
   private static List<String> forEachMention(JsonNode change) {
