@@ -90,3 +90,24 @@ A third independent test [broke the sum of weights](bugs/tables/strangers-pass-b
 | patstat_companies | 3.18% of 7,550 | 12.82% of 2,277 | 0.28% of 2,127 | 4.95% of 202 |
 
 At first a whole new name needed the address itself beside the date of birth, and not only the postcode. That held back 4.47% of the single fields of `historical_50k`.
+
+## Differences are counted first
+
+The table of rules failed a fourth independent test as the sum had. It returned early on an equal identifier, date of birth or contact, whatever else differed.
+
+Now the differences are counted before any agreement is looked at. *Contradictions* are differences in what stays with a party: the name, the date of birth or founding, the gender, and each kind of identifier. One equal value excuses at most one of them. *Changes* are a move, a new phone or email, and other values. The best single support allows a fixed number of them; supports do not add up, except for a company's own contacts.
+
+A move is no contradiction. If it were, a bride who moves, or a renamed company with its number at a new address, would be held back.
+
+`PartyComparisonPropertiesTest` checks on seeded rows that changing a further field never turns a conflict into a correction, that one equal value never excuses two contradictions or an otherwise different row, and that the order of the rows does not matter. The earlier rules passed the first and the last, and failed the others.
+
+| set | one field: held back | whole row: held back | random strangers that pass | neighbours that pass |
+| --- | --- | --- | --- | --- |
+| aminer_authors | 0.00% of 18,067 | 0.00% of 5,982 | 1.14% of 7,464 | 97.57% of 4,396 |
+| febrl3 | 0.00% of 6,943 | 7.48% of 2,995 | 0.00% of 4,990 | 0.00% of 3,006 |
+| fec_committees | 0.01% of 59,115 | 11.32% of 22,908 | 0.01% of 50,932 | 11.86% of 30,565 |
+| historical_50k | 3.01% of 107,405 | 25.64% of 45,355 | 0.14% of 50,494 | 13.00% of 23,048 |
+| ofac_sanctions | 12.62% of 17,619 | 32.87% of 11,723 | 0.02% of 20,008 | 6.76% of 14,594 |
+| patstat_companies | 3.18% of 7,550 | 12.82% of 2,277 | 0.28% of 2,127 | 4.95% of 202 |
+
+The same run gave the previous table again for the earlier rules. Single fields cost at most 0.05 points more, and whole rows up to 4.8. The sets have few relatives and groups of companies, so they show the cost better than the gain.

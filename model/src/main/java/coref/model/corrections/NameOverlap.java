@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -28,9 +29,11 @@ enum NameOverlap {
   WEAK,
   /** As after a marriage. */
   FIRST_WORD,
-  /** They differ by a typo, another romanization, or words that one of them leaves out. */
+  /**
+   * They differ by a typo, a romanization, initials, a legal form, or words that one leaves out.
+   */
   NEAR,
-  /** They differ at most in order, by nicknames or by initials. */
+  /** They differ at most in order or by nicknames. */
   WHOLE;
 
   private static final int MIN_LENGTH_FOR_TYPO = 3;
@@ -38,9 +41,32 @@ enum NameOverlap {
   private static final int MIN_LENGTH_FOR_TWO_TYPOS = 7;
   private static final Pattern SYLLABLE = Pattern.compile(".{1,4}(ng)?");
 
+  /** How far it is from the same name. */
+  int steps() {
+    return switch (this) {
+      case WHOLE -> 0;
+      case NEAR -> 1;
+      case FIRST_WORD -> 2;
+      case WEAK -> 3;
+      case LATER_WORD -> 4;
+      case NONE -> 5;
+    };
+  }
+
   static NameOverlap of(ParsedName one, ParsedName other, boolean person) {
-    List<String> a = one.words();
-    List<String> b = other.words();
+    boolean relatives =
+        person
+            && (differ(one.qualifier(), other.qualifier()) || differ(one.gender(), other.gender()));
+    NameOverlap most =
+        relatives ? LATER_WORD : Objects.equals(one.qualifier(), other.qualifier()) ? WHOLE : NEAR;
+    return Collections.min(List.of(most, ofWords(one.words(), other.words(), person)));
+  }
+
+  private static boolean differ(String one, String other) {
+    return one != null && other != null && !one.equals(other);
+  }
+
+  private static NameOverlap ofWords(List<String> a, List<String> b, boolean person) {
     if (String.join("", a).equals(String.join("", b))) {
       return WHOLE;
     }
@@ -51,14 +77,15 @@ enum NameOverlap {
     if (person && Collections.disjoint(a, b) && isSyllabic(a) && isSyllabic(b)) {
       return NONE;
     }
-    if (areNear(a, b, person, NameOverlap::areSame)) {
-      return a.size() == b.size() && covers(a, b, NameOverlap::areSame) ? WHOLE : NEAR;
+    if (areNear(a, b, NameOverlap::areSame)) {
+      boolean sameWords = hasAll(a, b, NameOverlap::areSame) && hasAll(b, a, NameOverlap::areSame);
+      return a.size() == b.size() && sameWords ? WHOLE : NEAR;
     }
     boolean sharesWord = anyPair(a, b, (x, y) -> areSame(x, y) || areLongAndAlike(x, y));
     if (person && haveOtherGivenNames(a, b)) {
       return sharesWord ? LATER_WORD : NONE;
     }
-    if (areNear(a, b, person, NameOverlap::areAlike)) {
+    if (areNear(a, b, NameOverlap::areAlike)) {
       boolean isOneTypo = EditDistance.between(String.join(" ", a), String.join(" ", b), 1) == 1;
       return (sharesWord || isOneTypo) && (person || !contrast(a, b)) ? NEAR : WEAK;
     }
@@ -116,12 +143,13 @@ enum NameOverlap {
   }
 
   private static boolean areNear(
-      List<String> a, List<String> b, boolean person, BiPredicate<String, String> matches) {
-    return covers(a, b, matches)
-        || covers(b, a, matches)
-        || (person
-            && matches.test(a.get(0), b.get(0))
-            && matches.test(a.get(a.size() - 1), b.get(b.size() - 1)));
+      List<String> a, List<String> b, BiPredicate<String, String> matches) {
+    return covers(a, b, matches) || covers(b, a, matches);
+  }
+
+  private static boolean hasAll(
+      List<String> name, List<String> words, BiPredicate<String, String> matches) {
+    return words.stream().allMatch(word -> name.stream().anyMatch(it -> matches.test(word, it)));
   }
 
   /** As "Northern Homes" and "Southern Homes" do. */
@@ -151,12 +179,18 @@ enum NameOverlap {
   private static boolean covers(
       List<String> name, List<String> part, BiPredicate<String, String> matches) {
     List<String> unpaired = new ArrayList<>(name);
+    BiPredicate<String, String> shortInPart = initialsOf(part, name, matches);
+    BiPredicate<String, String> shortInName = initialsOf(name, part, matches);
     for (String word : part) {
       Optional<String> match =
           unpaired.stream()
               .filter(it -> matches.test(word, it))
               .findFirst()
-              .or(() -> unpaired.stream().filter(it -> isInitial(word, it)).findFirst());
+              .or(
+                  () ->
+                      unpaired.stream()
+                          .filter(it -> shortInPart.test(word, it) || shortInName.test(it, word))
+                          .findFirst());
       if (match.isEmpty()) {
         return false;
       }
@@ -165,10 +199,24 @@ enum NameOverlap {
     return true;
   }
 
-  private static boolean isInitial(String a, String b) {
-    return Math.min(a.length(), b.length()) == 1
-        && a.charAt(0) == b.charAt(0)
-        && !WordNormalizer.isDigit(a.charAt(0));
+  /**
+   * Tests whether a word of the name is the initial of a word of the other. Unless the other has
+   * all of the name's full words, the two must be in the same place: John M Smith is no Mary Smith.
+   */
+  private static BiPredicate<String, String> initialsOf(
+      List<String> name, List<String> other, BiPredicate<String, String> matches) {
+    boolean anywhere = hasAll(other, name.stream().filter(it -> it.length() > 1).toList(), matches);
+    return (initial, word) ->
+        initial.length() == 1
+            && word.startsWith(initial)
+            && !WordNormalizer.hasDigit(initial)
+            && (anywhere || placeOf(initial, name) == placeOf(word, other));
+  }
+
+  /** -1 for the first word, 1 for the last, and 0 for any between them. */
+  private static int placeOf(String word, List<String> name) {
+    int index = name.indexOf(word);
+    return index == 0 ? -1 : index == name.size() - 1 ? 1 : 0;
   }
 
   private static boolean areSame(String a, String b) {

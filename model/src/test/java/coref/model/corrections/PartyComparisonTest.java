@@ -55,6 +55,21 @@ final class PartyComparisonTest {
           COMPANY | Quill Ltd/company_number=04471123 | Nib plc/company_number=04471123
           COMPANY | Quill Ltd/number=SC447112/city=A  | Nib plc/number=SC447112/city=B
           COMPANY | Quill Ltd/address=1 Mill St       | Nib plc/address=1 Mill Street
+          COMPANY | Quill/crn=04471123/status=active  | Quill/crn=09920417/status=active
+          COMPANY | Quill/crn=451287                  | Quill/crn=SC451287
+          PERSON  | Ann Lee/ssn=078-05-1121           | Ann Lee/ssn=219-44-9035
+          PERSON  | Ann Lee/phone_updated=2020-03-14  | Ann Marsh/phone_updated=2026-12-01
+          PERSON  | John M Smith/zip=LS1              | Smith John Michael/zip=YO2
+          PERSON  | Mr Jane Orr/dob=1971-04-09        | Mrs Jane Orr/dob=1971-04-09
+          PERSON  | Ann Lee/gender=M                  | Ann Lee/gender=F
+          COMPANY | Apex Ltd/street=1 A               | Apex plc/street=2 B
+          COMPANY | Quill/vat=GB447112390             | Nib/vat=GB447112390
+          COMPANY | Quill/crn=04471123/street=1 A/phone=2467135 | Nib/crn=04471123/street=2 B/phone=9081726
+          COMPANY | Quill/street=1 A/phone=2467135/email=a@q.org | Nib/street=1 A/phone=2467135/email=a@n.org
+          PERSON  | Ann Lee/street=1 A/city=A/region=A/country=A/phone=2467135 | Ann Lee/street=2 B/city=B/region=B/country=B/phone=9081726
+          PERSON  | Ann Lee/dob=1971-04-09/ssn=078051121/passport=5512094 | Ann Orr/dob=1971-04-09/ssn=078051121/passport=9083317
+          PERSON  | Ann Lee/dob=1971-04-09/age=55     | Ann Lee/dob=1984-11-23/age=42
+          PERSON  | Ann Lee/dob=1971-04-09/birth_year=1971/age_band=50s | Ann Lee/dob=1984-11-23/birth_year=1984/age_band=40s
           """)
   void aCorrectionIsNoStranger(Mention.Type type, String before, String after) {
     assertThat(PartyComparison.areStrangers(row(type, before), row(type, after))).isFalse();
@@ -128,6 +143,29 @@ final class PartyComparisonTest {
           COMPANY | The Quill Company                 | The Nib Company
           COMPANY | Quill Ltd/imported=2027-01-07     | Nib Ltd/imported=2027-01-07
           COMPANY | Quill Ltd/crn=04471123/street=1 A | Nib Ltd/crn=09920417/street=1 A
+          COMPANY | Quill/agent_phone=2467135         | Nib/agent_phone=2467135
+          COMPANY | Quill/agent_email=a@x.org         | Nib/agent_email=a@x.org
+          COMPANY | Quill/phone_verified=2026-03-14   | Nib/phone_verified=2026-03-14
+          COMPANY | Quill/street=1 A/phone=2467135    | Nib/street=1 A/phone=9081726
+          COMPANY | Quill/street=1 A/founded=1971-04-09 | Nib/street=1 A/founded=1999-12-01
+          PERSON  | John Lee/work_phone=2467135/a=1/b=1 | John Orr/work_phone=2467135/a=2/b=2
+          PERSON  | John M Smith                      | Mary Smith
+          PERSON  | John M Smith                      | Mary J Smith
+          PERSON  | John B Smith/street=1 A           | John Brown/street=2 B
+          PERSON  | John Smith Sr/street=1 A          | John Smith Jr/street=1 A
+          PERSON  | John Smith/dob=1950-03-04         | John Smith Jr/dob=1981-11-23
+          PERSON  | Mr J Okafor/street=1 A            | Mrs Jane Okafor/street=1 A
+          PERSON  | J Okafor/gender=M                 | Jane Okafor/gender=F
+          PERSON  | Al Lee/dob=1950-03-04/street=1 A/job=judge | Al Lee/dob=1981-11-23/street=1 A/job=cook
+          PERSON  | Tim Lee/dob=1971-04-09/ssn=078051121 | Tom Lee/dob=1971-04-09/ssn=078051122
+          PERSON  | Omar Ali Hassan/dob=1980-01-01/passport=5512094 | Omar Yusuf Hassan/dob=1980-01-01/passport=9083317
+          COMPANY | Apex Ltd/crn=04471123/street=1 A  | Apex LLP/crn=09920417/street=1 A
+          COMPANY | Quill/crn=04471123/vat=GB447112390 | Nib/crn=09920417/vat=GB447112390
+          COMPANY | Quill/crn=04471123/vat=GB447112390 | Nib/company_number=09920417/vat=GB447112390
+          COMPANY | Quill/street=1 A/vat=GB447112390  | Nib/street=2 B/vat=GB447112390
+          PERSON  | Ann Lee/ssn=078051121/tax_id=5512094 | Tom Orr/ssn=219449035/tax_id=5512094
+          PERSON  | Ann Lee/age=25                    | Ann Marsh/age=71
+          PERSON  | Mohamed Hassan/dob=1980-03-07/passport=5512094/street=1 A/phone=2467135 | Mohamed Ali Hassan/dob=1980-03-07/passport=9083317/street=2 B/phone=9081726
           """)
   void whatStrangersOftenShareDoesNotMakeThemOne(Mention.Type type, String one, String other) {
     assertThat(PartyComparison.areStrangers(row(type, one), row(type, other))).isTrue();
