@@ -13,8 +13,8 @@ def filings(*rows):
 
 
 def test_a_filing_has_all_of_its_parts_or_none():
-    made = frames.mentions(filings(("2019", "7"), ("NULL", None)), type="person", columns=FILING)
-    assert [mention.doc for mention in made] == ["2019 7", None]
+    made = frames.mentions(filings(("2019", "7"), ("NA", "7"), ("NULL", None)), type="person", columns=FILING)
+    assert [mention.doc for mention in made] == ["2019 7", "NA 7", None]
 
 
 @pytest.mark.parametrize(("number", "fault"), [(None, "lacks"), ("NULL", "lacks"), ("1.19313E+17", "lost digits")])

@@ -27,7 +27,9 @@ def mention_id(parts: list[str], position: int) -> str:
 def filing_id(parts: list[str], position: int) -> str:
     """One cell is kept as it was written, since the service knows that "NULL" names no filing."""
     doc = _join_unrounded("doc", parts, position)
-    if len(parts) == 1 or all(map(names_a_filing, parts)):
+    # In front of a number, "NA" is a code, as of Naples or Namibia.
+    judged = [part for part in parts[:-1] if part != "NA"] + parts[-1:]
+    if len(parts) == 1 or all(map(names_a_filing, judged)):
         return doc
     if any(map(names_a_filing, parts)):
         raise _refusal("doc", doc, position, "lacks one of its parts, so it may name many filings")

@@ -79,13 +79,13 @@ public final class QuotedWordReader extends Reader {
   private int endOfPlainValue(String lines, int start) {
     int end = start;
     int quotes = 0;
-    char last = ' ';
+    boolean wordFollows = false;
     for (; end < lines.length() && !endsValue(lines.charAt(end)); end++) {
       char c = lines.charAt(end);
       quotes += c == '"' ? 1 : 0;
-      last = c > ' ' ? c : last;
+      wordFollows = c != '"' && (wordFollows || Character.isLetterOrDigit(c));
     }
-    return quotes % 2 == 0 && last != '"' ? end : start;
+    return quotes % 2 == 0 && wordFollows ? end : start;
   }
 
   private Place after(char c) {

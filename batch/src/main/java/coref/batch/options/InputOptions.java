@@ -390,7 +390,10 @@ public final class InputOptions implements Serializable {
   private Charset encoding(InputFile file) {
     String name = encodingOf.last(file);
     try {
-      return name == null ? UTF_8 : Charset.forName(name);
+      // People mean Windows' code pages by these names, but Java and ICU take them for others.
+      return name == null
+          ? UTF_8
+          : Charset.forName(name.replaceFirst("(?i)^cp[-_]?(874|932|949|950)$", "windows-$1"));
     } catch (IllegalArgumentException e) {
       throw new BadInputException(
           "--encoding %s is not known; name one such as windows-1252".formatted(name));

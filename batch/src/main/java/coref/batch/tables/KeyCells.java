@@ -39,7 +39,7 @@ final class KeyCells {
   /** One cell is kept as it was written, since the service knows that "NULL" names no filing. */
   static String doc(List<String> cells) {
     String doc = stripped(joinUnrounded("doc", cells));
-    if (cells.size() == 1 || cells.stream().noneMatch(MissingValues::isMissing)) {
+    if (cells.size() == 1 || hasAllParts(cells)) {
       return doc;
     }
     if (!cells.stream().allMatch(MissingValues::isMissing)) {
@@ -48,6 +48,12 @@ final class KeyCells {
               .formatted(doc));
     }
     return "";
+  }
+
+  /** In front of a number, "NA" is a code, as of Naples or Namibia. */
+  private static boolean hasAllParts(List<String> cells) {
+    return !MissingValues.isMissing(cells.get(cells.size() - 1))
+        && cells.stream().allMatch(cell -> cell.equals("NA") || !MissingValues.isMissing(cell));
   }
 
   static String stripped(String text) {

@@ -201,6 +201,12 @@ final class OrdinaryFilesTest {
   }
 
   @Test
+  void separatorsOfAnotherKindAfterAQuotedValueAreRefused() {
+    assertThatThrownBy(() -> read("t.csv", "id,name\n\"1\",\"Ann\";;\n"))
+        .hasMessageContaining("broken CSV");
+  }
+
+  @Test
   void aRowOfFormulasThatNamesNobodyIsNoMention() throws IOException {
     assertThat(read("t.xlsx", workbook(sheet -> sheet.formula(4, 2, "SUM(C2:C4)")))).hasSize(3);
     assertThatThrownBy(() -> read("t.xlsx", workbook(sheet -> sheet.value(4, 2, "typed"))))

@@ -11,7 +11,7 @@ class KeyCellsTest {
   void aFilingNeedsAllOfItsPartsOrNone() {
     assertThat(KeyCells.doc(List.of("2019", "7"))).isEqualTo("2019 7");
     assertThat(KeyCells.doc(List.of("NULL", ""))).isEmpty();
-    for (String missing : List.of("", "NULL", "\\N")) {
+    for (String missing : List.of("", "NULL", "NA", "\\N")) {
       assertThatThrownBy(() -> KeyCells.doc(List.of("2019", missing)))
           .hasMessageContaining("lacks one of its parts");
     }
