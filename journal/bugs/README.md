@@ -95,6 +95,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [`cluster drain --undo` ended with a bare ConnectionLoss](clusters/drain-loses-its-connection.md)
 - [`coref cluster restart` refused while a zone was full](clusters/restart-while-a-zone-is-full.md)
 - [Two tests that failed now and then](clusters/two-unsteady-tests.md)
+- [A drained node that was stopped counted as down](clusters/drained-node-blocks-a-restart.md)
 
 ## Commands
 
@@ -578,6 +579,13 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Missing encodings, a mapped date, and private columns in the profile](tables/slips-of-encodings-dates-and-profiles.md)
 - [Strangers with near names passed for corrections](tables/strangers-with-near-names.md)
 - [One agreement paid for any number of contradictions](tables/strangers-pass-by-a-sum.md)
+- [An agent's phone let a stranger replace a company](tables/agents-phone-lets-a-stranger-in.md)
+- [A corrected identifier was held back in a narrow table](tables/corrected-identifier-is-held-back.md)
+- [`--encoding cp932` garbled Japanese](tables/cp932-is-read-as-chinese.md)
+- [The province `NA` passed for a missing part of a filing](tables/filing-of-naples-is-refused.md)
+- [A middle initial stood for any word of a stranger's name](tables/initial-stands-for-any-word.md)
+- [A group's VAT number hid another company number](tables/shared-vat-hides-another-company-number.md)
+- [A son replaced his father](tables/son-replaces-his-father.md)
 
 ## Upgrades
 
