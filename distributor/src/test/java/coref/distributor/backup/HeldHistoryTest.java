@@ -11,6 +11,7 @@ import coref.store.log.Cut;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,7 @@ class HeldHistoryTest {
       pointer.publish(snapshot(1, 10));
       assertThat(new HeldHistory(pointer).pinNewest(TARGET).logSince()).isEqualTo(1);
     }
+    Files.createFile(folder.resolve("log/0.log")); // The stream that the cuts name.
     List<PublishedCut> published = new ArrayList<>();
     for (long first = 2; first < 11; first += 3) {
       try (LocalStorage storage = LocalStorage.open(folder, 1)) {
