@@ -6,7 +6,7 @@
 
 **Cause.** The solver put every `same` in force without looking at sizes. Only the worker that held the chain saw that it was full, and all that it could do then was to turn single mentions away.
 
-**Fix.** `ChainCapacity` adds up the rows before anything moves. Mentions that share an entity stay joined, and the other links are taken oldest first.
+**Fix.** `ChainCapacity` adds up the rows before anything moves. It takes the links that are in force, and then the others, the oldest first.
 One that does not fit gives way, and is listed as contradicted, as a merge of entities is. In the case that is one decision, and both chains stay whole. Turning mentions away is removed.
 
 A sum counts shared values many times, so a batch is judged again until no verdict changes. A `same` that has given way is tried again, with its whole chain, whenever it is repeated or the chain changes.
@@ -17,3 +17,14 @@ A sum counts shared values many times, so a batch is judged again until no verdi
 **Cost.** One more exchange for each batch of decisions on two mentions, to learn the sizes. After adding memory, one decision of each chain has to be repeated; `coref quarantine --retry` did it for all.
 
 **What cannot be done.** To obey such a decision: [an entity has to fit the heap](chain-outgrows-heap.md#given-up).
+
+## Two bugs of the first fix
+
+**Found by** an independent test of it.
+
+- *A refit put some 90 decisions out of force* (`refit-breaks-a-chain-beside-a-full-one`). A link came first if its mentions shared an entity, but a refit takes chains apart. So age alone decided, and the old link between the chains won. The stored verdict is now asked.
+- *A `same` that had given way still overruled newer ones* (`same-gives-way-to-one-that-gave-way`). It was taken out after the solver had run. The solver now runs again without it.
+
+**Test.** Those cases, and `EpochBuilderTest.aSameThatHasGivenWayToTheHeapDisplacesNoOther`.
+
+**Cost.** A batch with a full chain is solved at least twice. Verdicts now depend on earlier ones, so a pass judges again 64 times at most.

@@ -715,6 +715,55 @@ final class EpochBuilderTest {
     requireExactAndObeyed();
   }
 
+  /** Each of two chains fits, but not both. A revision of all takes them apart, as a refit does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSameThatHasGivenWayToTheHeapDisplacesNoOther(boolean revises) throws IOException {
+    build(160, i -> withCodes("m" + i));
+    use(InferenceSettings.STANDARD.withTaskBytes(400_000).withWorkerHeapBytes(0));
+    decide(Decision.Kind.DIFFERENT, "m0", "m1", 1);
+    decide(Decision.Kind.SAME, "m0", "m1", 2);
+    for (int i = 2; i < 110; i++) {
+      decide(Decision.Kind.SAME, "m" + i % 2, "m" + i, 1 + i);
+    }
+    if (!revises) {
+      decide(Decision.Kind.DIFFERENT, "m42", "m3", 100);
+    }
+    build(0, i -> null);
+    Decision different = new Decision(Decision.Kind.DIFFERENT, "m0", "m1");
+    var revocation =
+        new DecisionEvent(different, true, new DecisionEvent.Attribution(101, 0, "", ""));
+    local.storage.log().appender().append(LogEntry.of(revocation)).join();
+    build(0, i -> null);
+    if (revises) {
+      build(
+          110,
+          i ->
+              new Mention(
+                  "m" + i,
+                  null,
+                  Mention.Type.PERSON,
+                  withCodes("m" + i).name(),
+                  withCodes("other" + i).attrs(),
+                  null,
+                  1,
+                  Map.of()));
+    }
+
+    assertThat(outOfForce()).containsExactly(new Decision(Decision.Kind.SAME, "m0", "m1"));
+    assertThat(snapshot.resolution().contradicted()).isOne();
+    requireExactAndObeyed(/* differents= */ revises ? 0 : 1);
+  }
+
+  private List<Decision> outOfForce() throws IOException {
+    List<DecisionState> states = new ArrayList<>();
+    scan(InferenceTables.DECISION_STATES, row -> states.add(DecisionState.fromRow(row)));
+    return states.stream()
+        .filter(one -> one.isActive() && !one.inForce())
+        .map(DecisionState::decision)
+        .toList();
+  }
+
   private static Mention revised(Mention to) {
     return new Mention(to.id(), null, to.type(), to.name(), to.attrs(), null, 1, Map.of());
   }
@@ -728,15 +777,7 @@ final class EpochBuilderTest {
     assertThat(quarantined()).isEmpty();
     assertThat(snapshot.resolution().contradicted()).isPositive();
     requireExactAndObeyed();
-    List<Decision> gaveWay = new ArrayList<>();
-    scan(
-        InferenceTables.DECISION_STATES,
-        row -> {
-          DecisionState state = DecisionState.fromRow(row);
-          if (!state.inForce()) {
-            gaveWay.add(state.decision());
-          }
-        });
+    List<Decision> gaveWay = outOfForce();
     assertThat(gaveWay).allMatch(one -> one.first().matches("m([0-9]{1,2}|1[01][0-9])"));
 
     Decision again = gaveWay.get(0);
@@ -776,8 +817,12 @@ final class EpochBuilderTest {
     return ids;
   }
 
-  /** Each "same" in force adds its weight only if it is obeyed. */
   private void requireExactAndObeyed() throws IOException {
+    requireExactAndObeyed(/* differents= */ 0);
+  }
+
+  /** Each "same" in force adds its weight only if it is obeyed. A "different" adds none. */
+  private void requireExactAndObeyed(int differents) throws IOException {
     ResolutionState resolution = snapshot.resolution();
     Model model = BlobModelStore.load(local.storage.blobs(), resolution.model().address());
     Map<Long, Summary> entities = new HashMap<>();
@@ -801,7 +846,9 @@ final class EpochBuilderTest {
     assertThat(resolution.score())
         .isEqualTo(entities.values().stream().mapToLong(Summary::score).sum());
     assertThat(entities.values().stream().mapToLong(Summary::constraintScore).sum())
-        .isEqualTo((resolution.decisions() - resolution.contradicted()) * ConstraintFactor.WEIGHT);
+        .isEqualTo(
+            (resolution.decisions() - differents - resolution.contradicted())
+                * ConstraintFactor.WEIGHT);
   }
 
   @Test

@@ -21,6 +21,9 @@ final class ConstraintEnforcer {
    */
   private static final int MAX_SAMPLED_GATHERINGS = 32;
 
+  /** Likewise, verdicts on a full chain cannot alternate for ever. */
+  private static final int MAX_JUDGED_AGAIN = 64;
+
   private final FusingWorkers workers;
   private final RoundContext context;
   private final Counters totals;
@@ -75,7 +78,9 @@ final class ConstraintEnforcer {
         totals.get(DecisionStages.RELEASED) > 0
             ? context.with(RoundContext.Marks.TRANSFERS)
             : context;
-    Counters counters = ConstraintStages.enforceBatch(workers, search, taken, samples, rounds);
+    boolean mayJudgeAgain = totals.get(ConstraintStages.JUDGED_AGAIN) < MAX_JUDGED_AGAIN;
+    Counters counters =
+        ConstraintStages.enforceBatch(workers, search, taken, samples, mayJudgeAgain, rounds);
     totals.add(counters);
     return counters;
   }

@@ -5,6 +5,7 @@ import coref.inference.stages.decisions.ChainSize;
 import coref.inference.stages.decisions.UnionFind;
 import coref.model.Decision;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,8 +15,9 @@ import java.util.stream.Collectors;
 
 /**
  * Finds each "same" on two mentions that has to give way, since a worker's heap could not hold the
- * entity that it asks for. Mentions that share an entity stay joined. The other links are taken in
- * turn, the oldest first.
+ * entity that it asks for. Those in force come first, so that what stands is not displaced when a
+ * refit or a revision has taken its chain apart. Otherwise the oldest do. One that is in force and
+ * obeyed always stays.
  */
 final class ChainCapacity {
   /** The gateway admits by the sizes of an older snapshot, so an epoch allows this part more. */
@@ -41,23 +43,29 @@ final class ChainCapacity {
 
   /**
    * @param pairs the decisions on two mentions that no other overrules, the oldest first
+   * @param inForce the decisions that were in force before, or are new
    * @param anchorBytes so much text makes an entity the {@linkplain RegroupPlan anchor} of a chain
    */
   static Set<Decision> excess(
-      LocatedBatch batch, List<Decision> pairs, long anchorBytes, long chainBytes) {
+      LocatedBatch batch,
+      List<Decision> pairs,
+      Set<Decision> inForce,
+      long anchorBytes,
+      long chainBytes) {
     ChainCapacity capacity = new ChainCapacity(batch, anchorBytes);
-    List<Decision> apart = new ArrayList<>();
+    List<Decision> open = new ArrayList<>();
     for (Decision pair : pairs) {
       if (pair.kind() == Decision.Kind.SAME) {
-        if (capacity.isObeyed(pair)) {
+        if (inForce.contains(pair) && capacity.isObeyed(pair)) {
           capacity.join(pair, Long.MAX_VALUE);
         } else {
-          apart.add(pair);
+          open.add(pair);
         }
       }
     }
+    open.sort(Comparator.comparing(same -> !inForce.contains(same)));
     Set<Decision> excess = new HashSet<>();
-    for (Decision same : apart) {
+    for (Decision same : open) {
       if (!capacity.join(same, chainBytes + chainBytes / SLACK_DIVISOR)) {
         excess.add(same);
       }

@@ -19,6 +19,9 @@ public final class ConstraintStages {
   static final String REGROUPS = "regroupings";
   public static final String GATHERS = "gatherings";
 
+  /** How often a batch was queued again, to see whether more of it fits the heap. */
+  public static final String JUDGED_AGAIN = "judged_again";
+
   /** Positive if a step of gathering makes only some of the moves that are needed. */
   static final String MOVES_LEFT = "moves_left";
 
@@ -39,8 +42,9 @@ public final class ConstraintStages {
       RoundContext context,
       Counters taken,
       boolean samplesGathered,
+      boolean mayJudgeAgain,
       List<Counters> rounds) {
-    Counters resolved = resolveConstraints(workers, context, taken);
+    Counters resolved = resolveConstraints(workers, context, taken, mayJudgeAgain);
     Counters counters = new Counters();
     resolved.sums().forEach(counters::add);
     Stage moves;
@@ -66,7 +70,7 @@ public final class ConstraintStages {
 
   /** The payloads are those of the last stage. */
   private static Counters resolveConstraints(
-      Workers workers, RoundContext context, Counters taken) {
+      Workers workers, RoundContext context, Counters taken, boolean mayJudgeAgain) {
     InferenceSettings settings = context.settings();
     Counters counters = new Counters();
     Counters last = taken;
@@ -80,7 +84,11 @@ public final class ConstraintStages {
       last =
           workers.run(
               new ResolveConstraintsStage(
-                  settings.movableBytes(), settings.chainBytes(), onEntities, widenings));
+                  settings.movableBytes(),
+                  settings.chainBytes(),
+                  onEntities,
+                  widenings,
+                  mayJudgeAgain));
       if (last.get(WIDENED) == 0) {
         counters.add(last);
         return counters;

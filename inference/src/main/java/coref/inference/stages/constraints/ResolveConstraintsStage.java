@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,8 @@ import java.util.stream.Stream;
  * @param widenings how often the batch has been widened
  */
 @SuppressWarnings("ArrayRecordComponent")
-record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntities, int widenings)
+record ResolveConstraintsStage(
+    long stepBytes, long chainBytes, long[] onEntities, int widenings, boolean mayJudgeAgain)
     implements Stage {
   /** Each takes three stages, so after so many a batch takes in all decisions on entities. */
   private static final int MAX_WIDENINGS = 8;
@@ -52,7 +54,7 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
   private static final int STEPS_TO_GROW = 256;
 
   /** A decision that stands, without the bulk of its decision state. */
-  private record ActiveDecision(long key, long ticket, Decision decision) {}
+  private record ActiveDecision(long key, long ticket, Decision decision, boolean inForce) {}
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -85,17 +87,18 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
     }
 
     Map<Node, Map<Long, Long>> places = batch.places(decisions);
-    ConstraintResolver resolver = new ConstraintResolver(places.keySet(), decisions);
+    Set<Decision> excess = new HashSet<>();
+    ConstraintResolver resolver = resolve(batch, places.keySet(), standing, excess);
     List<Decision> pairs = decisions.stream().filter(one -> !one.isOnEntities()).toList();
     ChainSize.store(List.copyOf(batch.mentions.keySet()), pairs, shard);
-    List<Decision> upheld = pairs.stream().filter(resolver::isInForce).toList();
-    Set<Decision> excess = ChainCapacity.excess(batch, upheld, stepBytes, chainBytes);
     if (storeOutcomes(standing, resolver, excess, new EntityOutcomes(batch), writer)
-        && !excess.isEmpty()) {
+        && !excess.isEmpty()
+        && mayJudgeAgain) {
+      counters.add(ConstraintStages.JUDGED_AGAIN, 1);
       // The chains that are joined now may have values in common, and so room for more.
       RecheckStaleDecisionsStage.markToCheck(batch.mentions.keySet(), shard);
     }
-    List<Decision> inForce = without(excess, upheld);
+    List<Decision> inForce = without(excess, pairs).stream().filter(resolver::isInForce).toList();
     Map<String, long[]> constraints = constraintsOf(batch, inForce);
     for (LocatedMention mention : batch.mentions.values()) {
       if (mention.role() == MentionRole.CHECKED
@@ -144,6 +147,26 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
           .flatMapToLong(one -> Arrays.stream(one.bindings()))
           .distinct()
           .forEach(new BindingQueue(shard)::add);
+    }
+  }
+
+  /** Adds the decisions that give way to the heap to {@code excess}. Those overrule no other. */
+  private ConstraintResolver resolve(
+      LocatedBatch batch, Set<Node> nodes, List<ActiveDecision> standing, Set<Decision> excess) {
+    Set<Decision> inForce =
+        standing.stream()
+            .filter(ActiveDecision::inForce)
+            .map(ActiveDecision::decision)
+            .collect(Collectors.toSet());
+    List<Decision> left = standing.stream().map(ActiveDecision::decision).toList();
+    while (true) {
+      ConstraintResolver resolver = new ConstraintResolver(nodes, left);
+      List<Decision> upheld =
+          left.stream().filter(one -> !one.isOnEntities() && resolver.isInForce(one)).toList();
+      if (!excess.addAll(ChainCapacity.excess(batch, upheld, inForce, stepBytes, chainBytes))) {
+        return resolver;
+      }
+      left = without(excess, left);
     }
   }
 
@@ -279,7 +302,9 @@ record ResolveConstraintsStage(long stepBytes, long chainBytes, long[] onEntitie
               (key, state) -> {
                 if (state.isActive()) {
                   found.putIfAbsent(
-                      key, new ActiveDecision(key, state.made().ticket(), state.decision()));
+                      key,
+                      new ActiveDecision(
+                          key, state.made().ticket(), state.decision(), state.inForce()));
                 }
               });
     }
