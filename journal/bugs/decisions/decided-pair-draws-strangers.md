@@ -15,3 +15,5 @@ The strictest source of the whole entity would have been simpler, but then one f
 **Accuracy**, with this fix and [that for former names](../accuracy/many-trading-names.md#with-a-former-name-too). Of the 30 sets and variants of `bench/accuracy` that we had, B-cubed F1 changed only on ofac_sanctions, from .863 to .866.
 There two false merges of like-named charities became one, so pairwise F1 fell from .556 to .536. The five model cases of "Mended before" hold.
 So does `random-histories`, on seeds 1 to 17 with `STEPS=30`, and on 18 to 20 with `NODES=3 STEPS=10`.
+
+The price still depended on which value led: see [the later forms](merge-draws-a-stranger.md).

@@ -1,6 +1,7 @@
 package coref.model;
 
 import static coref.model.TestRegister.person;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.comparison.FixedPoint;
@@ -9,10 +10,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SourceClassifierTest {
+  private static final long ROUNDING = 2;
   private static final List<Mention> REGISTER = new TestRegister(1).households(400);
   private static final List<Mention> AUTHORS = authors();
   private static final Model MIXED =
@@ -115,6 +118,68 @@ class SourceClassifierTest {
           }
         }
       }
+    }
+  }
+
+  /** A person of the register, which is strict, or of the journals, with nothing to share. */
+  private static Summary named(String name, boolean strict, int copies, TestRegister register) {
+    Mention mention =
+        strict
+            ? filing(name, "city", register.word(), "postcode", "P" + register.number())
+            : person(name, "journal", register.word(), "paper", register.word());
+    return TestRegister.sum(MIXED, nCopies(copies, mention));
+  }
+
+  private static long nameGain(Summary one, Summary other) {
+    Summary both = MIXED.empty();
+    both.add(one);
+    both.add(other);
+    return both.terms().get("name") - one.terms().get("name") - other.terms().get("name");
+  }
+
+  /** Each consonant makes words that are unlike those of any other. */
+  private static String nameOf(int consonant, Random random) {
+    StringBuilder name = new StringBuilder();
+    for (int syllable = 0; syllable < 8; syllable++) {
+      name.append(syllable == 4 ? " " : "").append("bdfklmnrs".charAt(consonant));
+      name.append("aeiou".charAt(random.nextInt(5)));
+    }
+    return name.toString();
+  }
+
+  @Test
+  void aNameEarnsNothingFromNamesWithWhichItHasNothingInCommon() {
+    TestRegister register = new TestRegister(TestRegister.seed());
+    Random random = register.random;
+    for (int trial = 0; trial < 3000; trial++) {
+      int most = 1 + random.nextInt(4);
+      Summary entity = MIXED.empty();
+      for (int i = 1 + random.nextInt(8); i > 0; i--) {
+        entity.add(
+            named(nameOf(i, random), random.nextBoolean(), 1 + random.nextInt(most), register));
+      }
+      Summary stranger =
+          named(nameOf(0, random), random.nextBoolean(), 1 + random.nextInt(most + 1), register);
+      assertThat(nameGain(entity, stranger)).as("trial %d", trial).isNegative();
+    }
+  }
+
+  @Test
+  void aLookalikeEarnsNothingFromAConflictInTheEntity() {
+    TestRegister register = new TestRegister(TestRegister.seed());
+    Random random = register.random;
+    for (int trial = 0; trial < 3000; trial++) {
+      String name = nameOf(0, random);
+      Summary resembled = named(name, random.nextBoolean(), 1, register);
+      Summary entity = MIXED.empty();
+      entity.add(resembled);
+      for (int i = 1 + random.nextInt(4); i > 0; i--) {
+        entity.add(named(nameOf(i, random), random.nextBoolean(), 1, register));
+      }
+      Summary lookalike = named(name.replace('b', 'p'), random.nextBoolean(), 1, register);
+      assertThat(nameGain(entity, lookalike))
+          .as("trial %d", trial)
+          .isLessThanOrEqualTo(nameGain(resembled, lookalike) + ROUNDING);
     }
   }
 

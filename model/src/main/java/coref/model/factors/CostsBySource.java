@@ -11,8 +11,12 @@ import java.util.stream.IntStream;
 
 /**
  * The {@link DisagreementCosts} of one single-valued field in each source. Two values differ at the
- * costs of the stricter of their two sources. So what a difference costs does not depend on the
- * entity's other mentions, and no stranger can earn anything by making it cheaper.
+ * costs of the stricter of their two sources.
+ *
+ * <p>A top value that conflicts pays as it would against the mildest of those that rank above it,
+ * and a rarer value pays at its own source's costs. Unrelated values then cost the sum of their own
+ * prices less the lowest, in any order. So no stranger earns anything by becoming the true value.
+ * {@link StrictFormCost} does the same for one who resembles the true value.
  */
 public final class CostsBySource {
   private final DisagreementCosts[] bySource;

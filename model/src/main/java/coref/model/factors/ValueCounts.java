@@ -14,7 +14,7 @@ import java.util.Arrays;
  * counts are at most {@link #threshold}. So the commonest can be found again after a change without
  * looking at them all.
  */
-final class ValueCounts {
+final class ValueCounts implements StrictFormCost.TopValues {
   static final int MAX_TOP_VALUES = 8;
 
   /**
@@ -53,6 +53,26 @@ final class ValueCounts {
     copy.contenders = contenders;
     copy.threshold = threshold;
     return copy;
+  }
+
+  @Override
+  public int topValues() {
+    return topValues;
+  }
+
+  @Override
+  public WeightedValue valueAt(int rank) {
+    return values[rank];
+  }
+
+  @Override
+  public long countAt(int rank) {
+    return counts[rank];
+  }
+
+  @Override
+  public int linkAt(int rank) {
+    return comparisons[rank];
   }
 
   /** A top value has a higher count than this, if any value has. */

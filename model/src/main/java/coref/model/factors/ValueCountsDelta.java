@@ -12,7 +12,7 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
  * allocating. Its rows are the factor's contenders, then the other values that the change touches.
  * If the top values change, any value may be explained differently, and all of them become rows.
  */
-final class ValueCountsDelta {
+final class ValueCountsDelta implements StrictFormCost.TopValues {
   private final ComparisonCache cache;
   private CostsBySource costs;
 
@@ -92,7 +92,28 @@ final class ValueCountsDelta {
     return terms
         + costs.creditAcrossSources(repeats)
         - rivalry
+        - StrictFormCost.of(this, costs, unrelated)
         - DisagreementCosts.unrelatedValueCost(unrelated, unrelatedRates);
+  }
+
+  @Override
+  public int topValues() {
+    return topValues;
+  }
+
+  @Override
+  public WeightedValue valueAt(int rank) {
+    return values[ranked[rank]];
+  }
+
+  @Override
+  public long countAt(int rank) {
+    return after[ranked[rank]];
+  }
+
+  @Override
+  public int linkAt(int rank) {
+    return comparisons[ranked[rank]];
   }
 
   private void count(SingleValuedFactor factor, SingleValuedFactor other, int sign, int first) {
@@ -315,15 +336,17 @@ final class ValueCountsDelta {
       options[rank] = link;
     }
     int best = ValueComparison.under(values[row].source(), ValueComparison.CONFLICT);
+    int sourceOfConflict = isTop[row] ? mildestOfOptions(few) : values[row].source();
     long most = Long.MIN_VALUE;
     for (int rank = 0; rank < few; rank++) {
       int link = ValueComparison.after(options[rank], comparisons[ranked[rank]]);
-      if (ValueComparison.conflictsWithTopValue(comparisons[ranked[rank]])) {
-        link = ValueComparison.under(sourceOfConflict(few), link);
+      if (ValueComparison.conflictsWithTopValue(link)) {
+        link = ValueComparison.under(sourceOfConflict, link);
       }
       long score = costs.of(link).score(link);
       if (score > most
-          && !(ValueComparison.level(link) == ComparisonLevel.REFINEMENT && isTaken(rank, few))) {
+          && !(ValueComparison.level(link) == ComparisonLevel.REFINEMENT && isTaken(rank, few))
+          && !(isRemote(link) && isBridge(rank, few))) {
         best = link;
         most = score;
       }
@@ -331,16 +354,12 @@ final class ValueCountsDelta {
     return best;
   }
 
-  /**
-   * The source at whose costs a row would differ from the true value. They apply also where it is
-   * linked to a rival, so that neither the rival's source nor its rank changes the price.
-   */
-  private int sourceOfConflict(int few) {
+  /** The source at whose costs a top value conflicts: see {@link CostsBySource}. */
+  private int mildestOfOptions(int few) {
     int mildest = ValueComparison.source(options[0]);
     for (int rank = 1; rank < few; rank++) {
       int source = ValueComparison.source(options[rank]);
-      if (!ValueComparison.conflictsWithTopValue(comparisons[ranked[rank]])
-          && costs.strictness(source) < costs.strictness(mildest)) {
+      if (costs.strictness(source) < costs.strictness(mildest)) {
         mildest = source;
       }
     }
@@ -356,6 +375,29 @@ final class ValueCountsDelta {
       if (ValueComparison.level(options[rank]).isTypicalOfRelatives()) {
         int link = cache.compare(values[ranked[rank]], values[ranked[vague]], costs);
         if (!ValueComparison.level(link).isNoise()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether strangers are often this alike. Companies' names seldom are within two typos. */
+  private boolean isRemote(int link) {
+    ComparisonLevel level = ValueComparison.level(link);
+    return level == ComparisonLevel.RENAMING
+        || (level == ComparisonLevel.TYPOS && costs.of(link).vocabulary().person());
+  }
+
+  /**
+   * Whether a value with which the row conflicts is no conflict to this top value either. Two
+   * renamings may cost less than one conflict: "J. Brown" would join John Smith and Jane Doe.
+   */
+  private boolean isBridge(int between, int few) {
+    for (int rank = 0; rank < few; rank++) {
+      if (ValueComparison.level(options[rank]) == ComparisonLevel.CONFLICT) {
+        int link = cache.compare(values[ranked[rank]], values[ranked[between]], costs);
+        if (ValueComparison.level(link) != ComparisonLevel.CONFLICT) {
           return true;
         }
       }

@@ -125,6 +125,43 @@ class SingleValuedFactorTest {
     }
   }
 
+  /** Where relatives are many, a conflict costs far more than two renamings. */
+  @ParameterizedTest
+  @CsvSource({
+    "cadihi lujucuho, hekahi hezupuho, higade fucosuku",
+    "lmrtsk gvzplr, bdrtfn nmzpdk, lmrtfn gvzpdk",
+    "john vexley, james okafor, j brandt"
+  })
+  void aNameBetweenTwoThatConflictEarnsNoRefund(String one, String other, String third) {
+    long[] first = COSTS.clone();
+    first[ComparisonLevel.CONFLICT.ordinal()] = 34L * FixedPoint.NAT;
+    CostsBySource costs =
+        new CostsBySource(
+            new DisagreementCosts(
+                SingleValuedField.NAME,
+                NameVocabulary.empty(true),
+                first,
+                COSTS,
+                COSTS,
+                0,
+                0,
+                0,
+                0));
+    SingleValuedFactor pair = named(costs, one);
+    pair.add(named(costs, other), 1);
+    SingleValuedFactor stranger = new SingleValuedFactor(costs);
+    for (int copies = 1; copies <= 3; copies++) {
+      stranger.add(named(costs, third), 1);
+      assertThat(pair.scoreWith(stranger, 1)).isLessThan(pair.score() + stranger.score());
+    }
+  }
+
+  private static SingleValuedFactor named(CostsBySource costs, String name) {
+    ValueWords words =
+        new ValueWords(name.split(" ", 2), new int[] {40, 40}, 80, NameForm.PLAIN, null);
+    return new SingleValuedFactor(costs, WeightedValue.of(words));
+  }
+
   /** Each source has its own weights, and in the first a code may be a placeholder. */
   @ParameterizedTest
   @CsvSource({"2,0", "5,0", "40,0", "400,0", "3,3", "3,200", "40,200", "400,100"})
