@@ -94,13 +94,15 @@ public final class Salvager {
         published.isEmpty() ? rebuilder.jobFor(published, true) : Optional.empty();
     Manifest base = restore.isEmpty() ? published : restore.get().run();
     BackupRepair fromBackups = new BackupRepair(environment, workers, base, dataLoss);
+    boolean repairsRecord = fromBackups.remainder().count(Kind.RECORD) > 0;
     Set<DecisionEvent> waiting = new HashSet<>();
     Manifest next =
         epoch.buildOn(withBackedUpLog(withoutLosses(fromBackups, waiting), fromBackups.log()));
-    return waiting.isEmpty() ? next : withWaitingListed(next, waiting);
+    return repairsRecord || !waiting.isEmpty() ? withListCompleted(next, waiting) : next;
   }
 
-  private Manifest withWaitingListed(Manifest next, Set<DecisionEvent> waiting) throws IOException {
+  /** Adds what is known only once the salvage's epoch has been built. */
+  private Manifest withListCompleted(Manifest next, Set<DecisionEvent> waiting) throws IOException {
     Provenance.SalvageInfo salvage = next.provenance().salvage();
     Set<String> ids =
         waiting.stream().filter(it -> !it.revokes()).map(it -> it.decision().id()).collect(toSet());
@@ -108,6 +110,7 @@ public final class Salvager {
     list.addPayload(environment.storage().blobs().read(salvage.listBlob()));
     try (EpochWorkers running = workers.begin(next, 0)) {
       list.add(running.run(new ListWaitingDecisionsStage(ids, salvage.mentions() > 0)));
+      list.add(running.run(new ListMovesStage(next.resolution().generation(), next.epoch())));
     }
     return next.with(
         next.provenance()

@@ -216,6 +216,9 @@ class SalvageTest {
         .as("nobody is joined to another")
         .allMatch(entities -> entities.size() == 1);
     assertThat(lines(list, "maybe-moved")).isEmpty();
+    assertThat(lines(list, "moved").map(line -> Map.entry(line.get(1), line.get(2))))
+        .containsExactlyInAnyOrderElementsOf(
+            Maps.filterKeys(after, id -> !after.get(id).equals(before.get(id))).entrySet());
     assertThat(lines(list, "entity").mapToLong(line -> Long.parseLong(line.get(2))).sum())
         .isEqualTo(gone);
     assertThat(lines(list, "decision"))

@@ -65,7 +65,7 @@ public record RecordRepair(
   public static final String LISTED_MENTIONS = "listed_mentions";
 
   /** The list passes through the distributor's memory. */
-  private static final long MAX_LISTED = 2_000_000;
+  public static final long MAX_LISTED = 2_000_000;
 
   /**
    * Returns counters whose notes are the parts of a {@link LossList}.
