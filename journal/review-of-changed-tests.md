@@ -47,3 +47,39 @@ The checker's planted bugs were not run again.
 The cases were wrong. `66293c16` joins the same twelve pairs, and both builds do so without any kill. Beside the name, those share a month of birth, a home or an employer. The bug had left 328 entities.
 
 The bound of 490 stays, unless a run without kills gives fewer. Then the kills must not cost one entity, and 480 are the least.
+
+## Changed since `26e3fa91`
+
+The last commit reviewed is `22baf44c`.
+
+| test | was the old one wrong? | verdict |
+|-|-|-|
+| `ClusterStorageTest.aSmallEpochStoresLittle...` | Yes: its total depended on the tests before it | A chain could end at 1.7 manifests, where the design says about four. Now it must reach 64 bytes a segment. The total is no longer bounded, so a larger head goes unnoticed |
+| The checker's `successors.py` | Yes: an id's own side now beats the largest share | It took the feed's first share on trust, unless that epoch was streamed. `only_a_side_beats_the_largest_share` restores the old rule for ids that can have no side. Stricter on ties and redirects |
+| The checker's `inheritance.py` | Yes, likewise | Stricter where `former_ids` was read. Where that stream fails, it skips every entity that a `same` has ever named, and not only revoked merges. Left: the sides are unknown there |
+| `random-histories` | Yes, likewise | Stricter: it models the sides itself. It took the service's word for them after restoring an export without any, which could hide `restore-revives-an-undone-merge`. That excuse is gone |
+| `AnalystEndpointsTest` | Yes, likewise | It takes the sides from the service. `random-histories` judges those |
+| `BackupUpgradeTest.oldService` | Yes: its unpacked folder is a copy, and has to be refused | It now plants a record of the folder, which 0.2.0 never wrote. `FolderIdentityTest` now checks that an original is recognised. The whole upgrade in place needs an earlier release, so `./test` lacks it |
+| `merge-with-quarantined-is-held` | Its way into the quarantine is gone | It looked at the quarantine an epoch before the merge. Now just before |
+| `UpgradeTest`, `BackupUpgradeTest`, the former ids | Yes: an upgrade adds sides | As strict for all that the old export has |
+| `UsersTest` | `overrule` is gone | As strict: no late try undoes a grant, and the next try cannot be held off |
+| `dead-draining-node-vanishes` | Its set-up raced | As strict. Only a drain that has already ended is repeated |
+| `LocalDamageTest` | Yes: neither `f378582` nor `33ad79b8` trims the newest log | As strict |
+| `revocation-joins-chains-beyond-the-heap`, `EpochBuilderTest` | They showed a known limit | Stricter |
+| `chain-stops-a-purge` | Yes: it forbade a 429 | As strict: every decision must be taken in the end |
+| `same-table-conflicts-after-an-upgrade` | It needed an earlier build | The same assertions. With the fixture, every seed has the same people |
+| `SearchNameTest`, `FsyncTest`, `MainJobTest`, `ServingPlanTest`, `ClientTest` | A term, a name or a format changed | As exact |
+| `RetiredIdsTest`, `SearchPagesTest` | | Stricter |
+
+The rest gained assertions, or followed a move of code. The checker's new rule has met only its unit test, and no cluster. Of `random-histories`, only the short runs were completed, and they have no restore.
+
+## Changed between `47aac347` and `26e3fa91`
+
+| test | verdict |
+|-|-|
+| `chain-beyond-the-heap` | The old one showed a known limit. The new one allows refusals that name the heap, of up to half, and requires all others to be obeyed. The control allows none |
+| `two-full-chains`, `merge-with-quarantined-is-held` | The same assertions. A revocation now leads there, since the plain request is refused |
+| `staged-epoch-stops-queries` | Code was moved |
+| `RestorePlanTest` | It now requires a refusal for a time beyond missing cuts, since a replay needs each mention's epoch. As exact |
+| `RestoredAccessTest` | It showed a known limit, and allows 100 bytes for 20,000. It no longer goes through the abort; `aborted-restore-leaves-its-trail` does |
+| `AdmitMentionsStageTest`, `BackupUpgradeTest`, `ClusterStorageTest` | Additions, and a count that other tests share |

@@ -297,6 +297,13 @@ class Successors(AnalysisTest):
         for epoch, answered in [(1, "e9"), (2, "e2"), (2, "e8"), (3, "e9"), (3, "e2")]:
             self.assertTrue(self.noticed(epoch, answered))
 
+    def test_a_smaller_share_comes_first_only_for_an_id_that_can_have_a_side(self):
+        never_gained, gained = self.record["merges"]["body"]["changes"]
+        gained["into"][1]["mentions"] = 5
+        self.assertFalse(list(successors.only_a_side_beats_the_largest_share(self.record.history())))
+        never_gained["into"].reverse()
+        self.noticed_by(successors.only_a_side_beats_the_largest_share)
+
     def redirect(self, *targets):
         """A part of e9 has become e4. In epoch 4 one of e1 becomes e5, and e8 is redirected."""
         splits = [

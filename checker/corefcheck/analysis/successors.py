@@ -22,6 +22,19 @@ def retired_ids_lead_to_most_of_their_mentions(history):
             yield Violation("entity-ids", f"{wanted} leads to {answered} in epoch {epoch}, not to {allowed}", exchange)
 
 
+def only_a_side_beats_the_largest_share(history: History) -> Iterator[Violation]:
+    """An id that has never gained another's mentions has no side. This needs no stream of the epoch."""
+    read = _feed(history)[0]
+    gained: set[str] = set()
+    for change in _listed(history, "merges", "splits"):
+        shares = [share["mentions"] for share in change["into"]]
+        may_have_side = change["entity"] in gained or not read.issuperset(range(1, change["epoch"]))
+        if change.get("kind") != "split" and shares and shares[0] < max(shares) and not may_have_side:
+            event = history.answers("splits", "merges")[-1]
+            yield Violation("entity-ids", f"its successor is not the largest share: {change}", event)
+        gained.update(share["entity"] for share in change["into"])
+
+
 def no_redirect_is_missing(history: History) -> Iterator[Violation]:
     read, retired = _feed(history)
     successors = _told_successors(history)[1]
@@ -128,6 +141,7 @@ def _follow(merges, entity, after, until):
 CHECKS = [
     retired_ids_lead_to_most_of_their_mentions,
     redirects_lead_where_mentions_went,
+    only_a_side_beats_the_largest_share,
     no_redirect_is_missing,
     no_redirect_is_needless,
     retired_ids_are_never_used_again,

@@ -368,6 +368,8 @@ class ClusterStorageTest extends StorageContract {
     if (beginsChain && epoch > firstOfTest) {
       long ended = chains.offsetOf(epoch) - chains.offsetOf(chains.firstOfChain(epoch - 1));
       assertThat(stored).as("a new chain at epoch %d", epoch).isLessThan(ended * 3 / 5);
+      long segments = manifest.segments().stream().mapToLong(List::size).sum();
+      assertThat(ended).as("the chain before epoch %d", epoch).isGreaterThan(64 * segments);
     }
   }
 
