@@ -157,6 +157,13 @@ abstract class DecisionHistory {
     }
   }
 
+  void revise(String id, String name, Map<String, String> attrs) {
+    var revision = corpus.get(id).revision() + 1;
+    corpus.put(
+        id, new Mention(id, null, Mention.Type.PERSON, name, attrs, null, revision, Map.of()));
+    mentions.add(corpus.get(id));
+  }
+
   /** Runs an epoch, and gives the sizes of its entities. */
   Collection<Integer> sizes() {
     epoch(false);

@@ -99,6 +99,42 @@ final class EntityDecisionsTest extends DecisionHistory {
     assertThat(sizes()).containsExactly(89);
   }
 
+  /** The later mentions are collapsed with bound ones, so no move of the sampler parts them. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aMergeKeepsADifferentBetweenMentionsThatItDoesNotBind(boolean onEntity, boolean inSteps) {
+    add("a", 60, "Maria Okafor", MARIA);
+    epoch(false);
+    Decision obstacle = setApart(membersWith("a0").subList(0, 30));
+    epoch(false);
+    String other = entityOf.keySet().stream().max(String::compareTo).orElseThrow();
+    membersWith(other).forEach(id -> revise(id, "Wei Dorsen", WEI));
+    join("a0", other);
+    add("x", 2, "Maria Okafor", MARIA);
+    epoch(false);
+    if (onEntity) {
+      add("y", 2, "Ines Tarrant", Map.of("identifier", "55103872"));
+      epoch(false);
+      setApart(List.of("y1"));
+      revise("y0", "Maria Okafor", MARIA);
+      revise("y1", "Wei Dorsen", WEI);
+    } else {
+      decide(DIFFERENT, "x0", "x1");
+      revise("x1", "Wei Dorsen", WEI);
+    }
+    epoch(false);
+    add("laterA", 25, "Maria Okafor", MARIA);
+    add("laterB", 25, "Wei Dorsen", WEI);
+    assertThat(sizes()).hasSize(2);
+    if (inSteps) {
+      resolver.limitTaskBytes(32 << 10);
+    }
+
+    revoke(obstacle);
+
+    assertThat(sizes()).containsExactlyInAnyOrder(corpus.size() - 1, 1);
+  }
+
   @Test
   void aMentionThatComesInTheEpochOfTheDecisionIsNotBound() {
     add("a", 30, "Maria Okafor", MARIA);

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * The factor of analysts' decisions: must-link and cannot-link constraints. Each of a decision's
@@ -108,6 +109,14 @@ public final class ConstraintFactor {
     }
     return other.ends.longStream().anyMatch(end -> weightAt(end) < 0)
         || bindings.separations(other.bindings).findAny().isPresent();
+  }
+
+  /** The number of each "different" that has both of its sides in this set. */
+  public LongStream broken() {
+    return LongStream.concat(
+            ends.longStream().filter(end -> weightAt(end) < 0), bindings.separations(bindings))
+        .map(Bindings::decisionOf)
+        .distinct();
   }
 
   /** Whether a "same" lies between a subset and the rest of this set. */

@@ -64,8 +64,20 @@ public final class ConstraintStages {
     // A round would mend the groups that are still in pieces by undoing the step.
     RoundContext search =
         counters.get(DecisionStages.UNFINISHED) > 0 ? context.withoutRounds() : context;
-    rounds.addAll(Rounds.resample(workers, search, moves));
+    List<Counters> sampled = Rounds.resample(workers, search, moves);
+    rounds.addAll(sampled);
+    long[] broken = numbersIn(sampled.get(0));
+    if (broken.length > 0) {
+      workers.defer(new QueueBrokenStage(broken));
+    }
     return counters;
+  }
+
+  /** The numbers of decisions that a stage has reported as its payloads. */
+  private static long[] numbersIn(Counters counters) {
+    return counters.payloads().stream()
+        .flatMapToLong(some -> Arrays.stream(new ByteReader(some).longs()))
+        .toArray();
   }
 
   /** The payloads are those of the last stage. */
@@ -75,10 +87,7 @@ public final class ConstraintStages {
     Counters counters = new Counters();
     Counters last = taken;
     for (int widenings = 0; ; widenings++) {
-      long[] onEntities =
-          last.payloads().stream()
-              .flatMapToLong(some -> Arrays.stream(new ByteReader(some).longs()))
-              .toArray();
+      long[] onEntities = numbersIn(last);
       workers.run(new FindBoundStage(context.generation(), onEntities));
       workers.run(new LocateMentionsStage(context.generation())).sums().forEach(counters::add);
       last =

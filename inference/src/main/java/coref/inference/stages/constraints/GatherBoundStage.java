@@ -4,6 +4,7 @@ import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.sampler.Sampler;
@@ -25,6 +26,9 @@ import java.util.function.IntFunction;
 /**
  * Puts the entities together as the {@link GatherPlan} has them. The sampling that follows lets the
  * mentions that no decision binds follow or leave.
+ *
+ * <p>An entity that moves whole brings mentions that the plan does not know. The payloads have the
+ * number of each "different" that this breaks, for {@link QueueBrokenStage}.
  *
  * @param samples false while moves are left, since sampling might undo a step
  */
@@ -79,6 +83,7 @@ record GatherBoundStage(RoundContext context, boolean samples) implements Stage.
                   .filter(units -> !units.isEmpty())
                   .map(units -> UnpackedEntity.of(units, model))
                   .toList();
+          start.forEach(entity -> reportBroken(entity, counters));
           SuperEntity group =
               new SuperEntity(
                   center,
@@ -93,5 +98,12 @@ record GatherBoundStage(RoundContext context, boolean samples) implements Stage.
           }
         });
     worker.report(counters);
+  }
+
+  private static void reportBroken(UnpackedEntity entity, Counters counters) {
+    long[] broken = entity.summary().constraints().broken().toArray();
+    if (broken.length > 0) {
+      counters.addPayload(new ByteWriter().longs(broken).toBytes());
+    }
   }
 }

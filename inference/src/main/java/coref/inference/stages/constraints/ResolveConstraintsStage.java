@@ -121,11 +121,14 @@ record ResolveConstraintsStage(
       if (checksAgain) {
         counters.add(ConstraintStages.GATHERS, 1);
         counters.add(ConstraintStages.MOVES_LEFT, plan.sendRequests(exchange, counters) ? 0 : 1);
-        RecheckStaleDecisionsStage.markToCheck(batch.mentions.keySet(), shard);
       }
     }
-    if (checksAgain) {
+    if (checksAgain && onEntities.length > 0) {
       Arrays.stream(onEntities).forEach(new BindingQueue(shard)::add);
+      if (toRegroup.isEmpty()) {
+        // No binding leads back to those that QueueBrokenStage has added.
+        RecheckStaleDecisionsStage.markToCheck(batch.mentions.keySet(), shard);
+      }
     }
     DecisionStages.countStale(shard, counters);
   }

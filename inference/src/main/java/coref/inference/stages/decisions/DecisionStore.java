@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -40,12 +41,22 @@ public record DecisionStore(RowReader rows) {
 
   /** Gives the number of each decision on entities that stands. It reads all decisions. */
   public void forEachOnEntities(LongConsumer consumer) {
+    forEachActive(
+        decision -> {
+          if (decision.isOnEntities()) {
+            consumer.accept(decision.number());
+          }
+        });
+  }
+
+  /** Gives each decision that stands. */
+  public void forEachActive(Consumer<Decision> consumer) {
     rows.scan(
         InferenceTables.DECISION_STATES,
         (key, row) -> {
           DecisionState state = DecisionState.fromRow(row);
-          if (state.isActive() && state.decision().isOnEntities()) {
-            consumer.accept(state.decision().number());
+          if (state.isActive()) {
+            consumer.accept(state.decision());
           }
           return true;
         });
