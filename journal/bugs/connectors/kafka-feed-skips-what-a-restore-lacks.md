@@ -6,4 +6,4 @@
 - **Rejected, on paper:** the notes in the backup, since they would lack a feed that began after it. Reading the topic again unasked, since it may be huge, and may bring back what was erased after the backup.
 - **Test:** `kafka-feed-skips-what-a-restore-lacks`.
 - **Cost:** two requests every ten seconds. At a restored service, each new group needs `--from-oldest` once. A restore that has lost nothing stops the feeds too. An earlier release takes the new marks for another program's.
-- **Not covered:** offsets that only an earlier release has committed. And an old copy of the service's disks shows only until its epochs have caught up with the barrier's.
+- **Covered later:** [offsets of earlier releases](kafka-old-offsets-outlive-a-restore.md), and [old copies of the disks](kafka-feed-skips-what-old-disks-lack.md).

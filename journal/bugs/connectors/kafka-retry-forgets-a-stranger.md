@@ -5,4 +5,4 @@
 - **Fix:** the service names the revisions that outrank a sender's strangers, and the offset's mark keeps them. The conflict is reported until that revision is replaced. The check also reads the superseded body.
 - **Rejected, on paper:** asking the snapshot from before the first run, which may be retired long before anybody corrects the conflict.
 - **Test:** `kafka-retry-forgets-a-stranger`, `stranger-hides-behind-a-revision`.
-- **Cost:** one more lookup for a topic's records if the service has conflicts. A repeated report gives no example. With over 200 such revisions, the corrections have to come through the topic, and are reported once more. Records that Kafka has deleted are not checked again.
+- **Cost:** one more lookup for a topic's records if the service has conflicts. A repeated report gives no example. [Over 200 such revisions](kafka-many-strangers-fail-every-wait.md) and [deleted records](kafka-retention-hides-a-conflict.md) were covered later.

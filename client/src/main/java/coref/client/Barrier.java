@@ -12,19 +12,29 @@ public final class Barrier {
   private Barrier() {}
 
   /** The service's whole answer, with a new barrier. */
-  public static JsonNode take(CorefClient client) throws IOException, InterruptedException {
+  private static JsonNode take(CorefClient client) throws IOException, InterruptedException {
     return client.get("/v1/barrier", "state");
+  }
+
+  /** The same with one that is lost for good on any older copy of the service's disks. */
+  public static JsonNode takeStamped(CorefClient client) throws IOException, InterruptedException {
+    return client.get("/v1/barrier?stamped=true", "state");
   }
 
   /** Returns a new barrier, or throws if the earlier one is lost. */
   public static String renew(String earlier, CorefClient client)
       throws IOException, InterruptedException {
     // In this order, no restore can fall unseen between the two.
-    String newer = take(client).path("barrier").asText();
-    if (isLost(earlier, client)) {
+    String newer = takeStamped(client).path("barrier").asText();
+    requireNotLost(earlier, client);
+    return newer;
+  }
+
+  public static void requireNotLost(String barrier, CorefClient client)
+      throws IOException, InterruptedException {
+    if (isLost(barrier, client)) {
       throw lost();
     }
-    return newer;
   }
 
   /** Whether the service has been restored or salvaged since, or is not the one that gave it. */

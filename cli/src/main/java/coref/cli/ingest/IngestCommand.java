@@ -32,7 +32,6 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -180,15 +179,18 @@ public final class IngestCommand implements Callable<Integer> {
   /** The message comes before the topic's mark, so that no kill can hide a conflict. */
   private int reportConflicts(Receipts receipts, CorefClient client, TopicReader topic)
       throws IOException, InterruptedException {
-    Optional<String> conflicts = receipts.describeConflicts(client);
-    conflicts.ifPresent(
-        it -> spec.commandLine().getErr().println(spec.qualifiedName() + ": " + it));
-    if (topic != null && conflicts.isPresent()) {
+    List<String> conflicts = new ArrayList<>();
+    receipts.describeConflicts(client).ifPresent(conflicts::add);
+    if (topic != null) {
+      conflicts.addAll(topic.describeUnchecked());
+    }
+    conflicts.forEach(it -> spec.commandLine().getErr().println(spec.qualifiedName() + ": " + it));
+    if (topic != null && !conflicts.isEmpty()) {
       topic.markReported(receipts.outrankedBy());
     } else if (topic != null) {
       kafka.confirm(topic);
     }
-    return conflicts.isPresent() ? 1 : 0;
+    return conflicts.isEmpty() ? 0 : 1;
   }
 
   private void sendSharesOfAbsentParts(

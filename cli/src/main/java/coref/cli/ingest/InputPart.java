@@ -105,7 +105,7 @@ final class InputPart {
    * Depends on the name alone, so that clients agree even if a file arrives between their listings.
    * Numbers count by their values, which spreads numbered files evenly.
    */
-  private int partOf(String name) {
+  int partOf(String name) {
     long numbers = NUMBER.matcher(name).results().mapToLong(n -> Long.parseLong(n.group())).sum();
     return Math.floorMod(numbers + NUMBER.matcher(name).replaceAll("").hashCode(), count);
   }

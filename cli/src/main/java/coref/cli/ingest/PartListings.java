@@ -13,11 +13,14 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -27,8 +30,13 @@ import java.util.stream.IntStream;
 final class PartListings {
   private static final String KIND = "parts";
 
-  /** Begins the key of a share that another part sends. The value is that part. */
+  /** Begins the key of a share that another part sends. */
   private static final String CLAIM = "c";
+
+  /** Begins the key that a part notes when it is done. Its next run relies on no older note. */
+  private static final String END = "e";
+
+  private static final Pattern KEY = Pattern.compile("([ce]?)(\\d{1,9})\\.(\\d{1,9})\\.(.+)");
 
   private static final int SAMPLED_FILES = 5;
   private static final int SAMPLED_BYTES = 64 << 10;
@@ -66,8 +74,13 @@ final class PartListings {
   /** What each part has listed in all its runs, the latest last. */
   private final ListMultimap<Integer, Sample> listed = ArrayListMultimap.create();
 
-  /** The parts whose shares of these files another client has undertaken to send. */
-  private final Set<Integer> claimed = new HashSet<>();
+  /** By part, a checksum of the names and sizes of its files. */
+  private final Map<Integer, Long> shares = new HashMap<>();
+
+  /** The parts whose shares, as this client has listed them, another has undertaken to send. */
+  private final Set<Integer> covered = new HashSet<>();
+
+  private Set<String> notedKeys;
 
   private final long begun = System.nanoTime();
 
@@ -77,7 +90,22 @@ final class PartListings {
     this.client = client;
     this.part = part;
     this.own = Sample.of(files);
-    read(client.note(KIND, keyOf(part.index), "listed", /* replaces= */ false));
+    for (InputFile file : files) {
+      shares.merge(
+          part.partOf(file.shortName()),
+          Hashes.of(Hashes.of(file.shortName()), file.size()),
+          Long::sum);
+    }
+    read(client.note(KIND, keyOf(part.index), undertaking(part.index), /* replaces= */ true));
+  }
+
+  /** The value of a note that says that this client sends that part's share. */
+  private String undertaking(int index) {
+    return checksumOf(index) + part.index;
+  }
+
+  private String checksumOf(int index) {
+    return Long.toHexString(shares.getOrDefault(index, 0L)) + ".";
   }
 
   private String keyOf(int index) {
@@ -86,32 +114,43 @@ final class PartListings {
 
   private void read(Map<String, String> notes) {
     listed.clear();
-    notes.forEach(
-        (key, value) -> {
-          if (key.matches(CLAIM + "?" + part.count + "\\.\\d{1,9}\\..+")) {
-            List<String> words = List.of(key.split("\\.", -1));
-            int index = Integer.parseInt(words.get(1));
-            if (!key.startsWith(CLAIM)) {
-              listed.put(index, new Sample(words.subList(2, words.size())));
-            } else if (key.equals(CLAIM + keyOf(index))
-                && !value.equals(Integer.toString(part.index))) {
-              claimed.add(index);
-            }
-          }
-        });
+    covered.clear();
+    notedKeys = notes.keySet();
+    notes.forEach(this::read);
+  }
+
+  private void read(String key, String value) {
+    Matcher words = KEY.matcher(key);
+    if (!words.matches() || Integer.parseInt(words.group(2)) != part.count) {
+      return;
+    }
+    int index = Integer.parseInt(words.group(3));
+    Sample sample = new Sample(List.of(words.group(4).split("\\.", -1)));
+    if (words.group(1).isEmpty()) {
+      listed.put(index, sample);
+    }
+    if (!sample.resembles(own)) {
+      return;
+    }
+    if (words.group(1).equals(END) && index == part.index) {
+      covered.clear();
+    } else if (value.startsWith(checksumOf(index)) && !value.equals(undertaking(index))) {
+      covered.add(index);
+    }
   }
 
   /**
-   * Undertakes to send the share of one of these parts that has not listed the files, even after a
-   * wait. Empty if each has, or if other clients send the rest.
+   * Undertakes to send the share of one of these parts that nobody else sends, even after a wait.
+   * Empty if there is none, which ends this run.
    */
   Optional<Integer> claimOneOf(Set<Integer> others) throws IOException, InterruptedException {
     while (true) {
       read(client.notes(KIND));
       requireNoOtherFolder();
       Optional<Integer> open =
-          absent().boxed().filter(it -> others.contains(it) && !claimed.contains(it)).findFirst();
+          others.stream().filter(it -> !covered.contains(it)).min(Comparator.naturalOrder());
       if (open.isEmpty()) {
+        read(client.note(KIND, END + keyOf(part.index), "ended", /* replaces= */ true));
         return open;
       }
       if (System.nanoTime() - begun < START_TIMEOUT.toNanos()) {
@@ -119,8 +158,8 @@ final class PartListings {
         continue;
       }
       String claim = CLAIM + keyOf(open.get());
-      read(client.note(KIND, claim, Integer.toString(part.index), /* replaces= */ false));
-      if (!claimed.contains(open.get())) {
+      read(client.note(KIND, claim, undertaking(open.get()), notedKeys.contains(claim)));
+      if (!covered.contains(open.get())) {
         return open;
       }
     }

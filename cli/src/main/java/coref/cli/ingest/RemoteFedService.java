@@ -10,10 +10,11 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** Answers a topic's reader from the service's notes and barriers. For one thread. */
 final class RemoteFedService implements FedService {
-  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final String UNKNOWN_ID = "unknown";
 
   private interface Request<T> {
@@ -29,13 +30,16 @@ final class RemoteFedService implements FedService {
   private final String restoredHistory;
 
   private final Map<String, Boolean> lostByBarrier = new HashMap<>();
+  private final Map<String, String> winners = new HashMap<>();
+  private final boolean salvaged;
   private String barrier;
-  private long renewed = System.nanoTime();
+  private long checked = System.nanoTime();
 
   RemoteFedService(CorefClient client, String source) throws IOException, InterruptedException {
     this.client = client;
     this.source = source;
-    JsonNode now = Barrier.take(client);
+    JsonNode now = Barrier.takeStamped(client);
+    salvaged = now.path("salvaged").asBoolean();
     barrier = now.path("barrier").asText();
     restoredHistory = now.path("restored").asBoolean() ? now.at("/snapshot/history").asText() : "";
   }
@@ -67,16 +71,43 @@ final class RemoteFedService implements FedService {
 
   @Override
   public String barrier() {
-    return System.nanoTime() - renewed < RENEWAL_INTERVAL.toNanos()
-        ? barrier
-        : unchecked(this::renewBarrier);
+    return barrier;
   }
 
-  /** A newer barrier also shows that the service was started on an older copy of its disks. */
-  String renewBarrier() throws IOException, InterruptedException {
+  /** Call it between sending and committing. Throws if something that was sent is lost. */
+  void renewBarrier() throws IOException, InterruptedException {
     barrier = Barrier.renew(barrier, client);
-    renewed = System.nanoTime();
-    return barrier;
+    checked = System.nanoTime();
+  }
+
+  /** Lets an idle feed notice a loss. */
+  void checkBarrierIfDue() throws IOException, InterruptedException {
+    if (System.nanoTime() - checked > CHECK_INTERVAL.toNanos()) {
+      Barrier.requireNotLost(barrier, client);
+      checked = System.nanoTime();
+    }
+  }
+
+  @Override
+  public boolean wasRestoredOrSalvaged() {
+    return salvaged || !restoredHistory.isEmpty();
+  }
+
+  @Override
+  public String keepWinners(String fingerprints) {
+    String key = Long.toHexString(Hashes.of(fingerprints));
+    winners.putAll(
+        unchecked(() -> client.note("winners", key, fingerprints, /* replaces= */ true)));
+    return key;
+  }
+
+  @Override
+  public Optional<String> winners(String key) {
+    if (!winners.containsKey(key)) {
+      // Only a write gets an answer that does not lag.
+      winners.putAll(unchecked(() -> client.note("winners", "read", "-", /* replaces= */ true)));
+    }
+    return Optional.ofNullable(winners.get(key));
   }
 
   @Override

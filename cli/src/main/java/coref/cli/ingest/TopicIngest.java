@@ -118,7 +118,7 @@ final class TopicIngest {
 
   /** Call it once a snapshot holds all that was read, with no conflict. */
   void confirm(TopicReader topic) throws IOException, InterruptedException {
-    var unused = service.renewBarrier();
+    service.renewBarrier();
     topic.confirm();
   }
 
@@ -136,6 +136,7 @@ final class TopicIngest {
       LongConsumer lag)
       throws IOException, InterruptedException {
     do {
+      long acknowledged = client.acknowledged();
       try {
         Replayed replayed = new Replayed();
         client.send(
@@ -147,6 +148,11 @@ final class TopicIngest {
       }
       if (rejects != null) {
         rejects.sync();
+      }
+      if (client.acknowledged() > acknowledged) {
+        service.renewBarrier();
+      } else {
+        service.checkBarrierIfDue();
       }
       topic.commit();
       lag.accept(topic.lag());

@@ -1,6 +1,7 @@
 package coref.feeds.kafka;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /** What a {@link TopicReader} asks of the service, since Kafka's offsets cannot tell it. */
 public interface FedService {
@@ -17,9 +18,17 @@ public interface FedService {
 
   void replaceTopic(String feed, String topicId) throws IOException, InterruptedException;
 
-  /** A recent barrier, to be committed with the offsets. Throws if an earlier one is lost. */
+  /** A barrier from after all that was sent, for the offsets. */
   String barrier();
 
   /** Whether the service may lack what was acknowledged before this barrier. */
   boolean isLost(String barrier);
+
+  boolean wasRestoredOrSalvaged();
+
+  /** Keeps fingerprints that an offset has no room for, and returns their key. */
+  String keepWinners(String fingerprints);
+
+  /** Empty if the service no longer has them. */
+  Optional<String> winners(String key);
 }

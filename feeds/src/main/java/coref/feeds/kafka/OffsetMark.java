@@ -16,7 +16,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param receipt the service's, from before that record was first sent. Null if there is no such
  *     record, or if an earlier release has set the mark
  * @param reported the unconfirmed records before this one have had their conflicts reported
- * @param outrankedBy fingerprints of the revisions that were no correction of those conflicts
+ * @param outrankedBy fingerprints of the revisions that were no correction of those conflicts, as
+ *     {@link ReportedWinners} packs them
  * @param barrier of the service that has the committed records. Null if an earlier release has set
  *     the mark
  */
@@ -27,9 +28,6 @@ record OffsetMark(
     long reported,
     Set<String> outrankedBy,
     String barrier) {
-  /** A broker takes 4,096 characters by default. */
-  static final int MAX_FINGERPRINTS = 200;
-
   private static final Pattern TEXT =
       Pattern.compile(
           "coref topic (\\S+)(?: unconfirmed (\\d{1,18})(?: since ([\\w-]+))?)?"

@@ -59,10 +59,12 @@ public final class TopicReader implements AutoCloseable {
   /**
    * How far this member has come in one of its partitions.
    *
+   * @param oldest the first record that Kafka had at the assignment
    * @param receipt from before any run sent the record {@code first}
    * @param reported as in {@link OffsetMark}
    */
   private record Progress(
+      long oldest,
       long first,
       String receipt,
       long reported,
@@ -70,11 +72,11 @@ public final class TopicReader implements AutoCloseable {
       long committedBefore,
       OffsetAndMetadata next) {
     Progress at(OffsetAndMetadata later) {
-      return new Progress(first, receipt, reported, outrankedBy, committedBefore, later);
+      return new Progress(oldest, first, receipt, reported, outrankedBy, committedBefore, later);
     }
 
     Progress allReported(Set<String> winners) {
-      return new Progress(first, receipt, next.offset(), winners, committedBefore, next);
+      return new Progress(oldest, first, receipt, next.offset(), winners, committedBefore, next);
     }
 
     Delivery deliveryOf(long offset) {
@@ -108,6 +110,7 @@ public final class TopicReader implements AutoCloseable {
   private final TopicMetadata metadata;
   private final Options options;
   private final FedService service;
+  private final ReportedWinners winners;
   private final long opened = System.nanoTime();
 
   /** Where the partitions ended when this began. Those that never had a record are left out. */
@@ -129,6 +132,7 @@ public final class TopicReader implements AutoCloseable {
   private TopicReader(
       String address, String topic, Properties settings, Options options, FedService service) {
     this.service = service;
+    this.winners = new ReportedWinners(service);
     this.address = address;
     this.options = options;
     try {
@@ -236,11 +240,10 @@ public final class TopicReader implements AutoCloseable {
       startsOf(Set.copyOf(partitions))
           .forEach(
               (partition, start) -> {
+                long from = Math.max(start.oldest, start.first);
                 consumer.seek(
                     partition,
-                    start.first < start.committedBefore
-                        ? new OffsetAndMetadata(start.first)
-                        : start.next);
+                    from < start.committedBefore ? new OffsetAndMetadata(from) : start.next);
                 assigned.put(partition, start);
               });
       newlyAssigned.addAll(partitions);
@@ -261,7 +264,7 @@ public final class TopicReader implements AutoCloseable {
   private Map<TopicPartition, Progress> startsOf(Set<TopicPartition> partitions) {
     // All three only grow, so in this order a running member causes no false alarm.
     Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
-    Map<TopicPartition, OffsetAndMetadata> committed = committed(partitions);
+    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(partitions);
     Map<TopicPartition, Long> newEnds = metadata.ends(partitions);
     List<String> gaps = new ArrayList<>();
     for (TopicPartition partition : partitions) {
@@ -272,23 +275,31 @@ public final class TopicReader implements AutoCloseable {
       Collections.sort(gaps);
       throw new KafkaException(lacksRecords(String.join("; ", gaps)));
     }
-    requireNotLost(committed);
+    Map<TopicPartition, OffsetAndMetadata> valid = withoutRewound(committed);
+    requireNotLost(valid);
     return partitions.stream()
-        .collect(toMap(it -> it, it -> startOf(starts.get(it), committed.get(it))));
+        .collect(toMap(it -> it, it -> startOf(starts.get(it), valid.get(it))));
   }
 
-  /** The group's offsets. With {@code fromOldest}, one whose records may be lost counts as none. */
-  private Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(consumer.committed(partitions));
+  /** With {@code fromOldest}, an offset whose records may be lost counts as none. */
+  private Map<TopicPartition, OffsetAndMetadata> withoutRewound(
+      Map<TopicPartition, OffsetAndMetadata> committed) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(committed);
     offsets.values().removeIf(offset -> options.fromOldest && isLost(offset));
     return offsets;
   }
 
   private boolean isLost(OffsetAndMetadata committed) {
-    return OffsetMark.of(committed)
-        .map(OffsetMark::barrier)
-        .filter(barrier -> committed.offset() > 0 && service.isLost(barrier))
-        .isPresent();
+    if (committed == null || committed.offset() == 0) {
+      return false;
+    }
+    Optional<OffsetMark> mark = OffsetMark.of(committed);
+    // Earlier releases set no barrier, or no mark. An offset that is set by hand has no leader
+    // epoch.
+    boolean isOfConsumer = mark.isPresent() || committed.leaderEpoch().isPresent();
+    return mark.map(OffsetMark::barrier)
+        .map(service::isLost)
+        .orElse(isOfConsumer && service.wasRestoredOrSalvaged());
   }
 
   private Progress startOf(long oldest, OffsetAndMetadata committed) {
@@ -296,12 +307,14 @@ public final class TopicReader implements AutoCloseable {
     Optional<OffsetMark> mark = OffsetMark.of(committed).filter(it -> options.confirms());
     long first = mark.map(OffsetMark::unconfirmed).orElse(next.offset());
     String receipt = mark.map(OffsetMark::receipt).orElse(options.receipt);
-    long reported = mark.map(OffsetMark::reported).orElse(0L);
+    // Without the winners that were reported, the records count as not reported.
+    Optional<OffsetMark> report = mark.filter(it -> winners.unpack(it.outrankedBy()).isPresent());
     return new Progress(
-        Math.max(oldest, first),
+        oldest,
+        first,
         receipt,
-        reported,
-        mark.map(OffsetMark::outrankedBy).orElse(Set.of()),
+        report.map(OffsetMark::reported).orElse(0L),
+        report.map(OffsetMark::outrankedBy).orElse(Set.of()),
         next.offset(),
         next);
   }
@@ -331,9 +344,17 @@ public final class TopicReader implements AutoCloseable {
           "the offset %d is from before the topic was created again or cut back"
               .formatted(committed.offset()));
     }
-    return committed.offset() < start
+    if (committed.offset() < start) {
+      return Optional.of(
+          "the records %d to %d were deleted unread".formatted(committed.offset(), start - 1)
+              + (isLost(committed)
+                  ? ", and a restore or a salvage may have given up earlier ones"
+                  : ""));
+    }
+    return start > 0 && isLost(committed)
         ? Optional.of(
-            "the records %d to %d were deleted unread".formatted(committed.offset(), start - 1))
+            "the records 0 to %d are deleted, and a restore or a salvage may have given up some of them"
+                .formatted(start - 1))
         : Optional.empty();
   }
 
@@ -349,7 +370,7 @@ public final class TopicReader implements AutoCloseable {
             .toList();
     if (!lost.isEmpty()) {
       throw new KafkaException(
-          "%s: the service may lack records %s. It was restored or salvaged since the group sent them, or is another service. Pass --from-oldest once to read the topic again, or set the offsets with kafka-consumer-groups --reset-offsets."
+          "%s: the service may lack records %s. It was restored, salvaged or started on older disks, or is another service. Pass --from-oldest once to read the topic again, or set the offsets with kafka-consumer-groups --reset-offsets."
               .formatted(address, String.join(", ", lost)));
     }
   }
@@ -434,16 +455,35 @@ public final class TopicReader implements AutoCloseable {
 
   /** Notes that the user was told of the conflicts of all that was polled. It comes again. */
   public void markReported(Set<String> outrankedBy) {
-    if (outrankedBy.size() > OffsetMark.MAX_FINGERPRINTS) {
+    Optional<Set<String>> packed = winners.pack(outrankedBy);
+    if (packed.isEmpty()) {
       return; // The next run reports them as this one has.
     }
-    assigned.replaceAll((partition, progress) -> progress.allReported(outrankedBy));
+    assigned.replaceAll((partition, progress) -> progress.allReported(packed.get()));
     commit();
   }
 
   /** What the earlier runs have passed to {@link #markReported}. */
   public Set<String> outrankedBy() {
-    return assigned.values().stream().flatMap(it -> it.outrankedBy.stream()).collect(toSet());
+    Set<String> packed =
+        assigned.values().stream().flatMap(it -> it.outrankedBy.stream()).collect(toSet());
+    return winners.unpack(packed).orElseThrow();
+  }
+
+  /** Tells the user of the unconfirmed records that could not come again. */
+  public List<String> describeUnchecked() {
+    return assigned.entrySet().stream()
+        .filter(it -> it.getValue().first < it.getValue().oldest)
+        .map(
+            it ->
+                "%s/%d: the records %d to %d were sent, but Kafka deleted them before a --wait found them free of conflicts. See /v1/conflicts, and run this once with --until-end instead to accept them."
+                    .formatted(
+                        address,
+                        it.getKey().partition(),
+                        it.getValue().first,
+                        it.getValue().oldest - 1))
+        .sorted()
+        .toList();
   }
 
   /** The receipts from before the records that {@link #confirm} would cover were first sent. */
@@ -458,7 +498,8 @@ public final class TopicReader implements AutoCloseable {
             .anyMatch(it -> consumer.position(it.getKey()) < it.getValue().committedBefore)) {
       return false;
     }
-    Map<TopicPartition, OffsetAndMetadata> committed = committed(ends.keySet());
+    Map<TopicPartition, OffsetAndMetadata> committed =
+        withoutRewound(consumer.committed(ends.keySet()));
     Set<TopicPartition> behind = new HashSet<>(ends.keySet());
     behind.removeIf(it -> committed.get(it) != null && committed.get(it).offset() >= ends.get(it));
     if (!behind.isEmpty() && System.nanoTime() - opened > options.timeout.toNanos()) {

@@ -1,6 +1,7 @@
 package coref.server.gateway.ingest;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
@@ -8,9 +9,11 @@ import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.ingest.VersionVector.Stamp;
 import coref.store.snapshot.Manifest;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.LongBuffer;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,9 +23,31 @@ import java.util.concurrent.CompletableFuture;
 public final class BarrierEndpoint implements AutoCloseable {
   /**
    * @param certain an epoch that is known to hold it all
+   * @param stamp null unless the client has asked for one
+   * @param rolledBack whether the disks lack the stamp
    */
-  private record Barrier(Lineage lineage, long certain) {}
+  private record Barrier(Lineage lineage, long certain, Stamp stamp, boolean rolledBack) {
+    boolean isLost(Manifest snapshot) {
+      return rolledBack || !lineage.leadsTo(snapshot);
+    }
 
+    Barrier heldBy(long epoch) {
+      return new Barrier(lineage, epoch, stamp, rolledBack);
+    }
+
+    String encode() {
+      long[] values =
+          stamp == null
+              ? new long[] {certain}
+              : new long[] {certain, stamp.process(), stamp.count()};
+      return new Lineage.Token(lineage, LongBuffer.wrap(values)).encode();
+    }
+  }
+
+  private static final int STAMP_TIMEOUT_SECONDS = 10;
+
+  private final VersionVector stamps;
+  private final BoundedThreadPool stamper = new BoundedThreadPool("stamps", 1);
   private final Deployment deployment;
   private final SnapshotSelector epochs;
   private final BoundedThreadPool counters = new BoundedThreadPool("backlog", 1);
@@ -33,26 +58,45 @@ public final class BarrierEndpoint implements AutoCloseable {
   public BarrierEndpoint(Deployment deployment, SnapshotSelector epochs) {
     this.deployment = deployment;
     this.epochs = epochs;
+    this.stamps = new VersionVector(new NoteStore(deployment));
   }
 
   public CompletableFuture<ApiResponse> state(ApiRequest request) {
     String text = request.parameter("barrier");
     Lineage.Token given = text == null ? null : Lineage.Token.decode(text, "barrier");
+    boolean stamped = request.flag("stamped");
     return epochs
         .latest()
         .thenCompose(
             snapshot ->
-                state(
-                    given == null
-                        ? new Barrier(Lineage.of(snapshot), snapshot.epoch() + 2)
-                        : new Barrier(given.lineage(), given.values().get()),
-                    snapshot));
+                (given == null ? take(stamped, snapshot) : read(given))
+                    .thenCompose(barrier -> state(barrier, snapshot)));
+  }
+
+  private CompletableFuture<Barrier> take(boolean stamped, Manifest snapshot) {
+    CompletableFuture<Stamp> stamp = stamped ? withStamps(stamps::next) : completedFuture(null);
+    return stamp.thenApply(
+        it -> new Barrier(Lineage.of(snapshot), snapshot.epoch() + 2, it, false));
+  }
+
+  private CompletableFuture<Barrier> read(Lineage.Token given) {
+    LongBuffer values = given.values();
+    if (values.limit() < 3) {
+      return completedFuture(new Barrier(given.lineage(), values.get(0), null, false));
+    }
+    Stamp stamp = new Stamp(values.get(1), values.get(2));
+    return withStamps(
+        () -> new Barrier(given.lineage(), values.get(0), stamp, !stamps.includes(stamp)));
+  }
+
+  private <T> CompletableFuture<T> withStamps(Callable<T> work) {
+    return stamper.call(work::call).orTimeout(STAMP_TIMEOUT_SECONDS, SECONDS);
   }
 
   /** The certain epoch never comes if an earlier one holds the whole log. */
   private CompletableFuture<ApiResponse> state(Barrier barrier, Manifest snapshot) {
     if (snapshot.epoch() >= barrier.certain
-        || !barrier.lineage.leadsTo(snapshot)
+        || barrier.isLost(snapshot)
         || Lineage.of(snapshot).equals(incomplete)) {
       return epochs.read(snapshot, same -> answer(barrier, same));
     }
@@ -67,7 +111,7 @@ public final class BarrierEndpoint implements AutoCloseable {
                   }
                   // The log forgets what a later epoch holds, so the epoch is learned again.
                   return epochs.readLatest(
-                      newest -> answer(new Barrier(barrier.lineage, newest.epoch()), newest));
+                      newest -> answer(barrier.heldBy(newest.epoch()), newest));
                 }));
   }
 
@@ -78,15 +122,14 @@ public final class BarrierEndpoint implements AutoCloseable {
   }
 
   private static CompletableFuture<ApiResponse> answer(Barrier barrier, Manifest snapshot) {
-    LongBuffer certain = LongBuffer.wrap(new long[] {barrier.certain});
     return completedFuture(
         ApiResponse.object(
             json -> {
-              json.writeStringField(
-                  "barrier", new Lineage.Token(barrier.lineage, certain).encode());
+              json.writeStringField("barrier", barrier.encode());
               json.writeStringField("receipt", ReceiptEndpoint.issue(snapshot, LongList.of()));
               json.writeStringField("state", label(barrier, snapshot));
               json.writeBooleanField("restored", snapshot.provenance().restore() != null);
+              json.writeBooleanField("salvaged", snapshot.provenance().salvage() != null);
               json.writeObjectFieldStart("snapshot");
               ApiJson.writeFigures(snapshot, json);
               json.writeEndObject();
@@ -94,7 +137,7 @@ public final class BarrierEndpoint implements AutoCloseable {
   }
 
   private static String label(Barrier barrier, Manifest snapshot) {
-    if (!barrier.lineage.leadsTo(snapshot)) {
+    if (barrier.isLost(snapshot)) {
       return "lost";
     }
     if (snapshot.epoch() < barrier.certain) {
@@ -106,5 +149,6 @@ public final class BarrierEndpoint implements AutoCloseable {
   @Override
   public void close() {
     counters.close();
+    stamper.close();
   }
 }

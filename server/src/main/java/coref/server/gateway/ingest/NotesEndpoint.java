@@ -1,10 +1,7 @@
 package coref.server.gateway.ingest;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.base.Joiner;
-import com.google.common.base.Splitter;
 import coref.dataflow.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.server.BoundedThreadPool;
@@ -12,10 +9,7 @@ import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
-import coref.server.gateway.http.ProblemException;
-import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,50 +17,59 @@ import java.util.regex.Pattern;
 
 /**
  * Keeps what one run of {@code coref ingest} has to tell another: the id of the topic that a feed
- * reads, and the files that each part has listed. See journal/notes-of-senders.md.
+ * reads, the winners of the conflicts that it has reported, and the files that each part has
+ * listed. See journal/notes-of-senders.md.
  */
 public final class NotesEndpoint implements AutoCloseable {
-  private static final Set<String> KINDS = Set.of("topics", "parts");
-  private static final Pattern TEXT = Pattern.compile("[\\w.-]{1,64}");
+  private static final Set<String> KINDS = Set.of("topics", "parts", "winners");
+  private static final Pattern KEY = Pattern.compile("[\\w.-]{1,64}");
+  private static final Pattern VALUE = Pattern.compile("[\\w.-]{1,3400}");
 
-  /** Of each kind and source. They have to fit one znode. */
-  private static final int MAX_NOTES = 4096;
+  /** The latest note on each topic, from any token. It only gives new notes their values. */
+  private static final String ALL_TOPICS = "topics-all";
 
-  private static final int MAX_TRIES = 20;
   private static final int TIMEOUT_SECONDS = 10;
 
-  private final Deployment deployment;
+  private final NoteStore store;
   private final SnapshotSelector epochs;
   private final BoundedThreadPool writer = new BoundedThreadPool("notes", 1);
 
   public NotesEndpoint(Deployment deployment, SnapshotSelector epochs) {
-    this.deployment = deployment;
+    this.store = new NoteStore(deployment);
     this.epochs = epochs;
   }
 
   public CompletableFuture<ApiResponse> keep(ApiRequest request) {
     String kind = request.argument();
     if (!KINDS.contains(kind)) {
-      throw new BadInputException("Notes are on \"topics\" or on \"parts\". Nothing was stored.");
+      throw new BadInputException(
+          "Notes are on \"topics\", \"parts\" or \"winners\". Nothing was stored.");
     }
     String key = request.parameter("key");
     String value = request.parameter("value");
-    if ((key != null || value != null) && !(isValid(key) && isValid(value))) {
+    if ((key != null || value != null) && !(matches(KEY, key) && matches(VALUE, value))) {
       throw new BadInputException(
-          "\"key\" and \"value\" each need 1 to 64 letters, digits, dots, dashes or underscores. Nothing was stored.");
+          "\"key\" needs 1 to 64, and \"value\" 1 to 3,400 letters, digits, dots, dashes or underscores. Nothing was stored.");
     }
     boolean replaces = request.flag("replace");
     // A token that is bound to a source must not list, replace or evict the notes of other feeds.
     String source = request.caller().source();
     String document = documentOf(kind, source);
     // A feed may have changed between a bound and an unbound token.
-    String earlier =
-        kind.equals("topics")
-            ? documentOf(kind, source == null ? request.parameter("source") : null)
-            : document;
+    String otherSide = documentOf(kind, source == null ? request.parameter("source") : null);
     return epochs
         .latest()
-        .thenCompose(inTouch -> writer.call(() -> keep(document, earlier, key, value, replaces)))
+        .thenCompose(
+            inTouch ->
+                writer.call(
+                    () -> {
+                      if (key == null) {
+                        return store.read(document);
+                      }
+                      return kind.equals("topics")
+                          ? keepTopic(document, otherSide, key, value, replaces)
+                          : store.keep(document, key, value, replaces);
+                    }))
         .orTimeout(TIMEOUT_SECONDS, SECONDS)
         .thenApply(NotesEndpoint::answer);
   }
@@ -75,42 +78,21 @@ public final class NotesEndpoint implements AutoCloseable {
     return source == null ? kind : kind + "-" + Long.toHexString(Hashes.of(source));
   }
 
-  private static Map<String, String> parse(byte[] document) {
-    return Splitter.on('\n')
-        .omitEmptyStrings()
-        .withKeyValueSeparator(' ')
-        .split(new String(document, US_ASCII));
+  private static boolean matches(Pattern pattern, String text) {
+    return text != null && pattern.matcher(text).matches();
   }
 
-  private static boolean isValid(String text) {
-    return text != null && TEXT.matcher(text).matches();
-  }
-
-  /** It writes even an unchanged note, since only a write proves that the reading was current. */
-  private Map<String, String> keep(
-      String document, String earlierDocument, String key, String value, boolean replaces)
+  /** A feed that has changed its token or its source inherits its earlier note. */
+  private Map<String, String> keepTopic(
+      String document, String otherSide, String key, String value, boolean replaces)
       throws IOException {
-    OperatorRequests store = deployment.storage().pointer().requests();
-    for (int tries = 0; tries < MAX_TRIES; tries++) {
-      byte[] stored = store.notes(document);
-      Map<String, String> notes = new LinkedHashMap<>(parse(stored));
-      if (key == null) {
-        return notes;
-      }
-      String earlier = notes.remove(key);
-      if (earlier == null && !earlierDocument.equals(document)) {
-        earlier = parse(store.notes(earlierDocument)).get(key);
-      }
-      notes.put(key, earlier == null || replaces ? value : earlier);
-      if (notes.size() > MAX_NOTES) {
-        notes.remove(notes.keySet().iterator().next());
-      }
-      String text = Joiner.on('\n').withKeyValueSeparator(' ').join(notes) + "\n";
-      if (store.replaceNotes(document, stored, text.getBytes(US_ASCII))) {
-        return notes;
-      }
+    String latest = store.keep(ALL_TOPICS, key, value, replaces).get(key);
+    String inherited = replaces ? value : store.read(otherSide).getOrDefault(key, latest);
+    Map<String, String> notes = store.keep(document, key, inherited, replaces);
+    if (!notes.get(key).equals(latest)) {
+      var unused = store.keep(ALL_TOPICS, key, notes.get(key), /* replaces= */ true);
     }
-    throw ProblemException.unavailable("Others keep changing the notes; send this again.");
+    return notes;
   }
 
   private static ApiResponse answer(Map<String, String> notes) {
