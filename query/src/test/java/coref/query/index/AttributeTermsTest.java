@@ -93,6 +93,8 @@ final class AttributeTermsTest {
           city         | Suzhou                     | 苏州                 | 福州
           address      | 苏州市人民路5号            | 蘇州市 人民路 5 號   | 宿州市人民路5号
           org          | 华为技术有限公司           | 華為技術             | 华威技术有限公司
+          org          | 滙豐銀行有限公司           | 汇丰银行             | 惠丰银行
+          address      | 衞理道彩虹邨               | 卫理道彩虹村         | 伟理道彩虹村
           identifier   | 冀A12345                   | 冀 a-12345           | 吉A12345
           associates   | 王伟; 李娜                 | Li Na                | 王威
           """)
