@@ -4,7 +4,7 @@ import json
 import os
 import subprocess
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -96,6 +96,18 @@ class History:
     successors: dict[str, object]  # Of every entity id that it has ever served.
     listings: dict[str, object]  # By path.
     erased: list[str]
+    redirects: dict[str, str] = field(default_factory=dict)  # The successors that have to replace the export's.
+
+    def with_redirect(self, retired: str, successor: str) -> "History":
+        changed = {retired: successor}
+        return replace(self, successors=self.successors | changed, redirects=self.redirects | changed)
+
+    def expected_lines(self) -> dict[str, set[bytes]]:
+        lines = lines_of(self.export)
+        for retired, successor in self.redirects.items():
+            others = {it for it in lines["redirects"] if not it.startswith(f"{retired}\t".encode())}
+            lines["redirects"] = others | {f"{retired}\t{successor}".encode()}
+        return lines
 
 
 def make_history(old: str, commit: str, service: Service, folder: Path) -> History:
@@ -142,7 +154,7 @@ def check_export(service: Service, history: History, out: Path) -> Checks:
     """What both an upgrade and a restore have to keep."""
     require(catch_up(service), "the service did not settle")
     now = lines_of(export(service, out))
-    for kind, lines in lines_of(history.export).items():
+    for kind, lines in history.expected_lines().items():
         yield f"{out.name}: {len(lines):,} lines of {kind}", has_lines(kind, now.get(kind, set()), lines)
     yield f"{out.name}: verify", coref("verify", out, check=False).returncode == 0
     live = set(history.assignment.values())
