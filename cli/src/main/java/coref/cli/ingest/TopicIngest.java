@@ -107,13 +107,15 @@ final class TopicIngest {
     if (group != null) {
       settings.put("group.id", group);
     }
-    service = new RemoteFedService(client, source);
     return TopicReader.open(
         address,
         settings,
         new TopicReader.Options(
             timeout, fromOldest, receipts == null ? null : receipts.begin(client)),
-        service);
+        () -> {
+          service = new RemoteFedService(client, source);
+          return service;
+        });
   }
 
   /** Call it once a snapshot holds all that was read, with no conflict. */

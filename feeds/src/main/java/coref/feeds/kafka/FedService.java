@@ -5,6 +5,10 @@ import java.util.Optional;
 
 /** What a {@link TopicReader} asks of the service, since Kafka's offsets cannot tell it. */
 public interface FedService {
+  interface Connector {
+    FedService connect() throws IOException, InterruptedException;
+  }
+
   /** Which topic a feed has read before. Kafka deletes the offsets with a topic. */
   enum EarlierTopic {
     SAME_OR_NONE,

@@ -109,8 +109,6 @@ public final class TopicReader implements AutoCloseable {
 
   private final TopicMetadata metadata;
   private final Options options;
-  private final FedService service;
-  private final ReportedWinners winners;
   private final long opened = System.nanoTime();
 
   /** Where the partitions ended when this began. Those that never had a record are left out. */
@@ -121,6 +119,8 @@ public final class TopicReader implements AutoCloseable {
   /** The partitions that the current poll has assigned. */
   private final Set<TopicPartition> newlyAssigned = new HashSet<>();
 
+  private FedService service;
+  private ReportedWinners winners;
   private String topicId;
 
   /** What the group's last run has read, until it is accepted. */
@@ -129,10 +129,7 @@ public final class TopicReader implements AutoCloseable {
   /** Whether unconfirmed records wait, and it is not known yet which are this member's. */
   private boolean awaitsAssignment;
 
-  private TopicReader(
-      String address, String topic, Properties settings, Options options, FedService service) {
-    this.service = service;
-    this.winners = new ReportedWinners(service);
+  private TopicReader(String address, String topic, Properties settings, Options options) {
     this.address = address;
     this.options = options;
     try {
@@ -153,7 +150,7 @@ public final class TopicReader implements AutoCloseable {
    * @param own the user's settings of the client, with the group's id
    */
   public static TopicReader open(
-      String address, Properties own, Options options, FedService service)
+      String address, Properties own, Options options, FedService.Connector service)
       throws IOException, InterruptedException {
     Matcher parts = ADDRESS.matcher(address);
     if (!parts.matches()) {
@@ -172,9 +169,11 @@ public final class TopicReader implements AutoCloseable {
     settings.put("enable.auto.commit", "false");
     settings.put("auto.offset.reset", "none");
     TopicReader reader =
-        new TopicReader(
-            address.substring(0, parts.end(2)), parts.group(2), settings, options, service);
+        new TopicReader(address.substring(0, parts.end(2)), parts.group(2), settings, options);
     try {
+      // Only now, so that a service which is down hides no mistake in the address or settings.
+      reader.service = service.connect();
+      reader.winners = new ReportedWinners(reader.service);
       reader.subscribe(parts.group(2), settings.getProperty("group.id"));
       return reader;
     } catch (IOException | InterruptedException | RuntimeException e) {
