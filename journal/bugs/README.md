@@ -155,6 +155,13 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A killed `--wait` hid a stranger behind a higher revision](connectors/kafka-killed-wait-hides-a-stranger.md)
 - [A feed's new token hid that its topic was created again](connectors/kafka-new-token-hides-a-recreated-topic.md)
 - [A second `--wait` forgot a stranger under an id that had been revised before](connectors/kafka-retry-forgets-a-stranger.md)
+- [A feed went on behind records that an old copy of the disks lacked](connectors/kafka-feed-skips-what-old-disks-lack.md)
+- [After a restore, `--from-oldest` hid deleted records](connectors/kafka-from-oldest-hides-unread-records.md)
+- [Over 200 corrected strangers failed every `--wait`](connectors/kafka-many-strangers-fail-every-wait.md)
+- [A feed's new source hid that its topic was created again](connectors/kafka-new-source-hides-a-recreated-topic.md)
+- [Offsets of an earlier release were not checked after a restore](connectors/kafka-old-offsets-outlive-a-restore.md)
+- [A conflict was forgotten once Kafka had deleted its records](connectors/kafka-retention-hides-a-conflict.md)
+- [Yesterday's listing stood for a part that never began](connectors/yesterdays-listing-stands-for-a-part.md)
 
 ## Decisions
 
@@ -202,6 +209,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A revoked `same` that had moved only some mentions retired an id to the other person](decisions/partial-merge-retires-an-id-to-a-stranger.md)
 - [Python could not name the suggestion that it answered](decisions/python-cannot-name-a-suggestion.md)
 - [The first version of the sides of merges kept some too long, and missed others](decisions/sides-outlive-their-merge.md)
+- [A merge joined two mentions that were decided to be different](decisions/merge-breaks-a-different-of-others.md)
+- [A stranger was still credited with the refund of a conflict](decisions/merge-draws-a-stranger.md)
 
 ## Disks
 
