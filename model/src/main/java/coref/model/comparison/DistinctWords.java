@@ -53,6 +53,11 @@ public final class DistinctWords {
         && !Nicknames.related(one, other);
   }
 
+  /** Whether it is a usual given name or a nickname. */
+  static boolean isGivenName(String word) {
+    return GIVEN_NAMES.containsKey(word) || Nicknames.isKnown(word);
+  }
+
   /** Whether it is a usual given name of men alone. */
   public static boolean isMansName(String word) {
     return MEN.containsKey(word);

@@ -1,6 +1,7 @@
 package coref.model.comparison;
 
 import coref.model.features.IdentifierParser;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -23,6 +24,10 @@ public final class IdentifyingValues {
   /** Unknown days are filed as 1 January. The others are day 0 of Unix in America, and fillers. */
   private static final Pattern DEFAULT_DATE =
       Pattern.compile("\\d{4}0101|19691231|1[19]111111|19990909|(?:9999|2[09]99)\\d{4}");
+
+  /** The e of an umlaut that is written out. Not that of Korean Dae or Chinese Yue. */
+  private static final Pattern UMLAUT_E =
+      Pattern.compile("(?<=[aou])(?<![qxy]u|^[dhjst]a|^cha)e(?=..)");
 
   private IdentifyingValues() {}
 
@@ -69,8 +74,37 @@ public final class IdentifyingValues {
       // Twins are often named a letter apart, as Dana and Dina are.
       case SPELLING, TYPO, TYPOS, LOOKALIKE, RENAMING ->
           name.joined().equals(other.joined())
-              || (name.first().equals(other.first()) && !name.last().equals(other.last()));
+              || differInUmlautsOnly(name, other, vocabulary)
+              || differInFamilyName(name, other);
       case VARIANT, CONFLICT -> false;
     };
+  }
+
+  private static boolean differInUmlautsOnly(
+      ValueWords name, ValueWords other, NameVocabulary vocabulary) {
+    int comparison = NameAlignment.compare(foldUmlauts(name), foldUmlauts(other), vocabulary);
+    return !name.bothHaveCharacters(other) && !ValueComparison.level(comparison).isNoise();
+  }
+
+  private static ValueWords foldUmlauts(ValueWords name) {
+    String[] words =
+        Arrays.stream(name.words)
+            .map(word -> UMLAUT_E.matcher(word).replaceAll(""))
+            .toArray(String[]::new);
+    return new ValueWords(words, name.weights.clone(), name.weight, name.shape, null);
+  }
+
+  /** The family name may come first, so only a usual given name shows the order of the words. */
+  private static boolean differInFamilyName(ValueWords name, ValueWords other) {
+    ComparisonLevel given =
+        name.first().equals(other.first())
+            ? ComparisonLevel.PART
+            : WordComparison.compare(name.first(), other.first(), /* person= */ true);
+    return given != null
+        && !given.isNoise()
+        && !name.last().equals(other.last())
+        && (DistinctWords.isGivenName(name.first()) || DistinctWords.isGivenName(other.first()))
+        && !DistinctWords.isGivenName(name.last())
+        && !DistinctWords.isGivenName(other.last());
   }
 }

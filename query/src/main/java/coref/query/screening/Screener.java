@@ -12,6 +12,7 @@ import coref.query.SearchRequest;
 import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.SearchHit;
 import coref.query.index.AttributeTerms;
+import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
 import coref.query.names.WeightedName;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
 /**
@@ -59,23 +61,34 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
   /** The best first. */
   public CompletableFuture<List<Match>> matches(Mention row, int limit) {
     AliasFinder aliases = new AliasFinder(reader.shards(), scorer, row.type(), executor);
-    List<WeightedName> readings = aliases.readingsOf(row.name());
+    List<List<WeightedName>> names =
+        NameSpelling.allOf(row).stream()
+            .distinct()
+            .map(it -> aliases.readingsOf(it.text()))
+            .toList();
+    List<WeightedName> readings = names.stream().flatMap(List::stream).toList();
     // Asking for fewer must not change which comes first.
-    int most = Math.max(limit, DEFAULT_MATCHES) + EXTRA_CANDIDATES;
-    return aliases
-        .find(readings, most)
-        .thenCompose(
-            named ->
-                CompletableFutures.all(
-                        furtherSearches(row, named, most).stream().map(this::find).toList())
-                    .thenCompose(
-                        found -> {
-                          found.forEach(
-                              some ->
-                                  some.forEach((id, score) -> named.merge(id, score, Math::max)));
-                          return scorer.entityScores(row, List.copyOf(named.keySet()));
-                        })
-                    .thenApply(fits -> rank(fits, named, name -> aliases.score(readings, name))))
+    int listed = Math.max(limit, DEFAULT_MATCHES);
+    int most = listed + EXTRA_CANDIDATES;
+    Map<String, Integer> named = new LinkedHashMap<>();
+    Consumer<Map<String, Integer>> keep =
+        some -> some.forEach((id, score) -> named.merge(id, score, Math::max));
+    CompletableFuture<Void> found =
+        aliases
+            .find(names.get(0), most)
+            .thenAccept(keep)
+            .thenCompose(
+                before ->
+                    CompletableFutures.all(
+                        furtherSearches(row, named, most).stream().map(this::find).toList()))
+            .thenAccept(all -> all.forEach(keep));
+    // One after another, to take little memory.
+    for (List<WeightedName> declared : names.subList(1, names.size())) {
+      found = found.thenCompose(before -> aliases.find(declared, listed)).thenAccept(keep);
+    }
+    return found
+        .thenCompose(all -> scorer.entityScores(row, List.copyOf(named.keySet())))
+        .thenApply(fits -> rank(fits, named, name -> aliases.score(readings, name)))
         .thenApply(matches -> matches.subList(0, Math.min(limit, matches.size())));
   }
 

@@ -1,0 +1,15 @@
+# A twin was a match if the family name came first
+
+**Found by** an independent test of the queries.
+
+**How it showed.** Seven of eight twins were automatic matches, such as Tanaka Haruna for Tanaka Haruka.
+
+**Cause.** `IdentifyingValues.shareGivenName` took an equal first word for an equal given name.
+
+**Fix.** A last word may differ only if the first is a listed given name or nickname, and the last is none.
+
+**Test.** The case `twin-with-family-name-first-is-a-match`.
+
+**Cost.** A row with another family name, or a typo in it, now needs an identifier to be a match if its given name is not listed, or if its family name is.
+
+**What remains.** A family name that comes first and is a listed given name still misleads the rule, if neither twin's name is listed: Thomas Zuvena and Thomas Zuvina. The words alone do not tell that from a typo in Mr Zuvena's family name.
