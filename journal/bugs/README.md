@@ -360,6 +360,12 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A search with a word more missed a name of one word](queries/one-word-company-is-missed.md)
 - [A twin with a rare name was a match](queries/twin-is-a-match.md)
 - [A placeholder, or an identifier masked with digits, made a match](queries/zero-mask-is-a-match.md)
+- [Screening ignored a row's aliases](queries/alias-of-a-row-is-not-screened.md)
+- [Hong Kong's characters were not found by their simplified forms](queries/hong-kong-characters-are-missed.md)
+- [The rule on twins refused true matches](queries/initial-beside-an-umlaut-is-no-match.md)
+- [A maiden name of several words, or in mid-name, was missed](queries/maiden-name-with-a-particle-is-missed.md)
+- [A range of numbers was read as one number](queries/range-of-numbers-is-another-number.md)
+- [A twin was a match if the family name came first](queries/twin-with-family-name-first-is-a-match.md)
 
 ## Refits
 
@@ -595,6 +601,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A middle initial stood for any word of a stranger's name](tables/initial-stands-for-any-word.md)
 - [A group's VAT number hid another company number](tables/shared-vat-hides-another-company-number.md)
 - [A son replaced his father](tables/son-replaces-his-father.md)
+- [A corrected typo beside a new VAT number became a conflict](tables/same-identifier-excuses-no-typo.md)
 
 ## Upgrades
 
@@ -622,6 +629,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [An id that was merged before the upgrade did not go back](upgrades/old-export-forgets-whom-an-id-named.md)
 - [The command of 0.2.0 wrote an export that lacked files](upgrades/older-command-exports-too-little.md)
 - [The tokens of a restore that 0.2.0 had staged were not suspended](upgrades/staged-tokens-stay-valid.md)
+- [A replay judges an earlier version's corrections by today's rule](upgrades/replay-rejudges-old-corrections.md)
 
 ## Users
 

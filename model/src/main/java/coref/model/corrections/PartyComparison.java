@@ -100,6 +100,9 @@ public final class PartyComparison {
     if (support() == Support.IDENTIFIER) {
       return circumstances.changes() <= USUAL_CHANGES - name.steps();
     }
+    if (name == NameOverlap.NEAR && facts.identifiers(Agreement.SAME) > 0) {
+      return circumstances.changes() == 0;
+    }
     boolean supported = born == Agreement.SAME || facts.identifiers(Agreement.SAME) > 0;
     return name == NameOverlap.WHOLE
         && (supported ? circumstances.changes() <= 1 : circumstances.areUnchanged());
