@@ -22,7 +22,7 @@ public final class GrantPause {
           .build(CacheLoader.from(ticket -> Stopwatch.createStarted()));
 
   public boolean isOn(UserTable table, String user) {
-    return table.announcedRemovalOf(user).stream()
+    return table.announcedRemovalsOf(user).stream()
         .anyMatch(ticket -> sinceTicket.getUnchecked(ticket).elapsed().compareTo(LENGTH) < 0);
   }
 }

@@ -17,7 +17,6 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,7 +29,8 @@ import java.util.TreeSet;
  * @param revokedSharedTokens the labels of their roles
  * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}.
  *     Under a name followed by a space, it has that of the last rights or token that the user got.
- *     Under a space followed by a name, it has that of an announced removal
+ *     Under a space, a name, a space and an account, it has that of the removal that this account
+ *     has announced
  * @param everRestricted the users who have ever lost a right or were removed, or whose rights were
  *     set with a ticket or without a gain; and {@link #SETTINGS}, unless logging was only ever
  *     turned on, once and without a ticket
@@ -166,7 +166,7 @@ public record UserTable(
     remaining.remove(user);
     Map<String, Long> tickets = new LinkedHashMap<>(changedAt);
     tickets.remove(grantKey(user));
-    tickets.remove(removalKey(user));
+    tickets.keySet().removeIf(key -> key.startsWith(removalPrefix(user)));
     Set<String> restricted = new TreeSet<>(everRestricted);
     List<String> former =
         changedAt.keySet().stream()
@@ -205,23 +205,36 @@ public record UserTable(
   }
 
   /** Begins a {@link GrantPause}. */
-  public UserTable withRemovalAnnounced(String user, long ticket) {
-    return withChangedAt(removalKey(user), ticket);
+  public UserTable withRemovalAnnounced(String user, String account, long ticket) {
+    return withChangedAt(removalPrefix(user) + account, ticket);
   }
 
-  /** The ticket of the announcement. */
-  public Optional<Long> announcedRemovalOf(String user) {
-    return Optional.ofNullable(changedAt.get(removalKey(user)));
+  /** The tickets of the announcements. */
+  public List<Long> announcedRemovalsOf(String user) {
+    return changedAt.keySet().stream()
+        .filter(key -> key.startsWith(removalPrefix(user)))
+        .map(changedAt::get)
+        .toList();
   }
 
-  public UserTable withoutAnnouncedRemoval(String user) {
+  public boolean hasAnnouncedRemoval(String user, String account) {
+    return changedAt.containsKey(removalPrefix(user) + account);
+  }
+
+  public UserTable withoutAnnouncedRemovals(String user) {
     Map<String, Long> tickets = new LinkedHashMap<>(changedAt);
-    tickets.remove(removalKey(user));
+    tickets.keySet().removeIf(key -> key.startsWith(removalPrefix(user)));
     return withTickets(tickets);
   }
 
-  private static String removalKey(String user) {
-    return " " + user;
+  public UserTable withoutAnnouncedRemoval(String user, String account) {
+    Map<String, Long> tickets = new LinkedHashMap<>(changedAt);
+    tickets.remove(removalPrefix(user) + account);
+    return withTickets(tickets);
+  }
+
+  private static String removalPrefix(String user) {
+    return " " + user + " ";
   }
 
   public boolean mayHaveBeenRestricted(String user) {

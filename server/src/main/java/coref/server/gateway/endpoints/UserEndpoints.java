@@ -180,7 +180,10 @@ public record UserEndpoints(
             request,
             table -> {
               Change change = remove(request, table, name);
-              announced.set(pause.isOn(change.table(), name));
+              UserTable next = change.table();
+              announced.set(
+                  pause.isOn(next, name)
+                      && next.hasAnnouncedRemoval(name, request.caller().account()));
               return change;
             })
         .thenApply(table -> rightsOf(name, table))
@@ -212,12 +215,14 @@ public record UserEndpoints(
         throw changedMeanwhile();
       }
       return new Change(
-          table.withRemovalAnnounced(name, ticket.now()),
+          table.withRemovalAnnounced(name, request.caller().account(), ticket.now()),
           AuditTrail.entry(request, "pause_grants", Map.of("user", name)),
           false);
     }
     return new Change(
-        removed.withChangedAt(name, ticket.now()).withoutAnnouncedRemoval(name),
+        removed
+            .withChangedAt(name, ticket.now())
+            .withoutAnnouncedRemoval(name, request.caller().account()),
         AuditTrail.entry(
             request, "remove_user", Map.of("user", name, "before", table.rightsOf(name))),
         false);
@@ -229,7 +234,7 @@ public record UserEndpoints(
       throw ProblemException.unavailable(
           name + " is being removed. Try again in some seconds. Nothing was changed.");
     }
-    return table.withoutAnnouncedRemoval(name);
+    return table.withoutAnnouncedRemovals(name);
   }
 
   private static ApiResponse rightsOf(String name, UserTable table) {
