@@ -1,33 +1,24 @@
 package coref.distributor.rebuild;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.distributor.backup.OwnBackups;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.model.Model;
-import coref.model.mentions.BadInputException;
 import coref.model.tuning.Tuning;
-import coref.store.AccessStore;
-import coref.store.AccessStore.AuditRecord;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.snapshot.Manifest;
-import coref.store.snapshot.Provenance;
 import coref.store.worker.BlobModelStore;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries a tuning over a restore or an upgrade. */
 public final class RestoredTuning {
   private static final Logger LOG = LoggerFactory.getLogger(RestoredTuning.class);
-  private static final ObjectMapper JSON = new ObjectMapper();
 
   private RestoredTuning() {}
 
@@ -88,34 +79,6 @@ public final class RestoredTuning {
     }
     backups.requireAllRead();
     LOG.warn("The model is lost. If a restore had brought learned weights, run `coref tune` again");
-    return lastStrictness(storage.access(), base.provenance());
-  }
-
-  /** A restore brings the audit trail along, which has each strictness but no weights. */
-  private static Optional<Tuning> lastStrictness(AccessStore trail, Provenance provenance)
-      throws IOException {
-    Optional<Tuning> last = Optional.empty();
-    for (List<AuditRecord> some = trail.readAudit(0);
-        !some.isEmpty();
-        some = trail.readAudit(some.get(some.size() - 1).number() + 1)) {
-      Stream<Tuning> asked =
-          some.stream()
-              .flatMap(record -> record.entries(provenance).lines())
-              .filter(line -> line.contains("\"tune\""))
-              .flatMap(line -> strictnessIn(line).stream());
-      last = Stream.concat(last.stream(), asked).reduce((earlier, later) -> later);
-    }
-    return last;
-  }
-
-  private static Optional<Tuning> strictnessIn(String line) {
-    try {
-      JsonNode entry = JSON.readTree(line);
-      return entry.path("action").asText().equals("tune")
-          ? Optional.of(Tuning.NONE.withStrictness(entry.at("/details/strictness").asDouble()))
-          : Optional.empty();
-    } catch (IOException | BadInputException e) {
-      return Optional.empty(); // An imported line may have any text.
-    }
+    return AuditedStrictness.read(storage.access(), base.provenance());
   }
 }
