@@ -1,5 +1,8 @@
 package coref.distributor.backup;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import coref.distributor.backup.OwnBackups.SavedPiece;
 import coref.store.backup.BackupPoint.PublishedCut;
 import coref.store.backup.BackupState;
@@ -15,10 +18,12 @@ import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -33,12 +38,19 @@ public record PublishedLog(
   private static final Logger LOG = LoggerFactory.getLogger(PublishedLog.class);
 
   /**
-   * Stores those since that epoch, and maybe earlier ones, with their {@link ArrivalOrder}. Returns
-   * their streams, as {@link ReplayedLog} reads them.
+   * The entries that were found.
+   *
+   * @param streams as {@link ReplayedLog} reads them
+   * @param gaplessUpTo an entry with a higher {@link ArrivalOrder} may follow one that is missing
+   */
+  public record Stored(Cut streams, long gaplessUpTo) {}
+
+  /**
+   * Stores those since that epoch, and maybe earlier ones, with their {@link ArrivalOrder}.
    *
    * @param now the log's cut. A stream that it lacks was trimmed, and so was taken whole
    */
-  public Cut storeAfter(long epoch, Cut now) throws IOException {
+  public Stored storeAfter(long epoch, Cut now) throws IOException {
     PublishedCut hold =
         BackupState.read(environment.storage().pointer().requests())
             .oldestHold()
@@ -56,14 +68,37 @@ public record PublishedLog(
             cuts, Stream.concat(saved.stream().map(SavedPiece::piece), held.stream()).toList());
 
     SortedMap<Long, Cut.StreamPosition> streams = new TreeMap<>();
+    Map<Long, RangeSet<Long>> entries = new TreeMap<>();
+    LongFunction<RangeSet<Long>> found =
+        stream -> entries.computeIfAbsent(stream, it -> TreeRangeSet.create());
     long next = published.epoch() + 1;
     for (SavedPiece piece : saved) {
-      streams.putAll(ReplayedLog.store(fetch(piece, order, now), environment, next));
+      List<LogEntry> fetched = fetch(piece, order, now, found.apply(piece.piece().stream()));
+      streams.putAll(ReplayedLog.store(fetched, environment, next));
     }
     for (LogPiece piece : held) {
-      streams.putAll(ReplayedLog.store(read(piece, order), environment, next));
+      List<LogEntry> read = read(piece, order, found.apply(piece.stream()));
+      streams.putAll(ReplayedLog.store(read, environment, next));
     }
-    return new Cut(streams);
+    return new Stored(new Cut(streams), ArrivalOrder.endOf(lastGaplessEpoch(epoch, cuts, found)));
+  }
+
+  /** The last epoch up to which every entry since the given one was found. */
+  private long lastGaplessEpoch(
+      long since, NavigableMap<Long, Cut> cuts, LongFunction<RangeSet<Long>> found) {
+    Long last = cuts.floorKey(since);
+    if (last == null) {
+      return since;
+    }
+    for (long epoch : cuts.subMap(last, false, published.epoch(), true).keySet()) {
+      if (!LogPiece.between(0, cuts.get(last), cuts.get(epoch)).stream()
+          .allMatch(
+              it -> found.apply(it.stream()).encloses(Range.closedOpen(it.first(), it.end())))) {
+        break;
+      }
+      last = epoch;
+    }
+    return last;
   }
 
   /** One list serves all pieces, since an entry may be in several. */
@@ -85,7 +120,8 @@ public record PublishedLog(
     return cuts;
   }
 
-  private List<LogEntry> fetch(SavedPiece saved, ArrivalOrder order, Cut now) {
+  private List<LogEntry> fetch(
+      SavedPiece saved, ArrivalOrder order, Cut now, RangeSet<Long> found) {
     LogPiece piece = saved.piece();
     long end =
         now.streams().containsKey(piece.stream())
@@ -103,21 +139,25 @@ public record PublishedLog(
               environment.segments(),
               ReplayedLog.marking(
                   piece.first(), entry -> order.of(piece.stream(), entry, takenBy), entries::add));
+          found.add(Range.closedOpen(piece.first(), end));
           return entries;
         };
     return piece.first() < end ? backups.read(saved.backup(), fetch).orElse(List.of()) : List.of();
   }
 
-  private List<LogEntry> read(LogPiece piece, ArrivalOrder order) throws IOException {
+  private List<LogEntry> read(LogPiece piece, ArrivalOrder order, RangeSet<Long> found)
+      throws IOException {
     return read(
         piece.stream(),
         piece.first(),
         piece.end(),
-        entry -> order.of(piece.stream(), entry, published.epoch()));
+        entry -> order.of(piece.stream(), entry, published.epoch()),
+        found);
   }
 
   /** The log does not say which entries it has skipped, so a range that lacks some is halved. */
-  private List<LogEntry> read(long stream, long first, long end, LongUnaryOperator order)
+  private List<LogEntry> read(
+      long stream, long first, long end, LongUnaryOperator order, RangeSet<Long> found)
       throws IOException {
     IngestLog log = environment.storage().log();
     List<LogEntry> survivors = new ArrayList<>();
@@ -125,10 +165,11 @@ public record PublishedLog(
     List<LogEntry> marked = new ArrayList<>();
     if (survivors.isEmpty() || survivors.size() >= end - first) {
       survivors.forEach(ReplayedLog.marking(first, order, marked::add));
+      found.add(Range.closedOpen(first, first + survivors.size()));
     } else {
       long middle = (first + end) / 2;
-      marked.addAll(read(stream, first, middle, order));
-      marked.addAll(read(stream, middle, end, order));
+      marked.addAll(read(stream, first, middle, order, found));
+      marked.addAll(read(stream, middle, end, order, found));
     }
     return marked;
   }

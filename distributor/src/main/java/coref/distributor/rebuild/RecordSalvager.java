@@ -73,7 +73,7 @@ final class RecordSalvager {
     OwnBackups backups = fromBackups.backups();
     OlderRecords older = new OlderRecords(published, dataLoss, this::isIntact);
     older.search(environment.storage().pointer(), backups.epochs(), backups::snapshot);
-    Cut savedMentions =
+    PublishedLog.Stored logged =
         new PublishedLog(environment, backups, published, dataLoss)
             .storeAfter(older.completeEpoch(), cut);
     backups.requireAllRead();
@@ -130,9 +130,10 @@ final class RecordSalvager {
         new RebuildPassExecutor(environment, workers, settings, published.withSegments(whole));
     RecordRepair repair =
         new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()), liveIds);
-    if (!savedMentions.streams().isEmpty()) {
-      var admission = new ResumeAdmissionStage(rewriting, olderSnapshots(older));
-      listParts.add(admit(savedMentions, published.sharding(), admission, passes));
+    if (!logged.streams().equals(Cut.EMPTY)) {
+      var admission =
+          new ResumeAdmissionStage(rewriting, olderSnapshots(older), logged.gaplessUpTo());
+      listParts.add(admit(logged.streams(), published.sharding(), admission, passes));
     }
     if (!environment.storage().blobs().hasAll(retained.stream().map(List::of).toList())) {
       throw new IOException("An older snapshot has expired, so the salvage begins again");

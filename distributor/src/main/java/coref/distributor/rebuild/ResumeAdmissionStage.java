@@ -25,8 +25,10 @@ import java.util.Map;
  * note.
  *
  * @param older as {@link OlderRecords#snapshots} gives them
+ * @param gaplessUpTo the last {@link ArrivalOrder} before which the log lacks nothing
  */
-record ResumeAdmissionStage(RewriteRecordStage rewritten, Map<Long, List<OlderSnapshot>> older)
+record ResumeAdmissionStage(
+    RewriteRecordStage rewritten, Map<Long, List<OlderSnapshot>> older, long gaplessUpTo)
     implements Stage.MailDriven {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -37,6 +39,7 @@ record ResumeAdmissionStage(RewriteRecordStage rewritten, Map<Long, List<OlderSn
               shard,
               handle -> rows.holeAbove(MENTIONS, handle).map(it -> baseline(rows, it, handle)),
               ArrivalOrder::isInexact,
+              gaplessUpTo,
               list);
       exchange.forEachKey(MessageChannels.MENTIONS, SentBody::readFrom, admission::admit);
     } catch (IOException e) {

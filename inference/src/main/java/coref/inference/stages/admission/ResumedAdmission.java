@@ -24,12 +24,14 @@ import java.util.stream.IntStream;
  *
  * @param baselines by handle. Empty if no lost file can have replaced its row
  * @param isInexact whether {@link SentBody#epoch} only guesses at the order of arrival
- * @param list takes the ids whose winner depends on such a guess
+ * @param gaplessUpTo a body with a higher {@link SentBody#epoch} may follow one that the log lacks
+ * @param list takes the ids whose winner depends on such a guess, or on such a gap
  */
 public record ResumedAdmission(
     Shard shard,
     LongFunction<Optional<Baseline>> baselines,
     LongPredicate isInexact,
+    long gaplessUpTo,
     LossList list) {
   /**
    * An id in the last snapshot that has it intact.
@@ -72,9 +74,18 @@ public record ResumedAdmission(
       }
     }
     RankedBody winner = stored(handle);
+    boolean mayHaveBeenRefused =
+        (survivor == null || survivor.isSubstitute())
+            && winner.mention().guarded()
+            && log.get(0).arrival > gaplessUpTo;
+    if (mayHaveBeenRefused) {
+      shard.put(InferenceTables.MENTIONS, handle, AdmitMentionsStage.asSubstitute(winner.row()));
+      new UnresolvedBodies(handle, shard, ignored).dropConflict(winner);
+    }
+    boolean isGuessed =
+        log.stream().anyMatch(it -> isInexact.test(it.arrival) && competes(it.body, winner));
     // A survivor that may have been replaced is listed already.
-    if (survivor == null
-        && log.stream().anyMatch(it -> isInexact.test(it.arrival) && competes(it.body, winner))) {
+    if (survivor == null && (mayHaveBeenRefused || isGuessed)) {
       list.add("maybe-older", id, winner.revision());
     }
   }
