@@ -481,6 +481,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [After a salvage, a refused stranger kept a feed out](salvage/salvaged-stranger-keeps-a-feed-out.md)
 - [A salvage that lacked some cuts served refused strangers](salvage/salvage-without-cuts-lets-strangers-win.md)
 - [A salvage moves mentions that it does not list](salvage/salvage-moves-an-unlisted-mention.md)
+- [A salvage across a gap in the log served refused strangers](salvage/salvage-across-a-gap-admits-a-refused-row.md)
 
 ## Security
 
@@ -630,6 +631,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The command of 0.2.0 wrote an export that lacked files](upgrades/older-command-exports-too-little.md)
 - [The tokens of a restore that 0.2.0 had staged were not suspended](upgrades/staged-tokens-stay-valid.md)
 - [A replay judges an earlier version's corrections by today's rule](upgrades/replay-rejudges-old-corrections.md)
+- [An upgrade applied a strictness that a restore had undone](upgrades/lost-old-model-revives-an-undone-strictness.md)
 
 ## Users
 
@@ -662,6 +664,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The trail of an entity lacked two kinds of read](users/reads-missing-from-an-entity.md)
 - [An unverified address signed in as an analyst](users/unverified-email-signs-in.md)
 - [A delayed second try of a removal undid a later grant](users/late-second-try-of-a-removal.md)
+- [Another administrator's removal ended the pause of grants](users/removing-and-granting-holds-off-a-removal.md)
 
 ## Voters
 
