@@ -45,9 +45,9 @@ public record EpochSummary(long epoch, long publishedAt, long readableBy, List<L
     return Instant.ofEpochMilli(publishedAt);
   }
 
-  /** Whether the time stands for this epoch or a later one. Its own date always names it. */
-  public boolean hadBegunBy(long time) {
-    return time >= readableBy || time == publishedAt;
+  /** Whether the time stands for this epoch or a later one. Its own exact date always names it. */
+  public boolean hadBegunBy(long micros) {
+    return Math.floorDiv(micros, 1000) >= readableBy || micros == 1000 * publishedAt;
   }
 
   /** By how much each total has grown since an earlier epoch. */

@@ -59,10 +59,11 @@ public record ChangeLogReader(Manifest snapshot, ShardClient client) {
     long readableBy =
         publication.of(snapshot.epoch(), snapshot.publishedAt()).orElse(Long.MAX_VALUE);
     EpochSummary newest = EpochSummary.of(snapshot, readableBy);
-    return newest.hadBegunBy(time.toEpochMilli())
+    long micros = 1_000_000 * time.getEpochSecond() + time.getNano() / 1000;
+    return newest.hadBegunBy(micros)
         ? completedFuture(newest)
         : client
-            .query(new ChangeLogQueries.SummaryAtTime(time.toEpochMilli(), snapshot.epoch()))
+            .query(new ChangeLogQueries.SummaryAtTime(micros, snapshot.epoch()))
             .thenApply(stored -> stored.orElse(newest));
   }
 }
