@@ -10,6 +10,7 @@ An independent test recorded what clients sent to local clusters under load and 
 | `17924c01` | 1 | 17 | 64,115 | none | none |
 | `be462d46` | 1 | 17 | 57,040 | none | none |
 | `7a15e1ea` | 1 | 17 | 50,268 | none | P242 was flagged; see below |
+| `26e3fa91` | 5 | 92 | 173,485 | none | [an id after a partial merge](bugs/decisions/partial-merge-retires-an-id-to-a-stranger.md), and [the status of a replayed merge](bugs/restores/replayed-decision-forgets-its-extent.md) |
 
 The second check did not judge growth, zones, salvages, upgrades, Kafka, S3, Python, loads without `shared_ids`, or the order in which `same` decisions give way.
 
@@ -45,6 +46,30 @@ With `SEED=21`, at `47aac347`, 106 of 111 held in the themes accuracy, clusters,
 
 At `17924c01` and a load of 140, `dead-draining-node-vanishes` was once not judged, because the drain printed no progress. The cause is not known. The case now shows what the command said.
 
+With `SEED=33`, at `26e3fa91`, 246 of 250 held in all themes but accuracy, promises, security, spark and upgrades.
+
+- `decided-pair-draws-strangers` showed [a bug of the model](bugs/decisions/merge-draws-a-stranger.md).
+- `chain-stops-a-purge` did not retry a 429, and `lost-file-quarantines` read a file while it was deleted. Both cases are mended.
+- `many-tokens` was stopped after 700 s.
+
+At `b6dd6aed`, 22 of 24 cases on upgrades held. `earlier-backup-forgets-its-tuning` exported with the wrong version's command, and `backup-of-each-release` expected a retired id to keep its wrong successor. Both hold since their checks were changed.
+
+## Leads that have no case
+
+Each was seen once, or read in the code.
+
+- A salvage was accepted but not published within 120 s, after the backup's target had been full during a purge.
+- In 4 of 10 salvages with a whole log, a few conflicts vanished, or new ones appeared. The list has no line for them.
+- A correction that is lost in a gap of the log, after an id's logged body, may go unlisted.
+- If `PublicationRecorder` cannot write, changes since a time may skip an epoch.
+- `kafka-consumer-groups --reset-offsets --to-current`, which the upgrade steps name, was only imitated with another client.
+- A Kafka stranger without a revision exits with 0 if its id is stored only at a higher one.
+- A token that is bound to a source can put its mention into another source's filing.
+- "John Smith Jr" at another address replaces "John Smith". A renamed company is held back if its VAT number or founding date is also written otherwise.
+- `No. 4821`, `last4 4821` and `UNKNOWN1` make automatic matches. So may a twin whose family name comes first and is a usual given name.
+- Aliases under `alias_1`, or separated by `|`, are not searched. "3 M Company" misses "3M Company", and "Chongqing" misses 重慶.
+- A frame's repeated header becomes a person if its columns were renamed. A quoted word in a CSV's header is refused with a misleading message.
+
 ## Accuracy
 
-At `30a088c0`, B-cubed F1 equalled that of `33ad79b8` to three decimals on all 33 sets. Three sets were measured again at `4a859868`, with the same result. At `a32fef66` it equalled that of `47aac347` on all 33.
+At `30a088c0`, B-cubed F1 equalled that of `33ad79b8` to three decimals on all 33 sets. Three sets were measured again at `4a859868`, with the same result. At `a32fef66` it equalled that of `47aac347` on all 33. [The fix at `22baf44c`](bugs/decisions/merge-draws-a-stranger.md) has its own figures.
