@@ -11,12 +11,17 @@ An independent test recorded what clients sent to local clusters under load and 
 | `be462d46` | 1 | 17 | 57,040 | none | none |
 | `7a15e1ea` | 1 | 17 | 50,268 | none | P242 was flagged; see below |
 | `26e3fa91` | 5 | 92 | 173,485 | none | [an id after a partial merge](bugs/decisions/partial-merge-retires-an-id-to-a-stranger.md), and [the status of a replayed merge](bugs/restores/replayed-decision-forgets-its-extent.md) |
+| `7737bb6e` | 1 | 13 | 20,037 | none | P37 was flagged; see below |
 
 The second check did not judge growth, zones, salvages, upgrades, Kafka, S3, Python, loads without `shared_ids`, or the order in which `same` decisions give way.
 
 The last three judged no growth, zones, salvages, upgrades or connectors. Their judge of P242 goes by the epochs that clients saw. By `published_at`, as before, it failed 3 of 25 times, because a time now names an epoch only once that could be read.
 
 At `7a15e1ea` that judge flagged 32 of 33 times, which was first taken for a bug. But the machine's wall clock had jumped ahead by 19 s and by 16 s, which the judge does not allow for, and four of the times lay in the future. By the snapshots' own dates, 29 answers are exact and four name the epoch before. Two of those fell during a publish, and two within the first jump.
+
+At `7737bb6e`, four live ids and one retired id went with a smaller part. The judge knows only the rule of the largest part, and [an id's own side](retired-ids.md#an-id-that-survives-a-merge) now comes first. Whether that explains these five has not been checked.
+
+Two earlier runs there read almost no epoch whole, since the recorder did not pass `export_format`. Each flagged one restored audit trail. In the first, that was the export's, and the missing entry had been made after the export. The second was not examined.
 
 ## Checks that are laxer than they should be
 
