@@ -58,6 +58,7 @@ public record Provenance(
    * @param replay what the restored epoch has still to read, or null
    * @param wantedShards how many the backed-up service was to be split into, or 0
    */
+  @RecordBuilder
   public record RestoreInfo(
       String export,
       long emptyEpoch,
@@ -68,7 +69,8 @@ public record Provenance(
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TrailRun> earlier,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<InheritedEpochs> inherited,
       @JsonInclude(JsonInclude.Include.NON_NULL) Replay replay,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int wantedShards) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int wantedShards)
+      implements ProvenanceRestoreInfoBuilder.With {
     public RestoreInfo {
       inherited = inherited == null ? List.of() : List.copyOf(inherited);
       earlier = earlier == null ? List.of() : List.copyOf(earlier);
@@ -96,49 +98,19 @@ public record Provenance(
     }
 
     public RestoreInfo after(List<TrailRun> stored) {
-      return new RestoreInfo(
-          export,
-          emptyEpoch,
-          epoch,
-          lastTicket,
-          highestRevision,
-          salt,
-          stored,
-          inherited,
-          replay,
-          wantedShards);
+      return withEarlier(stored);
     }
 
     public RestoreInfo ofBackup(List<InheritedEpochs> epochs, Replay log) {
-      return new RestoreInfo(
-          export,
-          emptyEpoch,
-          epoch,
-          lastTicket,
-          highestRevision,
-          salt,
-          earlier,
-          epochs,
-          log,
-          wantedShards);
+      return withInherited(epochs).withReplay(log);
     }
 
     public RestoreInfo wantingShards(int shards) {
-      return new RestoreInfo(
-          export,
-          emptyEpoch,
-          epoch,
-          lastTicket,
-          highestRevision,
-          salt,
-          earlier,
-          inherited,
-          replay,
-          shards);
+      return withWantedShards(shards);
     }
 
     public RestoreInfo replaying(Replay log) {
-      return ofBackup(inherited, log);
+      return withReplay(log);
     }
 
     /** The salt of the one attempt whose copy of this piece of the export's trail counts. */
