@@ -7,4 +7,7 @@ With like mentions none passed 0.0014. On those two seeds the new fit itself dif
 
 **What failed.** Ten rounds of EM for four gave the same fits.
 
-**Not fixed.** The threshold was [chosen for the load of a base](../../loading-a-base.md), and a lower one would rescore corpora more often. The test is unchanged, and fails about once in 70 runs. `-Dseed=95` shows it.
+**Fix.** The test was wrong to demand a refit of every population. The threshold stays: it was [chosen for the load of a base](../../loading-a-base.md), and a lower one would rescore corpora more often.
+The test now draws three populations of the same size. With like mentions none may call for a refit, and with unlike ones two must. A trial that misses more than half the time fails this more often than the old test. A right one fails about once in 1,600 runs.
+
+**Test.** `trialsCallForARefitIfTheNewMentionsAreUnlikeTheOld` and `noTrialCallsForARefitIfTheNewMentionsAreLikeTheOld`. The old one failed with `-Dseed=95`.

@@ -49,6 +49,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -165,17 +166,33 @@ final class EpochResolverTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aTrialCallsForARefitOnlyIfTheNewMentionsAreUnlikeTheOld(boolean unlike) {
-    TrainingSample sample = new TrainingSample(1);
-    people.mentions("first", 6000, 80_000).forEach(sample::offer);
-    Model old = ModelFitter.fit(sample);
-    List<Mention> later = people.mentions("later", 2500, 80_000);
-    (unlike ? withSerialNumbers(later) : later).forEach(sample::offer);
-    RefitTrial trial =
-        RefitTrial.of(old, new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample)));
-    assertThat(trial.isWorthRescoring()).as("regret %f", trial.regret()).isEqualTo(unlike);
+  @Test
+  void noTrialCallsForARefitIfTheNewMentionsAreLikeTheOld() {
+    assertThat(trialsOfThreePopulations(later -> later)).noneMatch(RefitTrial::isWorthRescoring);
+  }
+
+  /** In one population of 70, the new fit hardly differs, and the trial rightly says so. */
+  @Test
+  void trialsCallForARefitIfTheNewMentionsAreUnlikeTheOld() {
+    List<RefitTrial> trials = trialsOfThreePopulations(EpochResolverTest::withSerialNumbers);
+    assertThat(trials)
+        .as("regrets %s", trials.stream().map(RefitTrial::regret).toList())
+        .filteredOn(RefitTrial::isWorthRescoring)
+        .hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  private List<RefitTrial> trialsOfThreePopulations(UnaryOperator<List<Mention>> change) {
+    List<RefitTrial> trials = new ArrayList<>();
+    for (long own : new long[] {seed, random.nextLong(), random.nextLong()}) {
+      TestPopulation population = new TestPopulation(own);
+      TrainingSample sample = new TrainingSample(1);
+      population.mentions("first", 6000, 80_000).forEach(sample::offer);
+      Model old = ModelFitter.fit(sample);
+      change.apply(population.mentions("later", 2500, 80_000)).forEach(sample::offer);
+      trials.add(
+          RefitTrial.of(old, new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample))));
+    }
+    return trials;
   }
 
   /** As from a source that numbers its filings where others identify people. Its layout is old. */
