@@ -13,3 +13,5 @@ A snapshot's own `published_at` still names it, since programs pass that back. S
 **Test.** `changes-since-a-time-skip-an-epoch`, and `MentionChangesTest.aTimeAtWhichAnEpochWasStillBeingPublishedStandsForTheOneBefore`.
 
 **Cost.** Two reads and one write of ZooKeeper for each epoch, and a read for each request that names a time.
+
+**That millisecond** was then narrowed to the date's own microsecond, since a client's clock can fall into it: `MentionChangesTest.onlyTheExactDateOfASnapshotNamesItBeforeItCouldBeRead`.

@@ -5,13 +5,9 @@ import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Records the {@link Publication} of the newest snapshot, unless a distributor has done so. */
 final class PublicationRecorder {
-  private static final Logger LOG = LoggerFactory.getLogger(PublicationRecorder.class);
-
   private final EpochPointer pointer;
   private long recordedEpoch;
 
@@ -19,19 +15,16 @@ final class PublicationRecorder {
     this.pointer = pointer;
   }
 
-  void record(Manifest newest) throws DeposedException {
+  /** No epoch may be built on the snapshot until this has succeeded, since it copies the time. */
+  void record(Manifest newest) throws IOException, DeposedException {
     if (newest.epoch() == recordedEpoch) {
       return;
     }
-    try {
-      if (pointer.progress().publication().of(newest.epoch(), newest.publishedAt()).isEmpty()) {
-        // An earlier release recorded no such time, and may have published long ago.
-        long time = newest.needsUpgrade() ? newest.publishedAt() : System.currentTimeMillis() + 1;
-        pointer.progress().record(new Publication(newest.epoch(), newest.publishedAt(), time));
-      }
-      recordedEpoch = newest.epoch();
-    } catch (IOException e) {
-      LOG.debug("The time of epoch {} is not recorded for now: {}", newest.epoch(), e.toString());
+    if (pointer.progress().publication().of(newest.epoch(), newest.publishedAt()).isEmpty()) {
+      // An earlier release recorded no such time, and may have published long ago.
+      long time = newest.needsUpgrade() ? newest.publishedAt() : System.currentTimeMillis() + 1;
+      pointer.progress().record(new Publication(newest.epoch(), newest.publishedAt(), time));
     }
+    recordedEpoch = newest.epoch();
   }
 }

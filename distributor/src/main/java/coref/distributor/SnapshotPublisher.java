@@ -28,7 +28,11 @@ record SnapshotPublisher(
     maintenance.beforePublishing(next);
     LOG.info("epoch {}: publishing", next.epoch());
     commit(next);
-    times.record(next);
+    try {
+      times.record(next);
+    } catch (IOException e) {
+      LOG.debug("epoch {}: the next turn will record its time: {}", next.epoch(), e.toString());
+    }
     LOG.info(
         "epoch {}: published; built in {} ms, with {} mentions in {} entities",
         next.epoch(),

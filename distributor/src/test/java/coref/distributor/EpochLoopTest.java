@@ -4,6 +4,7 @@ import static coref.store.StorageContract.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import coref.dataflow.Counters;
 import coref.dataflow.Table;
 import coref.dataflow.Workers;
@@ -14,13 +15,16 @@ import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
+import coref.query.changelog.EpochSummary;
 import coref.query.index.PassPosition;
 import coref.store.BlobStore;
 import coref.store.Storage;
+import coref.store.changelog.Publication;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.DistributorProgress;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -70,6 +74,7 @@ final class EpochLoopTest {
   private final AtomicLong clock = new AtomicLong();
   private final AtomicInteger idleTurns = new AtomicInteger();
   private final AtomicInteger unsettledEpochs = new AtomicInteger();
+  private final AtomicInteger unrecordedTimes = new AtomicInteger();
 
   /** Stands between the loop and the real publish. */
   private interface PublishInterceptor {
@@ -163,6 +168,9 @@ final class EpochLoopTest {
                   if (method.getName().equals("at") && arguments[0].equals(unreadableEpoch)) {
                     throw new IOException("no copy of its manifest can be read");
                   }
+                  if (method.getName().equals("progress")) {
+                    return watchedProgress();
+                  }
                   idleTurns.addAndGet(method.getName().equals("latest") && beginsATurn() ? 1 : 0);
                   return method.invoke(pointer(), arguments);
                 });
@@ -171,6 +179,21 @@ final class EpochLoopTest {
       public void close() {}
     }
     return new Parts(local.storage.log(), local.storage.blobs(), watched);
+  }
+
+  private DistributorProgress watchedProgress() {
+    return (DistributorProgress)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {DistributorProgress.class},
+            (proxy, method, arguments) -> {
+              if (arguments != null
+                  && arguments[0] instanceof Publication
+                  && unrecordedTimes.getAndDecrement() > 0) {
+                throw new IOException("the connection is lost");
+              }
+              return method.invoke(pointer().progress(), arguments);
+            });
   }
 
   private void start(EpochLoop.SnapshotLoader loader) {
@@ -227,6 +250,30 @@ final class EpochLoopTest {
     await(() -> pointer().latest().resolution().mentions() == 11_000);
     assertThat(pointer().latest().epoch()).isEqualTo(epoch + 1);
     assertThat(failures).containsExactly(0);
+  }
+
+  @Test
+  void aTimeBeforeAnEpochCouldBeReadDoesNotNameItAlthoughItsRecordFailed() throws Exception {
+    AtomicLong stillUnpublished = new AtomicLong();
+    publisher =
+        next -> {
+          if (next.epoch() == 1) {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+            stillUnpublished.set(System.currentTimeMillis());
+            unrecordedTimes.set(2);
+            append("b");
+          }
+          pointer().publish(next);
+        };
+    append("a");
+    start(next -> {});
+    await(() -> pointer().latest().resolution().mentions() == 2);
+
+    try (ShardView rows = local.environment.segments().open(awaitIdle().segments().get(0))) {
+      EpochSummary first = EpochSummary.firstFrom(rows, 1).orElseThrow();
+      assertThat(first.epoch()).isEqualTo(1);
+      assertThat(first.readableBy()).isGreaterThan(stillUnpublished.get());
+    }
   }
 
   private static void await(Callable<Boolean> condition) throws Exception {

@@ -84,12 +84,16 @@ public record EpochSummary(long epoch, long publishedAt, long readableBy, List<L
     return found.stream().findFirst();
   }
 
-  /** The last that is stored and was published by this time, or else the first that is stored. */
-  public static Optional<EpochSummary> nearest(RowReader rows, long time, long newestEpoch) {
+  /**
+   * The last that is stored and had begun by this time, or else the first that is stored.
+   *
+   * @param micros since 1970
+   */
+  public static Optional<EpochSummary> nearest(RowReader rows, long micros, long newestEpoch) {
     Optional<EpochSummary> best = firstFrom(rows, 0);
     for (long end = newestEpoch; best.isPresent() && best.get().epoch + 1 < end; ) {
       long middle = (best.get().epoch + end) / 2;
-      Optional<EpochSummary> probe = firstFrom(rows, middle).filter(it -> it.hadBegunBy(time));
+      Optional<EpochSummary> probe = firstFrom(rows, middle).filter(it -> it.hadBegunBy(micros));
       if (probe.isPresent()) {
         best = probe;
       } else {

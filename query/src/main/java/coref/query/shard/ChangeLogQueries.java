@@ -387,7 +387,7 @@ public final class ChangeLogQueries {
   }
 
   /** See {@link EpochSummary#nearest}. */
-  public record SummaryAtTime(long time, long newestEpoch)
+  public record SummaryAtTime(long micros, long newestEpoch)
       implements ShardQuery<Optional<EpochSummary>> {
     @Override
     public Kind kind() {
@@ -401,7 +401,7 @@ public final class ChangeLogQueries {
 
     @Override
     public void writeTo(ByteWriter out) {
-      out.signed(time).varint(newestEpoch);
+      out.signed(micros).varint(newestEpoch);
     }
 
     static SummaryAtTime readFrom(ByteReader in) {
@@ -410,7 +410,7 @@ public final class ChangeLogQueries {
 
     @Override
     public void answer(ShardLookup shard, ByteWriter out) {
-      writeSummary(EpochSummary.nearest(shard.rows(), time, newestEpoch), out);
+      writeSummary(EpochSummary.nearest(shard.rows(), micros, newestEpoch), out);
     }
 
     @Override

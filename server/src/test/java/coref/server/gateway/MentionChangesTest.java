@@ -135,6 +135,18 @@ final class MentionChangesTest {
   }
 
   @Test
+  void onlyTheExactDateOfASnapshotNamesItBeforeItCouldBeRead() throws Exception {
+    service.resolve(newMentions(2));
+    long newest = service.resolve(newMentions(2));
+    for (int epoch = 1; epoch <= newest; epoch++) {
+      Instant date = Instant.parse(publishedAt(epoch));
+      assertThat(fromOf(date.toString())).isEqualTo(epoch);
+      assertThat(fromOf(date.plusNanos(1_000).toString())).isEqualTo(epoch - 1);
+      assertThat(fromOf(date.plusNanos(999_000).toString())).isEqualTo(epoch - 1);
+    }
+  }
+
+  @Test
   void aTimeAtWhichAnEpochWasStillBeingPublishedStandsForTheOneBefore() throws Exception {
     Map<Instant, Long> newestAfter = new TreeMap<>();
     for (int i = 0; i < 10; i++) {
