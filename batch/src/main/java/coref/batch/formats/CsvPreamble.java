@@ -41,7 +41,7 @@ final class CsvPreamble {
     int header = HeaderSearch.find(this::nextRow, isHeader);
     String names = rows.isEmpty() ? "" : rows.get(header);
     separator = separatorOf(names);
-    spaced = names.replaceAll("\"[^\"]*+\"", "x").contains(separator + " ");
+    spaced = hasSpaces(names, separator);
     skipped = String.join("", rows.subList(0, header));
     text.reset();
     IOUtils.skipFully(text, skipped.length());
@@ -101,16 +101,28 @@ final class CsvPreamble {
   }
 
   private List<String> cells(String row, char between) throws IOException {
+    try {
+      return cells(row, between, quotes);
+    } catch (JacksonException brokenQuotes) {
+      // If it is the header and no title, the table's reader will say what is wrong with it.
+      return cells(row, between, CsvQuotes.OFF);
+    }
+  }
+
+  private static List<String> cells(String row, char between, CsvQuotes quotes) throws IOException {
     List<String> cells = new ArrayList<>();
-    try (CsvParser parser = CsvTable.parser(new StringReader(row), between, quotes)) {
+    BufferedReader line = new BufferedReader(new StringReader(row));
+    try (CsvParser parser = CsvTable.parser(line, between, hasSpaces(row, between), quotes)) {
       parser.nextToken();
       while (parser.nextToken() == JsonToken.VALUE_STRING) {
         cells.add(parser.getText());
       }
       return cells;
-    } catch (JacksonException titleWithQuotes) {
-      return List.of(row);
     }
+  }
+
+  private static boolean hasSpaces(String row, char separator) {
+    return row.replaceAll("\"[^\"]*+\"", "x").contains(separator + " ");
   }
 
   /** A quote within a value, such as an inch mark, opens nothing. */

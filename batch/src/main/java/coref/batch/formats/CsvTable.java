@@ -10,6 +10,7 @@ import coref.batch.csv.CsvQuotes;
 import coref.batch.csv.QuotedWordReader;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.Charset;
@@ -59,11 +60,7 @@ final class CsvTable implements InputTable {
       linesAboveHeader = preamble.lines();
       nextNumber = linesAboveHeader + 1;
       spaced = preamble.isSpaced();
-      Reader text =
-          quotes == CsvQuotes.AUTO
-              ? new QuotedWordReader(file.text(), separator, spaced)
-              : file.text();
-      parser = parser(spaced ? SPACED_CSV : CSV, text, separator, quotes);
+      parser = parser(file.text(), separator, spaced, quotes);
     } catch (IOException e) {
       throw explained(e);
     }
@@ -75,13 +72,10 @@ final class CsvTable implements InputTable {
     headers = new RepeatedHeaders(columns, isHeader);
   }
 
-  static CsvParser parser(Reader text, char separator, CsvQuotes quotes) throws IOException {
-    return parser(CSV, text, separator, quotes);
-  }
-
-  private static CsvParser parser(CsvFactory factory, Reader text, char separator, CsvQuotes quotes)
+  static CsvParser parser(BufferedReader text, char separator, boolean spaced, CsvQuotes quotes)
       throws IOException {
-    CsvParser parser = factory.createParser(text);
+    Reader values = quotes == CsvQuotes.AUTO ? new QuotedWordReader(text, separator, spaced) : text;
+    CsvParser parser = (spaced ? SPACED_CSV : CSV).createParser(values);
     CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(separator);
     parser.setSchema(quotes == CsvQuotes.OFF ? schema.withoutQuoteChar() : schema);
     return parser;

@@ -194,6 +194,21 @@ final class OrdinaryFilesTest {
         .containsOnly("'Bud' Ray|a; 'b' c\n'd' e");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {",", ", ", ";", "\t"})
+  void aColumnMayBeginWithAQuotedWord(String separator) throws IOException {
+    String table = "'Quill' members\nid|name|'pet' word\n1|Ann Quill|Nib\n";
+    assertThat(read("t.csv", table.replace("|", separator).replace('\'', '"')))
+        .extracting(it -> it.name() + it.attrs())
+        .containsExactly("Ann Quill{pet_word=Nib}");
+  }
+
+  @Test
+  void aHeaderWithBrokenQuotesIsRefusedForThem() {
+    assertThatThrownBy(() -> read("t.csv", "id,name,\"a \"b\", c\"\n1,Ann Quill,Nib\n"))
+        .hasMessageContaining("broken CSV");
+  }
+
   @Test
   void quotesThatAreNotDoubledInsideAQuotedValueAreRefused() {
     assertThatThrownBy(() -> read("t.csv", "id,name,note\n1,\"Al \"Bud\" Ray, Jr\"\n"))
