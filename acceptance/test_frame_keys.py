@@ -29,6 +29,16 @@ def test_a_repeated_header_is_skipped_although_a_column_was_added():
     assert [mention.id for mention in frames.mentions(frame.assign(type="person"))] == ["1"]
 
 
+@pytest.mark.parametrize(
+    "header", [("ref", "Full Name", "town"), ("No.", "OFFICER_NAME", "town"), ("id", "Nachname", "city")]
+)
+def test_a_repeated_header_is_skipped_although_columns_were_renamed(header):
+    frame = pd.DataFrame(
+        [("1", "Full Name", "Leeds"), header, ("b", "No Name", "York")], columns=["id", "name", "city"]
+    )
+    assert [mention.id for mention in frames.mentions(frame, type="company")] == ["1", "b"]
+
+
 def test_a_second_header_in_another_order_is_refused():
     frame = pd.DataFrame([("1", "Ann Quill", "Leeds"), ("id", "city", "name")], columns=["id", "name", "city"])
     with pytest.raises(ValueError, match="second header"):

@@ -10,4 +10,4 @@
 
 **Test.** `header-in-a-frame-is-a-person` and `test_frame_keys.py`.
 
-**Cost.** One look-up for each row; not timed. A frame whose columns were renamed no longer shows what its header was.
+**Cost.** One look-up for each row; not timed. [Renamed columns](renamed-frame-makes-its-header-a-person.md) were covered later.
