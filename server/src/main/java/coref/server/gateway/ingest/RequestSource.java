@@ -7,12 +7,13 @@ import coref.model.mentions.MentionJson;
 import coref.model.mentions.Source;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;
+import java.util.stream.Stream;
 
 /**
  * Gives the mentions of a request the ids under which they are stored.
  *
  * @param named the source that the request names, or null
- * @param allowed the only source whose ids the caller may send, or null
+ * @param allowed the only source whose ids and filings the caller may send, or null
  */
 public record RequestSource(Source named, String allowed) {
   public static RequestSource of(ApiRequest request) {
@@ -38,6 +39,19 @@ public record RequestSource(Source named, String allowed) {
           "This token may send only ids that begin with \"%s:\", and \"%s\" does not; pass --source %s. Nothing was stored."
               .formatted(allowed, mention.id(), allowed));
     }
+    if (allowed != null && isInFilingOfAnother(mention)) {
+      throw new ProblemException(
+          403,
+          "This token may not add to the filing \"%s\", whose id may be that of another source; pass --source %s without --shared-docs. Nothing was stored."
+              .formatted(mention.doc(), allowed));
+    }
     return mention;
+  }
+
+  /** Sources are not registered, so whatever stands before a colon may be one. */
+  private boolean isInFilingOfAnother(Mention mention) {
+    String doc = mention.hasFiling() ? mention.doc() : "";
+    return doc.contains(":")
+        && Stream.of(allowed + ":", "http://", "https://").noneMatch(doc::startsWith);
   }
 }
