@@ -1,6 +1,6 @@
 # Changes since a time skipped an epoch whose time could not be recorded
 
-**Found by** an independent review of [the fix for times during a publish](changes-since-a-time-skip-an-epoch.md).
+**Found by** reading [the fix for times during a publish](changes-since-a-time-skip-an-epoch.md).
 
 **How it showed.** In a unit test, two writes of the record failed, as when a distributor loses its connection to ZooKeeper. A time at which the epoch was still unpublished then named it, for good. It was not seen on a real cluster: both writes have to fail while the reads between them succeed.
 

@@ -14,8 +14,11 @@ import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.distributor.EpochLoop;
 import coref.distributor.backup.BackupSource;
 import coref.inference.context.InferenceSettings;
+import coref.replication.replicas.ReplicaPlan;
+import coref.replication.replicas.coordinator.OwnerPlanner;
 import coref.replication.replicas.store.ReplicaLeader;
 import coref.replication.replicas.store.ServingPlan;
+import coref.replication.storage.ClusterStorage;
 import coref.store.DerivedTokens;
 import coref.store.Storage;
 import coref.store.lsm.SegmentCache;
@@ -29,7 +32,6 @@ import coref.workers.executor.WorkerMain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -88,7 +90,7 @@ final class DistributorTerm {
                     standby.servers(),
                     node.lostAfter().dividedBy(2)),
             System::nanoTime);
-    policy = ResignationPolicy.withGrace(this::takeOver, System::nanoTime);
+    policy = ResignationPolicy.withGrace(() -> takeOver(standby.storage()), System::nanoTime);
     Supplier<ServingPlan> serving =
         () -> new ServingPlan(members.get(), placementController.planned());
     replicas =
@@ -127,11 +129,15 @@ final class DistributorTerm {
   }
 
   /** Reads how the predecessors have fared, and places the shards. */
-  private ResignationPolicy takeOver() throws IOException {
+  private ResignationPolicy takeOver(ClusterStorage storage) throws IOException {
     EpochAttempts inherited = pointer.progress().attempts();
     int failures = inherited.areFailingAfter(pointer.latest()) ? inherited.failures() : 0;
-    placementController.advance(shards -> Map.of());
+    placeShards(storage.readReplicaPlan());
     return new ResignationPolicy(retention(node), failures, System::nanoTime);
+  }
+
+  private void placeShards(ReplicaPlan plan) throws IOException {
+    placementController.advance(shards -> OwnerPlanner.ownedByFullNodes(plan, shards));
   }
 
   /** Migrates a cluster that ran epochs on Spark. If it fails, the next term tries again. */
@@ -151,7 +157,7 @@ final class DistributorTerm {
     loop.start();
     while (loop.isAlive() && replicas.isAlive() && !engine.isStopped() && !shouldResign()) {
       try {
-        placementController.advance(replicas::ownedByFullNodes);
+        placeShards(replicas.plan());
         leaderZnodes.publish(DistributorStatus.PATH, status().toBytes());
       } catch (IOException e) {
         LOG.warn("Will try again: {}", e.getMessage());

@@ -24,6 +24,7 @@ import coref.replication.bookkeeper.naming.Bookies;
 import coref.replication.log.PositionForwarder;
 import coref.replication.log.PositionUpdate;
 import coref.replication.log.StreamAppender;
+import coref.replication.replicas.ReplicaPlan;
 import coref.replication.replicas.store.ReplicaCensus;
 import coref.replication.replicas.store.ReplicaLeader;
 import coref.replication.replicas.store.ReplicaStore;
@@ -98,6 +99,11 @@ public final class ClusterStorage implements Storage {
    */
   public Storage fencedBy(String leaderZnode) {
     return new ClusterStorage(node, curator, ledgers, replicas, latest, Optional.of(leaderZnode));
+  }
+
+  /** As {@link ReplicaStore#readPlan}. */
+  public ReplicaPlan readReplicaPlan() throws IOException {
+    return replicas.readPlan();
   }
 
   /** Takes charge of the replica store. Call it before the first epoch. */

@@ -4,8 +4,10 @@ import static coref.config.NodeConfig.REPLICATION_FACTOR;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import coref.config.NodeAddress;
 import coref.dataflow.codec.Hashes;
+import coref.replication.replicas.ReplicaPlan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -125,6 +127,11 @@ public final class OwnerPlanner {
         .filter(shard -> formerOwners(owners, shard, shards).contains(node))
         .boxed()
         .collect(toSet());
+  }
+
+  /** The nodes that are full, each with those of so many shards that the plan leaves it. */
+  public static Map<NodeAddress, Set<Integer>> ownedByFullNodes(ReplicaPlan plan, int shards) {
+    return Maps.toMap(plan.full(), node -> shardsOf(node, plan.owners(), shards));
   }
 
   /** Where too few nodes have room, full ones are named, and after them former owners. */

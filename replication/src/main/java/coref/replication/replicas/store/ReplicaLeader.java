@@ -4,14 +4,12 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import coref.config.NodeAddress;
 import coref.coordination.placement.FormerLayout;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
 import coref.replication.replicas.ReplicaPlan;
-import coref.replication.replicas.coordinator.OwnerPlanner;
 import coref.replication.replicas.coordinator.ReplicaCoordinator;
 import coref.replication.replicas.coordinator.ReplicaMetadata;
 import coref.replication.replicas.coordinator.TermHistory;
@@ -55,7 +53,7 @@ public final class ReplicaLeader {
   private final FormerLayout<NodeAddress> formerOwners = new FormerLayout<>();
   private ServingPlan plannedFor;
   private Set<NodeAddress> plannedWithout;
-  private volatile Map<NodeAddress, Set<Integer>> plannedFull;
+  private Map<NodeAddress, Set<Integer>> plannedFull;
   private volatile ReplicaPlan stored;
 
   /** The last that was worked out, which may have failed to be stored. */
@@ -82,8 +80,7 @@ public final class ReplicaLeader {
     this.serving = serving;
     this.migration = new LedgerMigration(ledgerBlobs, registry);
     createZnodes();
-    byte[] plan = read(PlanZnode.PATH);
-    this.stored = plan.length == 0 ? ReplicaPlan.NONE : ReplicaPlan.fromBytes(plan);
+    this.stored = store.readPlan();
     this.version = stored.version();
     this.latest = stored;
     this.migrated = !stored.hasLedgers();
@@ -117,12 +114,6 @@ public final class ReplicaLeader {
   /** The plan in force. */
   public ReplicaPlan plan() {
     return stored;
-  }
-
-  /** The nodes that are full, each with those of so many shards that the plan leaves it. */
-  public Map<NodeAddress, Set<Integer>> ownedByFullNodes(int shards) {
-    return Maps.toMap(
-        plannedFull.keySet(), node -> OwnerPlanner.shardsOf(node, stored.owners(), shards));
   }
 
   /** Fails if a new file of the snapshot is lost, so that the epoch is built again. */

@@ -80,6 +80,18 @@ public final class ReplicaStore implements AutoCloseable {
     return started;
   }
 
+  /** The plan that a distributor has stored last, or {@link ReplicaPlan#NONE}. */
+  public ReplicaPlan readPlan() throws IOException {
+    ZooKeeper session = session();
+    byte[] plan =
+        ZooKeeperClients.call(
+            () ->
+                session.exists(PlanZnode.PATH, false) == null
+                    ? new byte[0]
+                    : session.getData(PlanZnode.PATH, false, null));
+    return plan.length == 0 ? ReplicaPlan.NONE : ReplicaPlan.fromBytes(plan);
+  }
+
   /**
    * Asks the nodes that pass the test. It is absent until the first distributor has made a plan.
    */
