@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import shutil
 import subprocess
 import time
 from datetime import UTC, datetime
@@ -155,3 +156,10 @@ def restored_ids(folder, target):
         at(service, "restore", target, check=True)
         settle(service, 120)
         return set(service.assignment())
+
+
+def put_files(image: Path, data: Path) -> None:
+    """Keeps the folders, and so their inodes, as a clone of the whole disk would."""
+    for file in [it for it in data.rglob("*") if it.is_file()]:
+        file.unlink()
+    shutil.copytree(image, data, dirs_exist_ok=True)

@@ -12,3 +12,4 @@ A later test of full disks found a second cause: RocksDB preallocated 71 MiB at 
 **Test.** The cases `purge-on-a-full-node`, with 20 MiB free, and `purge-on-a-fresh-bookie-needs-more-room`, with 79. The first fix alone passed that with 74, where the preallocation finds no room.
 
 **Cost.** It reads or writes three private fields of BookKeeper's. A disk that another program has filled to its last 8 to 24 MiB still holds the purge up.
+That is within the deadline's exception for disks without room. On a disk that was filled to its last byte, the status named the node and counted the erasure as pending, and the purge ended 2 s after room was made.
