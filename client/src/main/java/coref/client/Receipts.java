@@ -78,8 +78,10 @@ public final class Receipts implements Closeable {
     List<JsonNode> answers = new ArrayList<>(check(lines, query, client));
     List<JsonNode> replayed = check(replayedLines, query + "&replayed=true", client);
     List<String> uncorrected =
-        winnersIn(replayed).filter(it -> reportedWinners.contains(it)).toList();
-    winnersIn(answers).forEach(outrankedBy::add);
+        winnersIn(replayed, "outranked_by").filter(it -> reportedWinners.contains(it)).toList();
+    winnersIn(answers, "outranked_by").forEach(outrankedBy::add);
+    // A correction may be in another request than the conflict that it corrects.
+    winnersIn(answers, "outranking").forEach(outrankedBy::remove);
     outrankedBy.addAll(uncorrected);
     answers.addAll(replayed);
     long conflicts = uncorrected.size();
@@ -106,10 +108,8 @@ public final class Receipts implements Closeable {
     return Set.copyOf(outrankedBy);
   }
 
-  private static Stream<String> winnersIn(List<JsonNode> answers) {
-    return answers.stream()
-        .flatMap(it -> it.path("outranked_by").valueStream())
-        .map(JsonNode::asText);
+  private static Stream<String> winnersIn(List<JsonNode> answers, String field) {
+    return answers.stream().flatMap(it -> it.path(field).valueStream()).map(JsonNode::asText);
   }
 
   private List<JsonNode> check(FileBackedOutputStream receipts, String query, CorefClient client)

@@ -39,10 +39,11 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
     /** It has lost, and the resolved body has the same revision. */
     TIED_LOSER,
     /**
-     * It has lost to another party's higher revision, which is not among these bodies. The winner
-     * is found in place of the loser.
+     * It has lost to another party's higher revision. The winner is found in place of the loser.
      */
-    OUTRANKED
+    OUTRANKED,
+    /** It is that higher revision, and is found itself. */
+    OUTRANKING
   }
 
   /** {@code losers} are fingerprints, and {@code example} is the id of one of them, or empty. */
@@ -107,7 +108,7 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
       }
       for (Mention loser : losers) {
         if (loser.revision() == listed.revision() && counts(winner, loser)) {
-          Mention named = role == Role.OUTRANKED ? winner : loser;
+          Mention named = role == Role.OUTRANKED || role == Role.OUTRANKING ? winner : loser;
           each.add(new Found(LongList.of(BodyFingerprint.of(named)), listed.id()));
         }
       }
@@ -119,7 +120,7 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
 
   /** Of two bodies of an outdated revision, the stranger may be the one that is not listed. */
   private boolean mayHideStranger(Mention winner, Mention listed) {
-    return (role == Role.LEFT_OUT || role == Role.OUTRANKED)
+    return (role == Role.LEFT_OUT || role == Role.OUTRANKED || role == Role.OUTRANKING)
         && listed.revision() < winner.revision()
         && !PartyComparison.areStrangers(winner, listed);
   }
@@ -153,10 +154,9 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
       case WINNER -> tied && fingerprints.contains(won);
       case LOSER -> fingerprints.contains(lost);
       case TIED_LOSER -> tied && lost != won && fingerprints.contains(lost);
-      case OUTRANKED ->
+      case OUTRANKED, OUTRANKING ->
           !tied
-              && fingerprints.contains(lost)
-              && !fingerprints.contains(won)
+              && fingerprints.contains(role == Role.OUTRANKED ? lost : won)
               && PartyComparison.areStrangers(winner, loser);
       case LEFT_OUT ->
           fingerprints.contains(lost)

@@ -88,14 +88,9 @@ public final class ReceiptEndpoint implements AutoCloseable {
             .toList();
     boolean lost = !receipts.stream().allMatch(receipt -> receipt.lineage().leadsTo(snapshot));
     Conflicts found = withConflicts && !lost ? conflicts(receipts, losing, snapshot) : null;
-    List<String> winners =
-        withWinners && found != null
-            ? find(fingerprintsOf(receipts), Role.OUTRANKED, snapshot)
-                .losers()
-                .longStream()
-                .mapToObj(Long::toHexString)
-                .toList()
-            : null;
+    boolean listsWinners = withWinners && found != null;
+    List<String> outrankedBy = listsWinners ? winners(receipts, Role.OUTRANKED, snapshot) : null;
+    List<String> outranking = listsWinners ? winners(receipts, Role.OUTRANKING, snapshot) : null;
     return ApiResponse.object(
         json -> {
           json.writeNumberField("epoch", snapshot.epoch());
@@ -104,10 +99,16 @@ public final class ReceiptEndpoint implements AutoCloseable {
             json.writeNumberField("conflicts", found.count);
             json.writeStringField("example", found.count == 0 ? null : found.example());
           }
-          if (winners != null) {
-            json.writeObjectField("outranked_by", winners);
+          if (listsWinners) {
+            json.writeObjectField("outranked_by", outrankedBy);
+            json.writeObjectField("outranking", outranking);
           }
         });
+  }
+
+  private List<String> winners(List<Lineage.Token> receipts, Role role, Manifest snapshot) {
+    LongList found = find(fingerprintsOf(receipts), role, snapshot).losers();
+    return found.longStream().mapToObj(Long::toHexString).toList();
   }
 
   /** It changes when a conflict is added, even if an erasure takes another away. */
