@@ -57,6 +57,11 @@ public final class ArrivalOrder {
     return (epoch << PLACE_BITS) | PLACE_MASK;
   }
 
+  /** The epoch that took the entry of this number, or 0 if that is not known. */
+  public static long epochOf(long number) {
+    return isInexact(number) ? 0 : number >>> PLACE_BITS;
+  }
+
   /** Whether it is not known which epoch took the entry of this number. */
   public static boolean isInexact(long number) {
     return (number & PLACE_MASK) != 0;

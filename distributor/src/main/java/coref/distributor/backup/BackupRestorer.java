@@ -1,6 +1,7 @@
 package coref.distributor.backup;
 
 import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
@@ -42,7 +43,10 @@ import org.slf4j.LoggerFactory;
  * backup's log, and all erasures and revocations that the backup knows.
  */
 public record BackupRestorer(
-    TaskEnvironment environment, EpochWorkers.Factory workers, RestoreStaging staging) {
+    TaskEnvironment environment,
+    EpochWorkers.Factory workers,
+    InferenceSettings settings,
+    RestoreStaging staging) {
   private static final Logger LOG = LoggerFactory.getLogger(BackupRestorer.class);
 
   /** The snapshot on which the restored epoch is built. */
@@ -66,6 +70,9 @@ public record BackupRestorer(
                   plan.log())
               .runOn(running);
     }
+    LaterRecord later =
+        new LaterRecord(environment, workers, plan.address(), epoch, empty, downloads);
+    Cut log = new JudgedLog(later, settings, backup, plan).after(saved);
     ResolutionState resolution = withOwnModels(saved.resolution(), backup, epoch);
     BackupPoint point = backup.point(plan.base());
     boolean hasRequests = plan.base().takenAt() <= plan.time();
@@ -86,12 +93,10 @@ public record BackupRestorer(
           submission.plus(access.stage(staging, newest.provenance(), plan.time(), requester)));
     }
     List<LogEntry> orders = new ArrayList<>(access.erasuresAndRevocations(newest.provenance()));
-    new ReplayedDecisions(environment, workers, plan, epoch)
-        .of(empty, downloads, newest)
-        .forEach(event -> orders.add(LogEntry.of(event)));
+    new ReplayedDecisions(later, plan).of(newest).forEach(event -> orders.add(LogEntry.of(event)));
     Provenance.Replay replay =
         new Provenance.Replay(
-            new Cut(downloads.log()),
+            log,
             new Cut(new TreeMap<>(ReplayedLog.store(orders, environment, epoch))),
             plan.log().isEmpty() && !saved.needsUpgrade());
 

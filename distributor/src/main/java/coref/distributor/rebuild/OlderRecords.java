@@ -108,11 +108,14 @@ final class OlderRecords {
   private final Manifest published;
   private long oldestTaken;
   private long oldestSeen;
+  private long lastEpochOfOtherRule;
 
   OlderRecords(Manifest published, DataLoss loss, IntactCheck check) {
     this.published = published;
     this.check = check;
     this.oldestTaken = published.epoch();
+    this.lastEpochOfOtherRule =
+        published.provenance().format().judgesRowsAsToday() ? 0 : published.epoch();
     loss.only(DataLoss.Kind.RECORD::equals)
         .ledgers()
         .forEach(it -> searches.put(it.id(), new Search(it)));
@@ -160,6 +163,9 @@ final class OlderRecords {
   }
 
   private void take(Manifest older) throws IOException {
+    if (lastEpochOfOtherRule == 0 && !older.provenance().format().judgesRowsAsToday()) {
+      lastEpochOfOtherRule = (oldestSeen == 0 ? published.epoch() : oldestSeen) - 1;
+    }
     oldestSeen = older.epoch();
     for (Search search : unfinished()) {
       if (search.take(older)) {
@@ -197,6 +203,14 @@ final class OlderRecords {
   /** The oldest epoch whose rows may come back. */
   long oldestEpoch() {
     return oldestTaken;
+  }
+
+  /**
+   * The last since the oldest snapshot that was found whose rows an earlier version may have
+   * judged, or 0.
+   */
+  long lastEpochOfOtherRule() {
+    return lastEpochOfOtherRule;
   }
 
   /** What was found has all that the snapshot of this epoch had in the holes. */

@@ -132,7 +132,12 @@ final class RecordSalvager {
         new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()), liveIds);
     if (!logged.streams().equals(Cut.EMPTY)) {
       var admission =
-          new ResumeAdmissionStage(rewriting, olderSnapshots(older), logged.gaplessUpTo());
+          new ResumeAdmissionStage(
+              rewriting,
+              olderSnapshots(older),
+              logged.gaplessUpTo(),
+              older.lastEpochOfOtherRule(),
+              published.changeLog().since());
       listParts.add(admit(logged.streams(), published.sharding(), admission, passes));
     }
     if (!environment.storage().blobs().hasAll(retained.stream().map(List::of).toList())) {

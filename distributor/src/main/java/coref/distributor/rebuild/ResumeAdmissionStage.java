@@ -8,8 +8,10 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.distributor.backup.ArrivalOrder;
 import coref.distributor.rebuild.OlderRecords.OlderSnapshot;
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.MessageChannels;
+import coref.inference.stages.admission.PastVerdicts;
 import coref.inference.stages.admission.ResumedAdmission;
 import coref.inference.stages.admission.ResumedAdmission.Baseline;
 import coref.inference.stages.admission.SentBody;
@@ -26,9 +28,15 @@ import java.util.Map;
  *
  * @param older as {@link OlderRecords#snapshots} gives them
  * @param gaplessUpTo the last {@link ArrivalOrder} before which the log lacks nothing
+ * @param lastEpochOfOtherRule as {@link OlderRecords} gives it
+ * @param loggedSince the log of changes had every epoch after this one
  */
 record ResumeAdmissionStage(
-    RewriteRecordStage rewritten, Map<Long, List<OlderSnapshot>> older, long gaplessUpTo)
+    RewriteRecordStage rewritten,
+    Map<Long, List<OlderSnapshot>> older,
+    long gaplessUpTo,
+    long lastEpochOfOtherRule,
+    long loggedSince)
     implements Stage.MailDriven {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -40,6 +48,11 @@ record ResumeAdmissionStage(
               handle -> rows.holeAbove(MENTIONS, handle).map(it -> baseline(rows, it, handle)),
               ArrivalOrder::isInexact,
               gaplessUpTo,
+              ArrivalOrder.endOf(lastEpochOfOtherRule),
+              new PastVerdicts(
+                  shard,
+                  rows.hasHoles(IndexTables.MENTION_LOG) ? Long.MAX_VALUE : loggedSince,
+                  ArrivalOrder::epochOf),
               list);
       exchange.forEachKey(MessageChannels.MENTIONS, SentBody::readFrom, admission::admit);
     } catch (IOException e) {

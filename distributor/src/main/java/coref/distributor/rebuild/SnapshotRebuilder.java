@@ -156,7 +156,7 @@ public final class SnapshotRebuilder {
       Manifest restored =
           RestoredTuning.appliedTo(
               staged.slices().get(0).namesBackup()
-                  ? new BackupRestorer(environment, workers, staging).run(empty, staged)
+                  ? new BackupRestorer(environment, workers, settings, staging).run(empty, staged)
                   : new Restorer(environment, workers, settings, empty, staged).run(),
               environment.storage());
       return restored.needsUpgrade() ? upgrade(restored) : restored;

@@ -43,7 +43,7 @@ public record LogPiece(long point, long stream, long first, long end, long menti
   private static final int TARGET_MENTIONS = 50_000;
 
   /** Gives entries of the log, in order. */
-  interface EntrySource {
+  public interface EntrySource {
     void forEach(Consumer<LogEntry> consumer) throws IOException;
   }
 

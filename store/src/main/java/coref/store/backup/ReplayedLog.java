@@ -89,10 +89,13 @@ public final class ReplayedLog {
       long first, LongUnaryOperator markOfEntry, Consumer<LogEntry> out) {
     long[] next = {first};
     return entry -> {
-      long mark = markOfEntry.applyAsLong(next[0]++);
-      out.accept(new LogEntry(MARK, new ByteWriter().varint(mark).toBytes()));
+      out.accept(mark(markOfEntry.applyAsLong(next[0]++)));
       out.accept(entry);
     };
+  }
+
+  public static LogEntry mark(long epoch) {
+    return new LogEntry(MARK, new ByteWriter().varint(epoch).toBytes());
   }
 
   /** The first epoch that is known to have taken an entry of the log, or else the next one. */
@@ -120,7 +123,6 @@ public final class ReplayedLog {
       LogPiece piece, BackupPoint point, Backup backup, long epoch, Consumer<LogEntry> decisions)
       throws IOException {
     TaskEnvironment environment = TaskEnvironment.current();
-    LongSummaryStatistics stored = new LongSummaryStatistics();
     LogPiece.EntrySource mentions =
         out ->
             fetch(
@@ -134,14 +136,22 @@ public final class ReplayedLog {
                     entry -> epochOf(point.epochs(), piece.stream(), entry),
                     entry -> {
                       if (entry.hasMentions() || isMark(entry)) {
-                        stored.accept(mentionsIn(entry));
                         out.accept(entry);
                       } else {
                         decisions.accept(entry);
                       }
                     }));
+    return store(mentions, environment, epoch);
+  }
+
+  /** Returns the one stream that holds these entries, and its end. */
+  public static Map.Entry<Long, Cut.StreamPosition> store(
+      LogPiece.EntrySource entries, TaskEnvironment environment, long epoch) throws IOException {
+    LongSummaryStatistics stored = new LongSummaryStatistics();
     try (SegmentCache.TemporaryFile file = environment.segments().temporaryFile()) {
-      LogPiece.write(mentions, file.path());
+      LogPiece.write(
+          out -> entries.forEach(out.andThen(entry -> stored.accept(mentionsIn(entry)))),
+          file.path());
       return Map.entry(
           ~environment.storage().blobs().put(file.path(), epoch),
           new Cut.StreamPosition(stored.getCount(), stored.getSum()));
@@ -155,13 +165,8 @@ public final class ReplayedLog {
     for (int from = 0; from < entries.size(); from += ENTRIES_PER_BLOB) {
       List<LogEntry> some =
           entries.subList(from, Math.min(entries.size(), from + ENTRIES_PER_BLOB));
-      try (SegmentCache.TemporaryFile file = environment.segments().temporaryFile()) {
-        LogPiece.write(some::forEach, file.path());
-        streams.put(
-            ~environment.storage().blobs().put(file.path(), epoch),
-            new Cut.StreamPosition(
-                some.size(), some.stream().mapToLong(ReplayedLog::mentionsIn).sum()));
-      }
+      var stream = store(some::forEach, environment, epoch);
+      streams.put(stream.getKey(), stream.getValue());
     }
     return streams;
   }

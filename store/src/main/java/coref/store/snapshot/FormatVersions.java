@@ -77,6 +77,14 @@ public record FormatVersions(
     return record >= 8;
   }
 
+  /**
+   * Whether it tells corrections from strangers as this build does. {@code RuleVersionTest} keeps
+   * it true.
+   */
+  public boolean judgesRowsAsToday() {
+    return model == CURRENT.model;
+  }
+
   private boolean isCurrent(TableFamily family) {
     return switch (family) {
       case RECORD -> record == CURRENT.record;

@@ -24,7 +24,8 @@ public interface MentionInput extends Serializable {
   }
 
   /**
-   * The same, with the epoch that first took each mention if they are replayed, and otherwise 0.
+   * The same, with the epoch that first took each mention if they are replayed, and otherwise 0. It
+   * may bear a {@link Verdict#stamp}.
    */
   default void readWithEpochs(
       int part, int parts, ObjLongConsumer<Mention> mentions, Consumer<DecisionEvent> decisions) {

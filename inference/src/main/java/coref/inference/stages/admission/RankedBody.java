@@ -37,9 +37,15 @@ final class RankedBody {
   private final byte[] row;
   private final Mention mention;
   private final Mention canonical;
+  private final Verdict verdict;
   private byte[] json;
 
   RankedBody(byte[] row) {
+    this(row, Verdict.OPEN);
+  }
+
+  RankedBody(byte[] row, Verdict verdict) {
+    this.verdict = verdict;
     this.row = row;
     mention = ShardLookup.mentionOf(row);
     canonical =
@@ -54,6 +60,10 @@ final class RankedBody {
 
   Mention mention() {
     return mention;
+  }
+
+  Verdict verdict() {
+    return verdict;
   }
 
   String id() {
@@ -133,7 +143,7 @@ final class RankedBody {
         .skip(1)
         .filter(spelling -> spelling.doc().equals(other.mention.doc()))
         .findFirst()
-        .map(spelling -> new RankedBody(rowOf(spelling)))
+        .map(spelling -> new RankedBody(rowOf(spelling), verdict))
         .orElse(this);
   }
 

@@ -1,18 +1,15 @@
 package coref.inference.stages.admission;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
 import coref.dataflow.Counters;
 import coref.dataflow.Shard;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
 import coref.model.corrections.PartyComparison;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -25,13 +22,18 @@ import java.util.stream.IntStream;
  * @param baselines by handle. Empty if no lost file can have replaced its row
  * @param isInexact whether {@link SentBody#epoch} only guesses at the order of arrival
  * @param gaplessUpTo a body with a higher {@link SentBody#epoch} may follow one that the log lacks
- * @param list takes the ids whose winner depends on such a guess, or on such a gap
+ * @param otherRuleUpTo an earlier version may have judged the bodies up to this {@link
+ *     SentBody#epoch}
+ * @param past what the surviving rows say of those
+ * @param list takes the ids whose winner depends on such a guess, gap or judgement
  */
 public record ResumedAdmission(
     Shard shard,
     LongFunction<Optional<Baseline>> baselines,
     LongPredicate isInexact,
     long gaplessUpTo,
+    long otherRuleUpTo,
+    PastVerdicts past,
     LossList list) {
   /**
    * An id in the last snapshot that has it intact.
@@ -41,19 +43,9 @@ public record ResumedAdmission(
    */
   public record Baseline(long upTo, byte[] row) {}
 
-  private record LoggedBody(long arrival, RankedBody body) {
-    static final Comparator<LoggedBody> ORDER =
-        Comparator.comparingLong(LoggedBody::arrival)
-            .thenComparing(LoggedBody::body, RankedBody.ADMISSION_ORDER);
-  }
-
   /** Takes all bodies whose ids have this key. */
   public void admit(long key, List<SentBody> sent) {
-    sent.stream()
-        .map(it -> new LoggedBody(it.epoch(), new RankedBody(it.body())))
-        .sorted(LoggedBody.ORDER)
-        .collect(groupingBy(it -> it.body.id(), TreeMap::new, toList()))
-        .forEach((id, log) -> resume(key, id, log));
+    LoggedBody.byId(sent).forEach((id, log) -> resume(key, id, log));
   }
 
   private void resume(long key, String id, List<LoggedBody> log) {
@@ -64,11 +56,13 @@ public record ResumedAdmission(
     }
     RankedBody survivor = stored(handle);
     int judged = survivor == null ? 0 : countJudged(log, survivor, handle);
+    List<Optional<Verdict>> verdicts = verdicts(handle, log, survivor);
     Counters ignored = new Counters();
     for (int at = 0; at < log.size(); at++) {
-      RankedBody body = log.get(at).body;
+      RankedBody body = log.get(at).body();
       if (at >= judged || !couldDisplace(body, survivor)) {
-        AdmitMentionsStage.admitAll(key, List.of(body.row()), shard, lookup, ignored);
+        var sent = new SentBody(0, body.row(), verdicts.get(at).orElse(Verdict.OPEN));
+        AdmitMentionsStage.admitSent(key, List.of(sent), shard, lookup, ignored);
       } else if (!body.repeats(survivor)) {
         new UnresolvedBodies(handle, shard, ignored).keep(body, survivor);
       }
@@ -77,17 +71,28 @@ public record ResumedAdmission(
     boolean mayHaveBeenRefused =
         (survivor == null || survivor.isSubstitute())
             && winner.mention().guarded()
-            && log.get(0).arrival > gaplessUpTo;
+            && log.get(0).arrival() > gaplessUpTo;
     if (mayHaveBeenRefused) {
       shard.put(InferenceTables.MENTIONS, handle, AdmitMentionsStage.asSubstitute(winner.row()));
       new UnresolvedBodies(handle, shard, ignored).dropConflict(winner);
     }
     boolean isGuessed =
-        log.stream().anyMatch(it -> isInexact.test(it.arrival) && competes(it.body, winner));
+        verdicts.contains(Optional.empty())
+            || log.stream()
+                .anyMatch(it -> isInexact.test(it.arrival()) && competes(it.body(), winner));
     // A survivor that may have been replaced is listed already.
     if (survivor == null && (mayHaveBeenRefused || isGuessed)) {
       list.add("maybe-older", id, winner.revision());
     }
+  }
+
+  private List<Optional<Verdict>> verdicts(long handle, List<LoggedBody> log, RankedBody first) {
+    List<LoggedBody> old = log.stream().filter(it -> it.arrival() <= otherRuleUpTo).toList();
+    List<Optional<Verdict>> verdicts =
+        new ArrayList<>(
+            old.isEmpty() ? List.of() : past.of(handle, old, first == null ? null : first.row()));
+    verdicts.addAll(Collections.nCopies(log.size() - old.size(), Optional.of(Verdict.OPEN)));
+    return verdicts;
   }
 
   private RankedBody stored(long handle) {
@@ -104,13 +109,13 @@ public record ResumedAdmission(
     if (baseline.isEmpty()) {
       return log.size();
     }
-    int taken = (int) log.stream().filter(it -> it.arrival <= baseline.get().upTo).count();
+    int taken = (int) log.stream().filter(it -> it.arrival() <= baseline.get().upTo).count();
     byte[] then = baseline.get().row;
     if (then != null && isSame(new RankedBody(then), survivor)) {
       return taken;
     }
     return IntStream.range(taken, log.size())
-        .filter(at -> isSame(log.get(at).body, survivor))
+        .filter(at -> isSame(log.get(at).body(), survivor))
         .findFirst()
         .orElse(taken);
   }

@@ -1,0 +1,165 @@
+package coref.distributor.backup;
+
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.inference.context.InferenceSettings;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.stages.admission.PastVerdicts;
+import coref.inference.stages.admission.ReadMentionsStage;
+import coref.inference.stages.admission.SentBody;
+import coref.model.mentions.Mention;
+import coref.store.backup.Backup;
+import coref.store.backup.BackupRefusedException;
+import coref.store.backup.PointName;
+import coref.store.backup.ReplayedLog;
+import coref.store.backup.RestorePlan;
+import coref.store.log.Cut;
+import coref.store.log.LogEntry;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.worker.EpochWorkers;
+import coref.store.worker.TaskEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Gives the rows of a backup's log their {@link PastVerdicts}, if an earlier version may have told
+ * corrections from strangers by another rule.
+ */
+record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, RestorePlan plan) {
+  private static final String GUARDED = "guarded";
+
+  /** The streams that the restore replays on this snapshot. */
+  Cut after(Manifest saved) throws IOException {
+    Cut log = new Cut(later.base().log());
+    // What only waited has never been judged.
+    if (plan.reached().epoch() == saved.epoch()
+        || saved.provenance().format().judgesRowsAsToday()
+        || !hasGuardedRows(log)) {
+      return log;
+    }
+    PointName next =
+        backup.catalog().wholePoints().stream()
+            .filter(it -> it.epoch() >= plan.reached().epoch())
+            .findFirst()
+            .orElse(plan.newest());
+    Manifest witness = backup.manifest(next.epoch());
+    StampStage stamp =
+        new StampStage(
+            later.epoch(),
+            witness.changeLog().since(),
+            saved.sharding(),
+            later.base().substitutedIn(saved.segments().stream().map(Segment::recordOf).toList()));
+
+    SortedMap<Long, Cut.StreamPosition> streams = new TreeMap<>();
+    for (byte[] note : later.read(witness, workers -> stampAll(log, stamp, workers)).payloads()) {
+      ByteReader in = new ByteReader(note);
+      streams.put(in.fixed64(), new Cut.StreamPosition(in.varint(), in.varint()));
+      if (in.hasMore()) {
+        throw new BackupRefusedException(
+            ("An earlier version of coref wrote this backup, and it does not tell whether that took"
+                    + " a row for the mention \"%s\" as a correction, or listed it as a conflict."
+                    + " Give the time %s or %s, or restore with that version and upgrade then.")
+                .formatted(
+                    in.string(),
+                    Instant.ofEpochMilli(backup.point(plan.base()).ownEpoch().publishedAt()),
+                    Instant.ofEpochMilli(backup.point(next).ownEpoch().publishedAt())));
+      }
+    }
+    return new Cut(streams);
+  }
+
+  private boolean hasGuardedRows(Cut log) throws IOException {
+    try (EpochWorkers running = later.workers().begin(later.empty(), 0)) {
+      return running.run(new CountStage(new ReplayedMentions(log, Mention::guarded))).get(GUARDED)
+          > 0;
+    }
+  }
+
+  private Counters stampAll(Cut log, StampStage stamp, Workers workers) {
+    int shares = settings.passes(log.mentionsSince(Cut.EMPTY), workers.sharding().shards());
+    Counters notes = new Counters();
+    for (int share = 0; share < shares; share++) {
+      new ReadMentionsStage(
+              new ReplayedMentions(log).shareOfIds(share, shares),
+              settings.taskBytes(),
+              /* modelToCheck= */ null)
+          .runOn(workers);
+      notes.add(workers.run(stamp));
+    }
+    return notes;
+  }
+
+  private record CountStage(ReplayedMentions mentions) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      mentions.read(shard.index(), shard.sharding().shards(), it -> counters.add(GUARDED, 1));
+    }
+  }
+
+  /**
+   * Stores the bodies that it is sent as a new stream. Its note has that stream's position, and
+   * then an id whose verdict cannot be told, if there is one.
+   *
+   * @param base the record of each shard that the replay begins with. Later ones are parts of those
+   */
+  private record StampStage(
+      long epoch, long loggedSince, Sharding baseSharding, List<List<Segment>> base)
+      implements Stage.MailDriven {
+    @Override
+    public boolean waitsForStorage() {
+      return true;
+    }
+
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      PastVerdicts verdicts = new PastVerdicts(shard, loggedSince, mark -> mark);
+      TreeSet<String> unknown = new TreeSet<>();
+      int whole = baseSharding.shardOf(shard.sharding().firstKey(shard.index()));
+      TaskEnvironment environment = TaskEnvironment.current();
+      try (ShardView before = environment.segments().open(base.get(whole))) {
+        var stream =
+            ReplayedLog.store(
+                out ->
+                    exchange.forEachKey(
+                        MessageChannels.MENTIONS,
+                        SentBody::readFrom,
+                        (key, sent) ->
+                            verdicts
+                                .judge(
+                                    sent,
+                                    handle -> before.get(InferenceTables.MENTIONS, handle),
+                                    it -> write(it, out))
+                                .filter(id -> unknown.isEmpty())
+                                .ifPresent(unknown::add)),
+                environment,
+                epoch);
+        ByteWriter note = new ByteWriter().fixed64(stream.getKey());
+        note.varint(stream.getValue().entries()).varint(stream.getValue().mentions());
+        unknown.forEach(note::string);
+        counters.addPayload(note.toBytes());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private static void write(SentBody sent, Consumer<LogEntry> out) {
+      out.accept(ReplayedLog.mark(sent.verdict().stamp(sent.epoch())));
+      out.accept(new LogEntry(1, sent.body()));
+    }
+  }
+}

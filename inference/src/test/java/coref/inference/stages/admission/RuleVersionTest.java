@@ -1,0 +1,39 @@
+package coref.inference.stages.admission;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
+
+/** A replay trusts today's rule for a log of today's model format, so the two change together. */
+final class RuleVersionTest {
+  private static final long CHECKSUM = 2020219320L;
+
+  @Test
+  void theRuleForStrangersIsThatOfTheModelsFormat() throws IOException {
+    String stage =
+        Files.readString(
+            Path.of("src/main/java/coref/inference/stages/admission/AdmitMentionsStage.java"));
+    int start = stage.indexOf("boolean isStrangerToday(");
+    StringBuilder source = new StringBuilder(stage.substring(start, stage.indexOf("\n  }", start)));
+    try (Stream<Path> files =
+        Files.list(Path.of("../model/src/main/java/coref/model/corrections"))) {
+      for (Path file : files.sorted().toList()) {
+        source.append(Files.readString(file));
+      }
+    }
+    CRC32 checksum = new CRC32();
+    checksum.update(source.toString().replaceAll("(?s)/\\*.*?\\*/|\\s", "").getBytes(UTF_8));
+
+    assertThat(checksum.getValue())
+        .as(
+            "The rule's code has changed. If any row can get another verdict, raise Model.FORMAT"
+                + " above that of the last release. Then set CHECKSUM to the actual value")
+        .isEqualTo(CHECKSUM);
+  }
+}
