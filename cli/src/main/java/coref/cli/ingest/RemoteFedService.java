@@ -74,8 +74,8 @@ final class RemoteFedService implements FedService {
     return barrier;
   }
 
-  /** Call it between sending and committing. Throws if something that was sent is lost. */
-  void renewBarrier() throws IOException, InterruptedException {
+  @Override
+  public void renewBarrier() throws IOException, InterruptedException {
     barrier = Barrier.renew(barrier, client);
     checked = System.nanoTime();
   }

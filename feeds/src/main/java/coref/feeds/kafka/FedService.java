@@ -25,6 +25,9 @@ public interface FedService {
   /** A barrier from after all that was sent, for the offsets. */
   String barrier();
 
+  /** Takes a new barrier. Throws if something that was sent is lost. */
+  void renewBarrier() throws IOException, InterruptedException;
+
   /** Whether the service may lack what was acknowledged before this barrier. */
   boolean isLost(String barrier);
 

@@ -126,8 +126,14 @@ public final class TopicReader implements AutoCloseable {
   /** What the group's last run has read, until it is accepted. */
   private final Set<EarlierTopic> earlierTopics = EnumSet.noneOf(EarlierTopic.class);
 
-  /** Whether unconfirmed records wait, and it is not known yet which are this member's. */
+  /** Whether an offset needs a new mark, and it is not known yet which are this member's. */
   private boolean awaitsAssignment;
+
+  /**
+   * The offsets that had unconfirmed records when this began. One that has not changed since may
+   * belong to a killed member, whom the group has not given up yet.
+   */
+  private final Map<TopicPartition, OffsetAndMetadata> unconfirmed = new HashMap<>();
 
   private TopicReader(String address, String topic, Properties settings, Options options) {
     this.address = address;
@@ -218,10 +224,7 @@ public final class TopicReader implements AutoCloseable {
     for (String feed : feeds) {
       earlierTopics.add(service.compareTopic(feed, topicId));
     }
-    awaitsAssignment =
-        consumer.committed(startsOf(Set.copyOf(partitions)).keySet()).values().stream()
-            .flatMap(offset -> OffsetMark.of(offset).stream())
-            .anyMatch(mark -> mark.unconfirmed() != null);
+    consumer.committed(startsOf(Set.copyOf(partitions)).keySet()).forEach(this::noteAtStart);
     if (!earlierTopics.equals(Set.of(EarlierTopic.SAME_OR_NONE))) {
       for (String feed : feeds) {
         service.replaceTopic(feed, topicId);
@@ -231,6 +234,16 @@ public final class TopicReader implements AutoCloseable {
     ends.putAll(metadata.ends(Set.copyOf(partitions)));
     ends.values().removeIf(end -> end == 0);
     consumer.subscribe(List.of(topic), new Assignments());
+  }
+
+  private void noteAtStart(TopicPartition partition, OffsetAndMetadata committed) {
+    Optional<OffsetMark> mark = OffsetMark.of(committed);
+    Optional<Long> first = mark.map(OffsetMark::unconfirmed);
+    awaitsAssignment |=
+        first.isPresent() || (committed != null && mark.map(OffsetMark::barrier).isEmpty());
+    if (first.isPresent() && first.get() < committed.offset()) {
+      unconfirmed.put(partition, committed);
+    }
   }
 
   private final class Assignments implements ConsumerRebalanceListener {
@@ -384,13 +397,16 @@ public final class TopicReader implements AutoCloseable {
     ConsumerRecords<byte[], byte[]> polled;
     try {
       polled = consumer.poll(POLL_TIMEOUT);
-
     } catch (OffsetOutOfRangeException e) {
       throw new IOException(lacksRecords(e.offsetOutOfRangePartitions()), e);
     }
-    if (options.confirms() && !newlyAssigned.isEmpty()) {
-      // The next run needs the receipt even if this one ends between sending and committing.
-      commit(newlyAssigned, /* isUnconfirmed= */ true);
+    if (!newlyAssigned.isEmpty()) {
+      // The next mark also stands for what the partitions' earlier owners have sent.
+      service.renewBarrier();
+      if (options.confirms()) {
+        // The next run needs the receipt even if this one ends between sending and committing.
+        commit(newlyAssigned, /* isUnconfirmed= */ true);
+      }
     }
     newlyAssigned.clear();
     for (TopicPartition partition : polled.partitions()) {
@@ -499,6 +515,13 @@ public final class TopicReader implements AutoCloseable {
     }
     Map<TopicPartition, OffsetAndMetadata> committed =
         withoutRewound(consumer.committed(ends.keySet()));
+    if (unconfirmed.entrySet().stream()
+        .anyMatch(
+            it ->
+                !assigned.containsKey(it.getKey())
+                    && it.getValue().equals(committed.get(it.getKey())))) {
+      return false;
+    }
     Set<TopicPartition> behind = new HashSet<>(ends.keySet());
     behind.removeIf(it -> committed.get(it) != null && committed.get(it).offset() >= ends.get(it));
     if (!behind.isEmpty() && System.nanoTime() - opened > options.timeout.toNanos()) {
