@@ -1,10 +1,12 @@
 package coref.cli.ingest;
 
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toCollection;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import coref.client.CorefClient;
 import coref.dataflow.codec.Hashes;
 import coref.inference.batch.InputFile;
@@ -33,7 +35,10 @@ final class PartListings {
   /** Begins the key of a share that another part sends. */
   private static final String CLAIM = "c";
 
-  /** Begins the key that a part notes when it is done. Its next run relies on no older note. */
+  /**
+   * Begins the key that a part notes when it is done. Its next run relies on no older note. The
+   * value has the versions of its share, and then those of all files.
+   */
   private static final String END = "e";
 
   private static final Pattern KEY = Pattern.compile("([ce]?)(\\d{1,9})\\.(\\d{1,9})\\.(.+)");
@@ -77,8 +82,11 @@ final class PartListings {
   /** By part, a checksum of the names and sizes of its files. */
   private final Map<Integer, Long> shares = new HashMap<>();
 
-  /** The parts whose shares, as this client has listed them, another has undertaken to send. */
-  private final Set<Integer> covered = new HashSet<>();
+  /** By part, a checksum of the versions of its files. */
+  private final Map<Integer, Long> versions = new HashMap<>();
+
+  /** By part, the others that have undertaken to send its share, as this client has listed it. */
+  private final SetMultimap<Integer, String> senders = HashMultimap.create();
 
   private Set<String> notedKeys;
 
@@ -91,10 +99,10 @@ final class PartListings {
     this.part = part;
     this.own = Sample.of(files);
     for (InputFile file : files) {
-      shares.merge(
-          part.partOf(file.shortName()),
-          Hashes.of(Hashes.of(file.shortName()), file.size()),
-          Long::sum);
+      int index = part.partOf(file.shortName());
+      long name = Hashes.of(file.shortName());
+      shares.merge(index, Hashes.of(name, file.size()), Long::sum);
+      versions.merge(index, Hashes.of(name, Hashes.of(file.version())), Long::sum);
     }
     read(client.note(KIND, keyOf(part.index), undertaking(part.index), /* replaces= */ true));
   }
@@ -108,18 +116,33 @@ final class PartListings {
     return Long.toHexString(shares.getOrDefault(index, 0L)) + ".";
   }
 
+  private String versionsOf(int index) {
+    long all = versions.values().stream().mapToLong(it -> it).sum();
+    return versionsOfShare(index) + Long.toHexString(all);
+  }
+
+  private String versionsOfShare(int index) {
+    return Long.toHexString(versions.getOrDefault(index, 0L)) + ".";
+  }
+
   private String keyOf(int index) {
     return part.count + "." + index + "." + String.join(".", own.hashes);
   }
 
   private void read(Map<String, String> notes) {
     listed.clear();
-    covered.clear();
+    senders.clear();
     notedKeys = notes.keySet();
-    notes.forEach(this::read);
+    String ownKey = keyOf(part.index);
+    boolean isEarlier = true;
+    for (Map.Entry<String, String> note : notes.entrySet()) {
+      isEarlier &= !note.getKey().equals(ownKey);
+      read(note.getKey(), note.getValue(), isEarlier);
+    }
   }
 
-  private void read(String key, String value) {
+  /** {@code isEarlier} if it was noted before this run began. */
+  private void read(String key, String value, boolean isEarlier) {
     Matcher words = KEY.matcher(key);
     if (!words.matches() || Integer.parseInt(words.group(2)) != part.count) {
       return;
@@ -132,10 +155,20 @@ final class PartListings {
     if (!sample.resembles(own)) {
       return;
     }
-    if (words.group(1).equals(END) && index == part.index) {
-      covered.clear();
-    } else if (value.startsWith(checksumOf(index)) && !value.equals(undertaking(index))) {
-      covered.add(index);
+    if (!words.group(1).equals(END)) {
+      if (value.startsWith(checksumOf(index)) && !value.equals(undertaking(index))) {
+        senders.put(index, value.substring(checksumOf(index).length()));
+      }
+    } else if (index == part.index) {
+      senders.clear();
+    } else if (isEarlier && !value.equals(versionsOf(index))) {
+      // Files have been written since that run ended, perhaps under the same names and sizes.
+      String sender = Integer.toString(index);
+      boolean isShareUnchanged = value.startsWith(versionsOfShare(index));
+      senders
+          .entries()
+          .removeIf(
+              it -> it.getValue().equals(sender) && !(it.getKey() == index && isShareUnchanged));
     }
   }
 
@@ -148,28 +181,38 @@ final class PartListings {
       read(client.notes(KIND));
       requireNoOtherFolder();
       Optional<Integer> open =
-          others.stream().filter(it -> !covered.contains(it)).min(Comparator.naturalOrder());
+          others.stream().filter(it -> !senders.containsKey(it)).min(Comparator.naturalOrder());
       if (open.isEmpty()) {
-        read(client.note(KIND, END + keyOf(part.index), "ended", /* replaces= */ true));
+        read(
+            client.note(
+                KIND, END + keyOf(part.index), versionsOf(part.index), /* replaces= */ true));
         return open;
       }
       if (System.nanoTime() - begun < START_TIMEOUT.toNanos()) {
         pause();
         continue;
       }
-      String claim = CLAIM + keyOf(open.get());
-      read(client.note(KIND, claim, undertaking(open.get()), notedKeys.contains(claim)));
-      if (!covered.contains(open.get())) {
+      if (claim(open.get())) {
         return open;
       }
     }
+  }
+
+  /** False if another part has been first. */
+  private boolean claim(int index) throws IOException, InterruptedException {
+    String key = CLAIM + keyOf(index);
+    read(client.note(KIND, key, undertaking(index), notedKeys.contains(key)));
+    return !senders.containsKey(index);
   }
 
   private void pause() throws InterruptedException {
     Thread.sleep(500 + 5L * part.count);
   }
 
-  /** Waits for the other parts to begin, and returns those that have not listed these files. */
+  /**
+   * Waits for the other parts to begin, and returns those whose shares of these files this client
+   * has to send.
+   */
   Set<Integer> awaitOthers() throws IOException, InterruptedException {
     long deadline = 0;
     for (int seen = 0; listed.keySet().size() < part.count; read(client.notes(KIND))) {
@@ -181,7 +224,15 @@ final class PartListings {
       }
       pause();
     }
-    return absent().boxed().collect(toSet());
+    Set<Integer> taken = absent().boxed().collect(toCollection(HashSet::new));
+    for (int other : shares.keySet()) {
+      // Files have arrived between its listing and this one.
+      boolean isOpen = other != part.index && !taken.contains(other) && !senders.containsKey(other);
+      if (isOpen && claim(other)) {
+        taken.add(other);
+      }
+    }
+    return taken;
   }
 
   private IntStream absent() {

@@ -8,6 +8,11 @@ record S3File(String bucket, String key, String eTag, String shortName, boolean 
     implements InputFile {
 
   @Override
+  public String version() {
+    return eTag == null ? "" : eTag;
+  }
+
+  @Override
   public InputStream open(long position) {
     return new S3FileStream(this, position);
   }
