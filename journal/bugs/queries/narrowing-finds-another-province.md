@@ -10,4 +10,4 @@
 
 **Test.** The case `narrowing-finds-another-province`, and `AttributeTermsTest`.
 
-**Cost.** One more term for each such value. The index is built again at the upgrade. An address or an identifier that is sought in characters does not find one stored in Latin letters: that would take a second term for every Latin one.
+**Cost.** One more term for each such value. The index is built again at the upgrade. It caused [a bug of its own](characters-miss-latin-letters.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A row with another family name, or a typo in it, now needs an identifier to be a match if its given name is not listed, or if its family name is.
 
-**What remains.** A family name that comes first and is a listed given name still misleads the rule, if neither twin's name is listed: Thomas Zuvena and Thomas Zuvina. The words alone do not tell that from a typo in Mr Zuvena's family name.
+A family name that is a given name too [took another fix](twin-named-thomas-is-a-match.md).

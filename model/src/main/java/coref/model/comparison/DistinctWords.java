@@ -58,6 +58,11 @@ public final class DistinctWords {
     return GIVEN_NAMES.containsKey(word) || Nicknames.isKnown(word);
   }
 
+  /** Whether it is a usual given name of women alone. */
+  static boolean isWomansName(String word) {
+    return GIVEN_NAMES.containsKey(word) && !MEN.containsKey(word);
+  }
+
   /** Whether it is a usual given name of men alone. */
   public static boolean isMansName(String word) {
     return MEN.containsKey(word);

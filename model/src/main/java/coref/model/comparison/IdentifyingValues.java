@@ -1,8 +1,11 @@
 package coref.model.comparison;
 
 import coref.model.features.IdentifierParser;
+import coref.model.text.WordList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -12,6 +15,31 @@ import java.util.regex.Pattern;
 public final class IdentifyingValues {
   /** A short number, which may be the end of a longer one. A code has no leading zeros. */
   private static final Pattern LAST_DIGITS = Pattern.compile("(?:(.)\\1{3,})?\\d{1,4}");
+
+  /** Words which say that the number is only a part, or stands in for one that is not known. */
+  private static final Pattern DISCLAIMER =
+      Pattern.compile(
+          "last|first|digit|ending|partial|mask|hidden|redact|withheld|unk|missing|pending|applied"
+              + "|none|null|^not[a-z]{3}|te?mp|tb[acd]|dummy|test|fake|sample|default|placeholder"
+              + "|invalid|^(?:l|ssn|tin)4\\d{4}$");
+
+  /** Up to three letters are a series, as in SC004821, unless they are a usual label or a mask. */
+  private static final String LABEL =
+      "(?:[a-z]{4,}|n[aor]?|n[bru][mor]|id|pid|ref|acc?t?|reg|crn|ssn?|sin|[ent]in|tax|vat|dni|x+)";
+
+  /** A short number with a label before or after it, or both, as in "ultimos 4 digitos 4821". */
+  private static final Pattern LABELLED_DIGITS =
+      Pattern.compile(
+          "%1$s(?:\\d[a-z]++)?0*\\d{1,4}(?:[a-z]{2,}\\d?)?|\\d{1,4}%1$s\\d?".formatted(LABEL));
+
+  /** Unlike a word with a number after it, a bank's code has a country in its middle. */
+  private static final Pattern BANK_CODE =
+      Pattern.compile(
+          "[a-z]{4}(?i:%s)[a-z\\d]{2}(?:[a-z\\d]{3})?"
+              .formatted(String.join("|", Locale.getISOCountries())));
+
+  private static final Map<String, String> FAMILY_NAMES =
+      WordList.labelled("usual-family-names.txt");
 
   /** Digits in place of the hidden beginning, end or middle of a number. */
   private static final Pattern FILLED =
@@ -40,6 +68,8 @@ public final class IdentifyingValues {
   public static boolean isIdentifier(String code) {
     if (IdentifierParser.isMasked(code)
         || LAST_DIGITS.matcher(code).matches()
+        || DISCLAIMER.matcher(code).find()
+        || (LABELLED_DIGITS.matcher(code).matches() && !BANK_CODE.matcher(code).matches())
         || code.chars().distinct().count() == 1) {
       return false;
     }
@@ -94,7 +124,7 @@ public final class IdentifyingValues {
     return new ValueWords(words, name.weights.clone(), name.weight, name.shape, null);
   }
 
-  /** The family name may come first, so only a usual given name shows the order of the words. */
+  /** The family name may come first, so the words have to show their order. */
   private static boolean differInFamilyName(ValueWords name, ValueWords other) {
     ComparisonLevel given =
         name.first().equals(other.first())
@@ -105,6 +135,13 @@ public final class IdentifyingValues {
         && !name.last().equals(other.last())
         && (DistinctWords.isGivenName(name.first()) || DistinctWords.isGivenName(other.first()))
         && !DistinctWords.isGivenName(name.last())
-        && !DistinctWords.isGivenName(other.last());
+        && !DistinctWords.isGivenName(other.last())
+        && (showsItsOrder(name) || showsItsOrder(other));
+  }
+
+  /** Nearly any man's name is a family name somewhere, as Thomas and Ahmed are. */
+  private static boolean showsItsOrder(ValueWords name) {
+    return "family".equals(FAMILY_NAMES.get(name.last()))
+        || (DistinctWords.isWomansName(name.first()) && !FAMILY_NAMES.containsKey(name.first()));
   }
 }

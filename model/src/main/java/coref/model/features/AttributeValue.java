@@ -64,9 +64,9 @@ public final class AttributeValue {
     List<PhoneNumber> numbers = key.equals("phone") ? PhoneNumber.allIn(text) : List.of();
     phone = numbers.isEmpty() ? null : numbers.get(0);
     date = identifier ? null : DateValue.of(key, text);
-    letters = phone == null ? readLetters() : phone.digits();
     syllabic =
         phone == null && date == null && !key.equals("gender") && SyllabicNames.hasSyllables(text);
+    letters = phone == null ? readLetters() : phone.digits();
   }
 
   /**
@@ -92,20 +92,26 @@ public final class AttributeValue {
   }
 
   private String readLetters() {
+    String read = asRead();
     String all =
-        WordNormalizer.allJoined(key.equals("email") ? EmailAddresses.withoutLabel(text) : text);
+        WordNormalizer.allJoined(key.equals("email") ? EmailAddresses.withoutLabel(read) : read);
     String form =
         switch (key) {
           case "gender" -> GENDERS.get(all);
-          case "address" -> StreetAddresses.normalForm(text);
-          case "org" -> String.join("", organization().words());
-          default -> identifier && mayBePadded(all) ? IdentifierParser.code(text) : null;
+          case "address" ->
+              StreetAddresses.normalForm(syllabic ? SyllabicNames.withSyllablesJoined(text) : text);
+          case "org" -> String.join("", organization(read).words());
+          default -> identifier && mayBePadded(all) ? IdentifierParser.code(read) : null;
         };
     return all.isEmpty() ? text.strip() : form == null ? all : form;
   }
 
-  private ParsedName organization() {
-    return ParsedName.ofCompany(CO_AS_PREFIX.matcher(text).replaceAll("co"));
+  private String asRead() {
+    return syllabic ? SyllabicNames.withUsualReadings(text) : text;
+  }
+
+  private static ParsedName organization(String name) {
+    return ParsedName.ofCompany(CO_AS_PREFIX.matcher(name).replaceAll("co"));
   }
 
   /** What tells it from the values that only sound the same, as 山西 and 陕西 do. */
@@ -114,7 +120,7 @@ public final class AttributeValue {
       return "";
     }
     return key.equals("org")
-        ? organization().characters().toString()
+        ? organization(text).characters().toString()
         : SyllabicNames.allCharacters(text);
   }
 
@@ -124,18 +130,14 @@ public final class AttributeValue {
     spellings.put(letters, characters());
     if (phone == null && formsOverlap()) {
       spellings.putIfAbsent(
-          WordNormalizer.allJoined(text), syllabic ? SyllabicNames.allCharacters(text) : "");
+          WordNormalizer.allJoined(asRead()), syllabic ? SyllabicNames.allCharacters(text) : "");
     }
     return spellings;
   }
 
-  /** The form by which letters find characters. A value has only one {@link #lookupForm}. */
-  private String soundOf(String spelling) {
-    return hasLookupKey() ? spelling : SOUND + spelling;
-  }
-
-  private boolean hasLookupKey() {
-    return identifier || CONTACT_KEYS.contains(key);
+  /** The form by which letters find characters. Other characters of that sound do not seek it. */
+  public static String soundOf(String spelling) {
+    return SOUND + spelling;
   }
 
   /** Only zeros in front or after a decimal point make an identifier differ from its letters. */
@@ -200,15 +202,16 @@ public final class AttributeValue {
   }
 
   /**
-   * The indexed form that leads to its holders without a name. Null unless it is an identifier, a
-   * phone number, an e-mail address or an address, and no placeholder.
+   * The form that leads to its holders without a name. Characters are indexed under {@linkplain
+   * #soundOf its sound} instead. Null unless it is an identifier, a phone number, an e-mail address
+   * or an address, and no placeholder.
    */
   public String lookupForm() {
     if (phone != null) {
       return LOCAL_PART + phone.localPart();
     }
     boolean identifies =
-        hasLookupKey()
+        (identifier || CONTACT_KEYS.contains(key))
             && !MissingValues.isMissing(text)
             && !letters.chars().allMatch(c -> c == '0');
     return identifies ? letters : null;
@@ -262,10 +265,7 @@ public final class AttributeValue {
         .forEach(
             (latin, own) -> {
               forms.add(latin + own);
-              // The same in the other script. Under a lookup key, that would be any homophone.
-              if (!hasLookupKey()) {
-                forms.add(syllabic ? latin : soundOf(latin));
-              }
+              forms.add(syllabic ? latin : soundOf(latin)); // The same in the other script.
             });
     if (phone != null) {
       forms.add(ENDING + letters);

@@ -1,5 +1,6 @@
 package coref.model.features;
 
+import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Transliterator;
 import coref.model.text.Transliteration;
@@ -7,11 +8,14 @@ import coref.model.text.WordList;
 import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Reads names in Chinese characters or in Hangul, where each character is a syllable. */
@@ -25,6 +29,11 @@ public final class SyllabicNames {
   private static final Set<String> ROMANIZED_FAMILY_NAMES = Set.copyOf(FAMILY_NAMES.values());
   private static final Pattern TWO_SYLLABLES = Pattern.compile(" [A-Z][a-z]{0,5}-[a-z]{1,6}");
   private static final Map<String, String> VARIANTS = WordList.synonyms("character-variants.txt");
+  private static final Map<String, List<String>> READINGS =
+      WordList.lines("character-readings.txt").stream()
+          .collect(Collectors.toMap(line -> line.get(0), line -> line.subList(1, line.size())));
+  private static final int MAX_READING =
+      READINGS.values().stream().mapToInt(List::size).max().orElseThrow();
   private static final Map<Integer, Integer> SIMPLIFIED = new ConcurrentHashMap<>();
 
   private SyllabicNames() {}
@@ -56,6 +65,11 @@ public final class SyllabicNames {
 
   /** A person's given name and family name, as one word each. Null if it is no such name. */
   static List<String> givenFirst(String text) {
+    return givenFirst(text, UnaryOperator.identity());
+  }
+
+  /** The same, with the given name in another reading. */
+  static List<String> givenFirst(String text, UnaryOperator<String> reading) {
     if (text.length() > 3 * MAX_PERSON_LENGTH || !hasSyllables(text)) {
       return null;
     }
@@ -81,7 +95,7 @@ public final class SyllabicNames {
     String family = FAMILY_NAMES.get(simplified(parts[0]));
     List<String> words =
         WordNormalizer.of(
-            WordNormalizer.joined(parts[1])
+            WordNormalizer.joined(reading.apply(parts[1]))
                 + " "
                 + (family == null ? WordNormalizer.joined(parts[0]) : family),
             2);
@@ -110,6 +124,64 @@ public final class SyllabicNames {
       codes.add(code);
     }
     return codes;
+  }
+
+  /**
+   * The text with letters in place of the characters that ICU would misread, as it does the first
+   * of 重庆, Chongqing. Spaces and punctuation between the characters make no difference.
+   */
+  static String withUsualReadings(String text) {
+    if (!hasSyllables(text)) {
+      return text;
+    }
+    int[] all = Transliteration.normalize(text).codePoints().toArray();
+    int[] places =
+        IntStream.range(0, all.length).filter(i -> Transliteration.isSyllable(all[i])).toArray();
+    int[] simple = Arrays.stream(places).map(i -> simplified(all[i])).toArray();
+    Map<Integer, String> readings = new HashMap<>();
+    for (int at = 0; at < simple.length; ) {
+      List<String> word = listedReading(simple, at);
+      for (int i = 0; i < word.size(); i++) {
+        readings.put(places[at + i], " " + word.get(i) + " ");
+      }
+      at += Math.max(1, word.size());
+    }
+    return readings.isEmpty()
+        ? text
+        : IntStream.range(0, all.length)
+            .mapToObj(i -> readings.getOrDefault(i, Character.toString(all[i])))
+            .collect(Collectors.joining());
+  }
+
+  /** The syllables of the longest listed word that begins here. Empty if none does. */
+  private static List<String> listedReading(int[] characters, int at) {
+    for (int length = Math.min(MAX_READING, characters.length - at); length > 0; length--) {
+      List<String> word = READINGS.get(new String(characters, at, length));
+      if (word != null) {
+        return word;
+      }
+    }
+    return List.of();
+  }
+
+  /** The text with each run of characters as one word, so that no syllable passes for initials. */
+  static String withSyllablesJoined(String text) {
+    StringBuilder joined = new StringBuilder();
+    int[] all = Transliteration.normalize(text).codePoints().toArray();
+    for (int from = 0, to; from < all.length; from = to) {
+      to = from + 1;
+      if (!Transliteration.isSyllable(all[from])) {
+        joined.appendCodePoint(all[from]);
+        continue;
+      }
+      while (to < all.length
+          && (Transliteration.isSyllable(all[to]) || !UCharacter.isLetterOrDigit(all[to]))) {
+        to++;
+      }
+      String run = withUsualReadings(new String(all, from, to - from));
+      joined.append(' ').append(WordNormalizer.allJoined(run)).append(' ');
+    }
+    return joined.toString();
   }
 
   /** The Chinese characters, simplified, and the Hangul of a text. */

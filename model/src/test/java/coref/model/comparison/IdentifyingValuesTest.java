@@ -27,7 +27,31 @@ final class IdentifyingValuesTest {
         "111-22-3333",
         "123123123",
         "999999998",
-        "GB 000 0000 00"
+        "GB 000 0000 00",
+        "No. 4821",
+        "№ 4821",
+        "N° 4821",
+        "Nr. 4821",
+        "ID 4821",
+        "SSN 4821",
+        "x4821",
+        "last4 4821",
+        "L4: 4821",
+        "SSN4 4821",
+        "4821 (last 4)",
+        "last 5 34821",
+        "últimos 4 dígitos 4821",
+        "Endziffern 4821",
+        "尾号4821",
+        "Account No. 4821",
+        "4821 SSN",
+        "UNKNOWN1",
+        "UNKNOWN-48213",
+        "MISSING1",
+        "PENDING27",
+        "inconnu17",
+        "NOT GIVEN 48213",
+        "TBD-4821"
       })
   void aMaskOrAPlaceholderIdentifiesNobody(String text) {
     assertThat(IdentifyingValues.isIdentifier(IdentifierParser.code(text))).isFalse();
@@ -42,7 +66,14 @@ final class IdentifyingValuesTest {
         "JG103759A",
         "EMP0004821",
         "CHASUS33",
-        "C-1042"
+        "C-1042",
+        "EMP-1042",
+        "No. 48217",
+        "SSN 481-52-6234",
+        "AFZPK7190K",
+        "RSSMRA85T10A562S",
+        "BOFAUS3N",
+        "NWBKGB22"
       })
   void anOrdinaryCodeDoes(String text) {
     assertThat(IdentifyingValues.isIdentifier(IdentifierParser.code(text))).isTrue();

@@ -3,7 +3,10 @@ package coref.model.features;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.mentions.Mention;
+import coref.model.text.WordList;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +18,49 @@ final class SearchableNamesTest {
   void twoNumbersStayApart(String name) {
     assertThat(NameWords.readings(name, Mention.Type.COMPANY, 10))
         .isEqualTo(NameWords.readings(name.replaceAll("[-/.]", " "), Mention.Type.COMPANY, 10));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "COMPANY, 3 M Company, 3M Company",
+    "COMPANY, B 2 B Media Ltd, B2B Media Ltd",
+    "COMPANY, 重慶長安, Chong Qing Chang An",
+    "PERSON, 王长江, Changjiang Wang"
+  })
+  void oneReadingIsThatOfTheOtherSpelling(Mention.Type type, String name, String other) {
+    assertThat(NameWords.readings(name, type, 10)).containsAll(NameWords.readings(other, type, 10));
+  }
+
+  @Test
+  void aListedWordIsSimplifiedAndHasASyllableForEachCharacter() {
+    for (List<String> line : WordList.lines("character-readings.txt")) {
+      assertThat(line).hasSize(1 + line.get(0).length());
+      assertThat(SyllabicNames.simplified(line.get(0))).isEqualTo(line.get(0));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "alias, 2",
+    "alias_1, 2",
+    "Alias 12, 2",
+    "aliases.0, 2",
+    "aka_name_2, 2",
+    "alias_1_name, 2",
+    "alt_names, 2",
+    "PreviousName_1.CompanyName, 2",
+    "alias_1_type, 0",
+    "alias_count, 0",
+    "other, 0",
+    "birth, 0",
+    "PreviousName_1.CONDATE, 0"
+  })
+  void aKeyOfOtherNamesMayBeNumbered(String key, int names) {
+    Map<String, String> attrs = Map.of(key, "Ivo Kranzler | Boris Quarrington");
+    assertThat(
+            DeclaredNames.written(
+                new Mention("a", null, Mention.Type.PERSON, "Al Bo", attrs, null)))
+        .isEqualTo(List.of("Ivo Kranzler", "Boris Quarrington").subList(0, names));
   }
 
   @ParameterizedTest

@@ -47,7 +47,8 @@ public final class ValueIndex {
     for (int i = 0; i < delta.terms().length; i++) {
       if (AttributeTerms.isSearchable(delta.terms()[i]) && delta.count(i) != 0) {
         long part = ListPlace.positionOf(entity) % sharding.keyParts();
-        long list = keyOf(delta.terms()[i], delta.spelling().type(), part);
+        long list =
+            keyOf(AttributeTerms.listedUnder(delta.terms()[i]), delta.spelling().type(), part);
         changes.accept(new Posting(entity, delta.count(i)), list);
       }
     }

@@ -2,6 +2,7 @@ package coref.query.names;
 
 import coref.model.features.NameWords;
 import coref.model.text.Romanization;
+import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,28 +14,40 @@ import java.util.List;
  * @param syllables also tells where the vowels are, and so divides the names of the same consonants
  */
 public record NameSound(String consonants, String syllables) {
-  /** With its particles, and also without them if it has any. */
+  /**
+   * With its particles, and also without them. A name with digits also has one as it is written.
+   */
   static List<NameSound> of(SearchName name) {
     StringBuilder all = new StringBuilder();
     StringBuilder bare = new StringBuilder();
+    StringBuilder numbered = new StringBuilder();
     List<String> words = name.words();
     for (int i = 0; i < words.size(); i++) {
       String word = words.get(i);
       if (name.majorWords().contains(word)) {
         String full = NameWords.writtenOut(word);
         all.append(full);
+        numbered.append(word);
         bare.append(NameWords.isParticle(word) ? "" : full);
       } else if (isLetter(words, i) && (isLetter(words, i - 1) || isLetter(words, i + 1))) {
         all.append(word); // "A.B.C." may be written "ABC".
+        numbered.append(word);
+      } else if (WordNormalizer.hasDigit(word)) {
+        numbered.append(word); // "7 Eleven" may be written "7Eleven".
       }
+    }
+    if (!WordNormalizer.hasDigit(numbered.toString())) {
+      numbered.setLength(0);
     }
     List<NameSound> sounds = new ArrayList<>(2);
     if (!all.isEmpty() && all.chars().allMatch(NameSound::isLetterOrDigit)) {
       sounds.add(ofLetters(all.toString()));
-      if (!bare.isEmpty() && bare.length() < all.length()) {
-        NameSound other = ofLetters(bare.toString());
-        if (!sounds.contains(other)) {
-          sounds.add(other);
+      for (StringBuilder letters : List.of(bare, numbered)) {
+        if (!letters.isEmpty() && letters.compareTo(all) != 0) {
+          NameSound other = ofLetters(letters.toString());
+          if (!sounds.contains(other)) {
+            sounds.add(other);
+          }
         }
       }
     }

@@ -96,6 +96,16 @@ final class AttributeTermsTest {
           org          | 滙豐銀行有限公司           | 汇丰银行             | 惠丰银行
           address      | 衞理道彩虹邨               | 卫理道彩虹村         | 伟理道彩虹村
           identifier   | 冀A12345                   | 冀 a-12345           | 吉A12345
+          address      | Suzhou Shi Renmin Lu 5 Hao | 苏州市人民路5号 | 福州市人民路5号
+          address      | Sinsa-dong 12              | 신사동 12            | 신수동 12
+          address      | 恩施市航空路9号            | Enshi Shi Hangkong Lu 9 Hao | 恩施市航空路8号
+          address      | 重慶市長江路5號            | 重 庆 市 长江路 5号  | 崇庆市长江路5号
+          identifier   | Ji A12345                  | 冀A12345             | 京A12345
+          city         | 重慶                       | Chongqing            | 崇庆
+          city         | Chengdu                    | 成都                 | 承德
+          region       | 陕西                       | Shaanxi              | Shanxi
+          org          | 厦门银行股份有限公司       | Xiamen Yinhang       | 沙门银行
+          occupation   | 董事长                     | dongshizhang         | 总经理
           associates   | 王伟; 李娜                 | Li Na                | 王威
           """)
   void aValueIsFoundByAnotherSpellingAndNotByAnotherValue(

@@ -27,7 +27,7 @@ public record FormatVersions(
 
   // When a derived table changes, set its family's number to one above the higher of these two.
   private static final int GENERATIONS = 6;
-  private static final int DIRECTORY = 10;
+  private static final int DIRECTORY = 11;
 
   /** {@code SearchNameTest} keeps it true. It changes with ICU's transliterations, too. */
   private static final long WORDS = 8320771684147220275L;

@@ -1,0 +1,13 @@
+# Aliases under numbered keys, or between bars, were not searched
+
+**Found by** an independent test of the queries.
+
+**How it showed.** Search and screening missed a name under `alias_1`. In `A|B` they took both for one name.
+
+**Cause.** `DeclaredNames` knew thirteen exact keys, and only the semicolon.
+
+**Fix.** For search and screening, a key may have a number and the word "name", and there are more usual keys. Bars and line breaks separate names too.
+
+**Test.** The case `numbered-alias-is-missed`, and `SearchableNamesTest`.
+
+**Cost.** The index is built again at the upgrade. The model reads other names as before, so that no entity changes. Such an alias therefore gives a `name_score` of 100, but adds to `confidence` only as any attribute does.
