@@ -1,11 +1,7 @@
 package coref.model.comparison;
 
 import coref.model.features.IdentifierParser;
-import coref.model.text.WordList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
@@ -38,9 +34,6 @@ public final class IdentifyingValues {
           "[a-z]{4}(?i:%s)[a-z\\d]{2}(?:[a-z\\d]{3})?"
               .formatted(String.join("|", Locale.getISOCountries())));
 
-  private static final Map<String, String> FAMILY_NAMES =
-      WordList.labelled("usual-family-names.txt");
-
   /** Digits in place of the hidden beginning, end or middle of a number. */
   private static final Pattern FILLED =
       Pattern.compile("(\\d)\\1{4,}\\d{4}|\\d{1,5}(?:0{4,}|9{4,})|\\d{4,6}(?:0{6,}|9{6,})\\d{4}");
@@ -52,10 +45,6 @@ public final class IdentifyingValues {
   /** Unknown days are filed as 1 January. The others are day 0 of Unix in America, and fillers. */
   private static final Pattern DEFAULT_DATE =
       Pattern.compile("\\d{4}0101|19691231|1[19]111111|19990909|(?:9999|2[09]99)\\d{4}");
-
-  /** The e of an umlaut that is written out. Not that of Korean Dae or Chinese Yue. */
-  private static final Pattern UMLAUT_E =
-      Pattern.compile("(?<=[aou])(?<![qxy]u|^[dhjst]a|^cha)e(?=..)");
 
   private IdentifyingValues() {}
 
@@ -86,62 +75,5 @@ public final class IdentifyingValues {
         || "9876543210".startsWith(digits)
         || "987654321".endsWith(digits)
         || REPEATING.matcher(digits).matches();
-  }
-
-  /** Whether a name may be that of a twin of the person who has these names. */
-  public static boolean mayBeTwin(
-      ValueWords name, List<ValueWords> known, NameVocabulary vocabulary) {
-    // An initial fits both twins, so it counts only if no more is known.
-    List<ValueWords> full = known.stream().filter(it -> it.first().length() > 1).toList();
-    return (full.isEmpty() ? known : full)
-        .stream().noneMatch(other -> shareGivenName(name, other, vocabulary));
-  }
-
-  private static boolean shareGivenName(
-      ValueWords name, ValueWords other, NameVocabulary vocabulary) {
-    return switch (ValueComparison.level(NameAlignment.compare(name, other, vocabulary))) {
-      case PART, REFINEMENT -> true;
-      // Twins are often named a letter apart, as Dana and Dina are.
-      case SPELLING, TYPO, TYPOS, LOOKALIKE, RENAMING ->
-          name.joined().equals(other.joined())
-              || differInUmlautsOnly(name, other, vocabulary)
-              || differInFamilyName(name, other);
-      case VARIANT, CONFLICT -> false;
-    };
-  }
-
-  private static boolean differInUmlautsOnly(
-      ValueWords name, ValueWords other, NameVocabulary vocabulary) {
-    int comparison = NameAlignment.compare(foldUmlauts(name), foldUmlauts(other), vocabulary);
-    return !name.bothHaveCharacters(other) && !ValueComparison.level(comparison).isNoise();
-  }
-
-  private static ValueWords foldUmlauts(ValueWords name) {
-    String[] words =
-        Arrays.stream(name.words)
-            .map(word -> UMLAUT_E.matcher(word).replaceAll(""))
-            .toArray(String[]::new);
-    return new ValueWords(words, name.weights.clone(), name.weight, name.shape, null);
-  }
-
-  /** The family name may come first, so the words have to show their order. */
-  private static boolean differInFamilyName(ValueWords name, ValueWords other) {
-    ComparisonLevel given =
-        name.first().equals(other.first())
-            ? ComparisonLevel.PART
-            : WordComparison.compare(name.first(), other.first(), /* person= */ true);
-    return given != null
-        && !given.isNoise()
-        && !name.last().equals(other.last())
-        && (DistinctWords.isGivenName(name.first()) || DistinctWords.isGivenName(other.first()))
-        && !DistinctWords.isGivenName(name.last())
-        && !DistinctWords.isGivenName(other.last())
-        && (showsItsOrder(name) || showsItsOrder(other));
-  }
-
-  /** Nearly any man's name is a family name somewhere, as Thomas and Ahmed are. */
-  private static boolean showsItsOrder(ValueWords name) {
-    return "family".equals(FAMILY_NAMES.get(name.last()))
-        || (DistinctWords.isWomansName(name.first()) && !FAMILY_NAMES.containsKey(name.first()));
   }
 }

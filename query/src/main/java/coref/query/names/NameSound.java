@@ -32,8 +32,8 @@ public record NameSound(String consonants, String syllables) {
       } else if (isLetter(words, i) && (isLetter(words, i - 1) || isLetter(words, i + 1))) {
         all.append(word); // "A.B.C." may be written "ABC".
         numbered.append(word);
-      } else if (WordNormalizer.hasDigit(word)) {
-        numbered.append(word); // "7 Eleven" may be written "7Eleven".
+      } else if (hasDigit(words, i) && !hasDigit(words, i - 1) && !hasDigit(words, i + 1)) {
+        numbered.append(word); // "7 Eleven" may be written "7Eleven", but "9-11" is not 911.
       }
     }
     if (!WordNormalizer.hasDigit(numbered.toString())) {
@@ -60,6 +60,10 @@ public record NameSound(String consonants, String syllables) {
 
   private static boolean isLetter(List<String> words, int at) {
     return at >= 0 && at < words.size() && words.get(at).length() == 1;
+  }
+
+  private static boolean hasDigit(List<String> words, int at) {
+    return at >= 0 && at < words.size() && WordNormalizer.hasDigit(words.get(at));
   }
 
   private static NameSound ofLetters(String letters) {

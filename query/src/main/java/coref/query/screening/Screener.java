@@ -61,30 +61,39 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
   /** The best first. */
   public CompletableFuture<List<Match>> matches(Mention row, int limit) {
     AliasFinder aliases = new AliasFinder(reader.shards(), scorer, row.type(), executor);
-    List<List<WeightedName>> names =
-        NameSpelling.allOf(row).stream()
-            .distinct()
-            .map(it -> aliases.readingsOf(it.text()))
-            .toList();
-    List<WeightedName> readings = names.stream().flatMap(List::stream).toList();
+    Map<String, List<WeightedName>> names = new LinkedHashMap<>();
+    NameSpelling.allOf(row).forEach(it -> names.computeIfAbsent(it.text(), aliases::readingsOf));
+    List<WeightedName> readings = names.values().stream().flatMap(List::stream).toList();
+    Map<String, List<String>> attrs = new TreeMap<>();
+    MentionAttributes.of(row)
+        .forEach((key, value) -> attrs.put(key, AttributeTerms.partsOf(key, value)));
+    attrs.values().removeIf(List::isEmpty);
     // Asking for fewer must not change which comes first.
     int listed = Math.max(limit, DEFAULT_MATCHES);
-    int most = listed + EXTRA_CANDIDATES;
     Map<String, Integer> named = new LinkedHashMap<>();
     Consumer<Map<String, Integer>> keep =
         some -> some.forEach((id, score) -> named.merge(id, score, Math::max));
-    CompletableFuture<Void> found =
-        aliases
-            .find(names.get(0), most)
-            .thenAccept(keep)
-            .thenCompose(
-                before ->
-                    CompletableFutures.all(
-                        furtherSearches(row, named, most).stream().map(this::find).toList()))
-            .thenAccept(all -> all.forEach(keep));
+    CompletableFuture<Void> found = CompletableFuture.completedFuture(null);
+    String ownName = NameSpelling.of(row).text();
     // One after another, to take little memory.
-    for (List<WeightedName> declared : names.subList(1, names.size())) {
-      found = found.thenCompose(before -> aliases.find(declared, listed)).thenAccept(keep);
+    for (String name : names.keySet()) {
+      boolean own = name.equals(ownName);
+      int most = own ? listed + EXTRA_CANDIDATES : listed;
+      found =
+          found
+              .thenCompose(before -> aliases.find(names.get(name), most))
+              .thenCompose(
+                  like -> {
+                    keep.accept(like);
+                    List<SearchRequest> searches =
+                        own
+                            ? RowSearches.byValue(row.type(), attrs, RowSearches.MAX_HOLDERS)
+                            : new ArrayList<>();
+                    searches.addAll(
+                        furtherSearches(own ? row.name() : name, row.type(), attrs, like, most));
+                    return CompletableFutures.all(searches.stream().map(this::find).toList());
+                  })
+              .thenAccept(all -> all.forEach(keep));
     }
     return found
         .thenCompose(all -> scorer.entityScores(row, List.copyOf(named.keySet())))
@@ -93,23 +102,20 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
   }
 
   /**
-   * Finds the holders of the row's values. Where more entities have its name than can be scored,
-   * finds those that agree with it. Where no name is near, tries the typos that only a search sees.
+   * Where more entities have the name than can be scored, finds those that agree with the row.
+   * Where no name is near, tries the typos that only a search sees.
    */
   private static List<SearchRequest> furtherSearches(
-      Mention row, Map<String, Integer> named, int most) {
-    Map<String, List<String>> attrs = new TreeMap<>();
-    MentionAttributes.of(row)
-        .forEach((key, value) -> attrs.put(key, AttributeTerms.partsOf(key, value)));
-    attrs.values().removeIf(List::isEmpty);
-    List<SearchRequest> searches = RowSearches.byValue(row.type(), attrs, RowSearches.MAX_HOLDERS);
-    long near = named.values().stream().filter(score -> score >= NEAR_SCORE).count();
+      String name,
+      Mention.Type type,
+      Map<String, List<String>> attrs,
+      Map<String, Integer> like,
+      int most) {
+    long near = like.values().stream().filter(score -> score >= NEAR_SCORE).count();
     if (near == 0) {
-      searches.add(new SearchRequest(row.name(), row.type(), Map.of(), RowSearches.MAX_HOLDERS));
-    } else if (near == most) {
-      searches.addAll(RowSearches.amongNamesakes(row.name(), row.type(), attrs));
+      return List.of(new SearchRequest(name, type, Map.of(), RowSearches.MAX_HOLDERS));
     }
-    return searches;
+    return near == most ? RowSearches.amongNamesakes(name, type, attrs) : List.of();
   }
 
   /** The entities, each with {@link SearchName#EXACT} if it has the very name, and otherwise 0. */

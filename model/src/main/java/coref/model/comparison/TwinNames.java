@@ -1,0 +1,108 @@
+package coref.model.comparison;
+
+import coref.model.text.WordList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Which names may be those of twins, whom an equal birth date does not tell apart. In doubt they
+ * may, so that a row is no automatic match. The model's scores do not depend on this.
+ */
+public final class TwinNames {
+  private static final Map<String, String> FAMILY_NAMES =
+      WordList.labelled("usual-family-names.txt");
+
+  private static final Set<String> GIVEN_NAMES_WITH_UMLAUTS =
+      WordList.lines("names-with-umlauts.txt").stream()
+          .flatMap(List::stream)
+          .collect(Collectors.toSet());
+
+  /** The e of an umlaut that is written out. Not that of Korean Dae or Chinese Yue. */
+  private static final Pattern UMLAUT_E =
+      Pattern.compile("(?<=[aou])(?<![qxy]u|^[dhjst]a|^cha)e(?=..)");
+
+  private TwinNames() {}
+
+  /** Whether a name may be that of a twin of the person who has these names. */
+  public static boolean mayBeTwin(
+      ValueWords name, List<ValueWords> known, NameVocabulary vocabulary) {
+    // An initial fits both twins, so it counts only if no more is known.
+    List<ValueWords> full = known.stream().filter(it -> it.first().length() > 1).toList();
+    return (full.isEmpty() ? known : full)
+        .stream().noneMatch(other -> shareGivenName(name, other, vocabulary));
+  }
+
+  private static boolean shareGivenName(
+      ValueWords name, ValueWords other, NameVocabulary vocabulary) {
+    return switch (ValueComparison.level(NameAlignment.compare(name, other, vocabulary))) {
+      case PART, REFINEMENT -> true;
+      // Twins are often named a letter apart, as Dana and Dina are.
+      case SPELLING, TYPO, TYPOS, LOOKALIKE, RENAMING ->
+          name.joined().equals(other.joined())
+              || differInUmlautsOnly(name, other, vocabulary)
+              || differInFamilyName(name, other);
+      case VARIANT, CONFLICT -> false;
+    };
+  }
+
+  private static boolean differInUmlautsOnly(
+      ValueWords name, ValueWords other, NameVocabulary vocabulary) {
+    List<String> families =
+        Stream.of(name, other)
+            .filter(
+                it ->
+                    DistinctWords.isGivenName(it.first())
+                        || GIVEN_NAMES_WITH_UMLAUTS.contains(it.first()))
+            .map(it -> foldUmlauts(it.last()))
+            .toList();
+    // In an unlisted given name the e may be all that tells twins apart: Kaela and Kala.
+    Predicate<String> mayHaveOne =
+        word ->
+            GIVEN_NAMES_WITH_UMLAUTS.contains(word)
+                || FAMILY_NAMES.containsKey(word)
+                || families.contains(foldUmlauts(word));
+    int comparison =
+        NameAlignment.compare(
+            foldUmlauts(name, mayHaveOne), foldUmlauts(other, mayHaveOne), vocabulary);
+    return !name.bothHaveCharacters(other) && !ValueComparison.level(comparison).isNoise();
+  }
+
+  private static String foldUmlauts(String word) {
+    return UMLAUT_E.matcher(word).replaceAll("");
+  }
+
+  private static ValueWords foldUmlauts(ValueWords name, Predicate<String> mayHaveOne) {
+    String[] words =
+        Arrays.stream(name.words)
+            .map(word -> mayHaveOne.test(word) ? foldUmlauts(word) : word)
+            .toArray(String[]::new);
+    return new ValueWords(words, name.weights.clone(), name.weight, name.shape, null);
+  }
+
+  /** The family name may come first, so the words have to show their order. */
+  private static boolean differInFamilyName(ValueWords name, ValueWords other) {
+    ComparisonLevel given =
+        name.first().equals(other.first())
+            ? ComparisonLevel.PART
+            : WordComparison.compare(name.first(), other.first(), /* person= */ true);
+    return given != null
+        && !given.isNoise()
+        && !name.last().equals(other.last())
+        && (DistinctWords.isGivenName(name.first()) || DistinctWords.isGivenName(other.first()))
+        && !DistinctWords.isGivenName(name.last())
+        && !DistinctWords.isGivenName(other.last())
+        && (showsItsOrder(name) || showsItsOrder(other));
+  }
+
+  /** Nearly any man's name is a family name somewhere, as Thomas and Ahmed are. */
+  private static boolean showsItsOrder(ValueWords name) {
+    return "family".equals(FAMILY_NAMES.get(name.last()))
+        || (DistinctWords.isWomansName(name.first()) && !FAMILY_NAMES.containsKey(name.first()));
+  }
+}
