@@ -6,7 +6,7 @@
 
 **Cause.** `DeclaredNames` knew thirteen exact keys, and only the semicolon.
 
-**Fix.** For search and screening, a key may have a number and the word "name", and there are more usual keys. Bars and line breaks separate names too.
+**Fix.** For search and screening, a key may have a number and the word "name", and there are more usual keys. Bars, line breaks and the quotes of a list such as `['A', 'B']` separate names too. Commas and slashes do not, since names have them.
 
 **Test.** The case `numbered-alias-is-missed`, and `SearchableNamesTest`.
 

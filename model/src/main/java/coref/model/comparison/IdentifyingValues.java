@@ -21,7 +21,7 @@ public final class IdentifyingValues {
 
   /** Up to three letters are a series, as in SC004821, unless they are a usual label or a mask. */
   private static final String LABEL =
-      "(?:[a-z]{4,}|n[aor]?|n[bru][mor]|id|pid|ref|acc?t?|reg|crn|ssn?|sin|[ent]in|tax|vat|dni|x+)";
+      "(?:[a-z]{4,}|n[aor]?|n[bru][mor]|id|pid|ref|acc?t?|reg|crn|ssn?|sin|[enpt]in|tax|vat|dni|nhs|dl|n+|x+|z{2,})";
 
   /** A short number with a label before or after it, or both, as in "ultimos 4 digitos 4821". */
   private static final Pattern LABELLED_DIGITS =
