@@ -42,7 +42,11 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   /** The last that it has synced, unless a leader has since replaced its history. */
   private volatile long mustReplay;
 
+  /** The last that the next start would find. The tree may be ahead of that, or behind. */
+  private final AtomicLong onDisk = new AtomicLong();
+
   private final RecoveryFiles files;
+  private final TermStart termStart;
 
   /** Null if the next transaction begins a new file. */
   private File currentLog;
@@ -55,6 +59,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   FailStopTxnLog(File dir) throws IOException {
     super(dir, dir);
     files = new RecoveryFiles(getSnapDir().toPath());
+    termStart = TermStart.in(getSnapDir().toPath());
   }
 
   RecoveryFiles files() {
@@ -70,9 +75,24 @@ final class FailStopTxnLog extends FileTxnSnapLog {
     }
   }
 
+  /** The update makes this term the current one. */
+  void beginTerm(long term, TermUpdate update) throws IOException {
+    updateTerm(
+        () -> {
+          termStart.write(term, onDisk.get());
+          update.write();
+        });
+  }
+
+  /** As {@link TermStart#supportedTerm}, once the files have been read. */
+  long supportedTerm(long claimed) throws IOException {
+    return termStart.supportedTerm(claimed, onDisk.get());
+  }
+
   synchronized void updateTerm(TermUpdate update) throws IOException {
     List<File> terms =
         List.of(
+            termStart.file().toFile(),
             new File(getSnapDir(), QuorumPeer.CURRENT_EPOCH_FILENAME),
             new File(getSnapDir(), QuorumPeer.ACCEPTED_EPOCH_FILENAME));
     checkFiles();
@@ -97,6 +117,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
       for (File log : getSnapshotLogs(snapshot)) {
         files.hold(log);
       }
+      onDisk.set(highest);
       started = true;
       return highest;
     } catch (IOException | RuntimeException e) {
@@ -167,6 +188,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   void forgetLogged() {
     appended = 0;
     mustReplay = 0;
+    onDisk.set(0);
   }
 
   /** Each leader counts its transactions from 1. */
@@ -183,6 +205,11 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   /** The last transaction that this process has fsynced, in the log or in a snapshot. */
   long synced() {
     return synced.get();
+  }
+
+  private void noteSynced(long zxid) {
+    synced.accumulateAndGet(zxid, Math::max);
+    onDisk.accumulateAndGet(zxid, Math::max);
   }
 
   @Override
@@ -231,7 +258,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
       super.commit();
       files.flushed();
       files.requireInPlace();
-      synced.accumulateAndGet(last, Math::max);
+      noteSynced(last);
       mustReplay = last;
     } catch (IOException e) {
       throw halt(e);
@@ -257,7 +284,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
       File saved = super.save(tree, sessions, /* syncSnap= */ true);
       files.hold(saved);
       releaseFilesBefore(last);
-      synced.accumulateAndGet(last, Math::max);
+      noteSynced(last);
       return saved;
     } catch (IOException e) {
       throw halt(e);

@@ -19,9 +19,13 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A ZooKeeper server with guards on its ports, its log and its tree. */
 public abstract class GuardedQuorumPeer extends QuorumPeer {
+  private static final Logger LOG = LoggerFactory.getLogger(GuardedQuorumPeer.class);
+
   private final NodeConfig node;
   private final ClusterSecret secret;
 
@@ -85,7 +89,32 @@ public abstract class GuardedQuorumPeer extends QuorumPeer {
 
   @Override
   public void setCurrentEpoch(long term) throws IOException {
-    txnLog().updateTerm(() -> super.setCurrentEpoch(term));
+    txnLog().beginTerm(term, () -> super.setCurrentEpoch(term));
+  }
+
+  /** ZooKeeper first calls this between reading the disk and starting this thread. */
+  @Override
+  public synchronized void startLeaderElection() {
+    if (getState() == State.NEW) {
+      dropUnsupportedTerm();
+    }
+    super.startLeaderElection();
+  }
+
+  private void dropUnsupportedTerm() {
+    try {
+      long claimed = getCurrentEpoch();
+      long supported = txnLog().supportedTerm(claimed);
+      if (supported < claimed) {
+        LOG.error(
+            "This voter's files lack what term {} began with. They count as of term {}",
+            claimed,
+            supported);
+        setCurrentEpoch(supported);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override

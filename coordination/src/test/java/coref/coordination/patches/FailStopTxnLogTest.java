@@ -165,6 +165,62 @@ final class FailStopTxnLogTest {
     log.close();
   }
 
+  @Test
+  void aTermOutlastsOnlyALogThatStillHasWhatItBeganWith() throws IOException {
+    FailStopTxnLog log = running();
+    log.beginTerm(2, () -> {});
+    log.rollLog();
+    commit(log, 0x2_00000001L);
+    log.close();
+
+    assertThat(termAfterRestart(2)).isEqualTo(2);
+    Files.delete(data().resolve("log.200000001"));
+    assertThat(termAfterRestart(2)).isEqualTo(2);
+    Files.delete(data().resolve("log.100000002"));
+    assertThat(termAfterRestart(2)).isEqualTo(1);
+    Files.delete(data().resolve("log.100000001"));
+    assertThat(termAfterRestart(2)).isZero();
+  }
+
+  @Test
+  void aTermNeedsNothingThatALeaderHasTruncatedOrThatWasNotSynced() throws IOException {
+    FailStopTxnLog log = running();
+    commit(log, 0x1_00000003L);
+    log.truncateLog(0x1_00000002L);
+    log.restore(new DataTree(), new HashMap<>(), (header, transaction, digest) -> {});
+    TxnHeader header = new TxnHeader(1, 1, 0x2_00000001L, 0, OpCode.error);
+    log.append(new Request(1, 1, OpCode.error, header, new ErrorTxn(0), header.getZxid()));
+    log.beginTerm(3, () -> {});
+    log.close();
+    Files.delete(data().resolve("log.200000001"));
+
+    assertThat(termAfterRestart(3)).isEqualTo(3);
+  }
+
+  @Test
+  void aTermWhoseStartIsOutdatedOrDamagedIsDroppedButNotOneOfAnEarlierRelease() throws IOException {
+    FailStopTxnLog log = running();
+    log.beginTerm(3, () -> {});
+    log.close();
+
+    assertThat(termAfterRestart(2)).as("after a crash between the two files").isEqualTo(2);
+    assertThat(termAfterRestart(4)).isEqualTo(1);
+    Files.writeString(data().resolve("termStart"), "3\n");
+    assertThat(termAfterRestart(3)).isEqualTo(1);
+    Files.delete(data().resolve("termStart"));
+    assertThat(termAfterRestart(3)).isEqualTo(3);
+  }
+
+  private long termAfterRestart(long claimed) throws IOException {
+    FailStopTxnLog log = new FailStopTxnLog(dir);
+    try {
+      log.restore(new DataTree(), new HashMap<>(), (header, transaction, digest) -> {});
+      return log.supportedTerm(claimed);
+    } finally {
+      log.close();
+    }
+  }
+
   /** It has read one log, and writes to another. */
   private FailStopTxnLog running() throws IOException {
     write(0, 0x1_00000001L);
