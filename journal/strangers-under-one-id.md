@@ -111,3 +111,13 @@ A move is no contradiction. If it were, a bride who moves, or a renamed company 
 | patstat_companies | 3.18% of 7,550 | 12.82% of 2,277 | 0.28% of 2,127 | 4.95% of 202 |
 
 The same run gave the previous table again for the earlier rules. Single fields cost at most 0.05 points more, and whole rows up to 4.8. The sets have few relatives and groups of companies, so they show the cost better than the gain.
+
+## A generation, and respelled values
+
+[The last change](bugs/tables/junior-replaces-his-namesake.md) left the rules as they are, and changed how three values are compared. The same run gave the previous table again for the code before it. After it, only one row differs:
+
+| set | one field: held back | whole row: held back | random strangers that pass | neighbours that pass |
+| --- | --- | --- | --- | --- |
+| historical_50k | 3.01% of 107,405 | 25.82% of 45,355 | 0.13% of 50,494 | 12.85% of 23,048 |
+
+So 85 more whole rows are held back, and 35 fewer strangers pass. No figure of the sets of companies moved, so only the tests show what the respelled values gain.

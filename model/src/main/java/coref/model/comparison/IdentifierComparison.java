@@ -7,7 +7,7 @@ import static coref.model.features.IdentifierParser.number;
 import static coref.model.features.IdentifierParser.withoutKind;
 
 /** Compares the {@linkplain coref.model.features.IdentifierParser codes} of two mentions. */
-final class IdentifierComparison {
+public final class IdentifierComparison {
   /**
    * Of codes that say nothing about each other, such as a tax number and a passport number. As with
    * any refinement, two codes that conflict cannot both be linked to a third in this way.
@@ -121,7 +121,7 @@ final class IdentifierComparison {
    * Whether they are one number, with a label or a register's prefix on one or both. Codes that
    * differ only in a few letters, such as SC012345 and NI012345, are of two series.
    */
-  private static boolean differByLabel(String a, String b) {
+  public static boolean differByLabel(String a, String b) {
     String longer = a.length() > b.length() ? a : b;
     int letters = 0;
     for (int i = 0; i < longer.length(); i++) {

@@ -8,8 +8,10 @@ import coref.model.features.ParsedName;
 import coref.model.features.ReadingRules;
 import coref.model.mentions.Mention;
 import coref.model.text.MissingValues;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -81,6 +83,12 @@ final class ComparedRow {
   boolean agrees(String key, ComparedRow other) {
     List<AttributeValue> theirs = other.values(key);
     return values(key).stream().anyMatch(mine -> theirs.stream().anyMatch(mine::isSameAs));
+  }
+
+  /** Whether a search for its value would find that of the other. */
+  boolean finds(String key, ComparedRow other) {
+    return !Collections.disjoint(
+        values(key).get(0).soughtForms(Set.of()), other.values(key).get(0).indexedForms());
   }
 
   List<AttributeValue> values(String key) {

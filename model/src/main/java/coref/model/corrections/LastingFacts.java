@@ -1,5 +1,6 @@
 package coref.model.corrections;
 
+import coref.model.comparison.IdentifierComparison;
 import coref.model.features.AttributeKeys;
 import coref.model.features.IdentifierParser;
 import coref.model.text.EditDistance;
@@ -55,10 +56,12 @@ final class LastingFacts {
     this.one = one;
     this.other = other;
     for (String kind : one.identifiers.keySet()) {
-      Agreement agreement = compareCodes(codes(one, kind), codes(other, kind));
+      List<String> mine = codes(one, kind);
+      List<String> theirs = codes(other, kind);
+      Agreement agreement =
+          kind.startsWith("vat") ? compareVatNumbers(mine, theirs) : compareCodes(mine, theirs);
       if (agreement != Agreement.UNKNOWN) {
-        boolean ofGroup = agreement == Agreement.SAME && kind.startsWith("vat");
-        identifiers.add(ofGroup ? Agreement.PARTLY : agreement);
+        identifiers.add(agreement);
       }
     }
     if (identifiers.isEmpty()) {
@@ -82,7 +85,13 @@ final class LastingFacts {
   /** Whether a person's gender differs, or the date on which a company was founded. */
   boolean differInGenderOrFounding() {
     return one.sharedKeys(other)
-        .anyMatch(key -> isGenderOrFounding(one, other, key) && !one.agrees(key, other));
+        .anyMatch(key -> isGenderOrFounding(one, other, key) && !mayBeSame(key));
+  }
+
+  /** A date may have its day and month in either order, or lack them, as in a search. */
+  private boolean mayBeSame(String key) {
+    return one.agrees(key, other)
+        || (!one.isPerson() && (one.finds(key, other) || other.finds(key, one)));
   }
 
   static boolean isGenderOrFounding(ComparedRow one, ComparedRow other, String key) {
@@ -107,6 +116,17 @@ final class LastingFacts {
     }
     String swapped = mine.replaceFirst("^(.{4})(..)(..)$", "$1$3$2");
     return isTypo(mine, theirs) || swapped.equals(theirs) ? Agreement.TYPO : Agreement.DIFFERENT;
+  }
+
+  /** Its country's prefix is optional. That of another number may be another register's. */
+  private static Agreement compareVatNumbers(List<String> mine, List<String> theirs) {
+    boolean same =
+        mine.stream()
+            .anyMatch(
+                a ->
+                    theirs.stream()
+                        .anyMatch(b -> a.equals(b) || IdentifierComparison.differByLabel(a, b)));
+    return same ? Agreement.PARTLY : compareCodes(mine, theirs);
   }
 
   private static Agreement compareCodes(List<String> mine, List<String> theirs) {

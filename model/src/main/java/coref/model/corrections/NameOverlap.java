@@ -27,7 +27,7 @@ enum NameOverlap {
   LATER_WORD,
   /** A first word that may be a title or a family name, or only a likeness of all the words. */
   WEAK,
-  /** As after a marriage. */
+  /** As after a marriage, or with a generation that only one has. */
   FIRST_WORD,
   /**
    * They differ by a typo, a romanization, initials, a legal form, or words that one leaves out.
@@ -57,8 +57,12 @@ enum NameOverlap {
     boolean relatives =
         person
             && (differ(one.qualifier(), other.qualifier()) || differ(one.gender(), other.gender()));
+    // A "Jr" that only one has tells a son from his father as often as it corrects a name.
+    NameOverlap requalified = person ? FIRST_WORD : NEAR;
     NameOverlap most =
-        relatives ? LATER_WORD : Objects.equals(one.qualifier(), other.qualifier()) ? WHOLE : NEAR;
+        relatives
+            ? LATER_WORD
+            : Objects.equals(one.qualifier(), other.qualifier()) ? WHOLE : requalified;
     return Collections.min(List.of(most, ofWords(one.words(), other.words(), person)));
   }
 

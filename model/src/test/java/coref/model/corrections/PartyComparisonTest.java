@@ -64,6 +64,15 @@ final class PartyComparisonTest {
           PERSON  | Ann Lee/gender=M                  | Ann Lee/gender=F
           COMPANY | Apex Ltd/street=1 A               | Apex plc/street=2 B
           COMPANY | Quill/vat=GB447112390             | Nib/vat=GB447112390
+          COMPANY | Quill/vat=GB447112390             | Nib/vat=447 1123 90
+          COMPANY | Quill/crn=04471123/vat_number=BE0447112390 | Nib/crn=04471123/vat_number=0447.112.390
+          COMPANY | Quill/street=1 A/founded=1971-04-09 | Nib/street=1 A/founded=9 April 1971
+          COMPANY | Quill/street=1 A/founded=1971-04-19 | Nib/street=1 A/founded=04-19-1971
+          COMPANY | Quill/street=1 A/founded=1971-04-09 | Nib/street=1 A/founded=04-09-1971
+          COMPANY | Quill/street=1 A/founded=1971-04-09 | Nib/street=1 A/founded=April 1971
+          COMPANY | Quill/crn=04471123/incorporation_date=1971 | Nib/crn=04471123/incorporation_date=1971-04-09
+          PERSON  | John Smith/street=1 A             | John Smith Jr/street=1 A
+          PERSON  | John Smith/street=1 A/dob=1981-11-23 | John Smith Jr/street=2 B/dob=1981-11-23
           COMPANY | Quill/crn=04471123/street=1 A/phone=2467135 | Nib/crn=04471123/street=2 B/phone=9081726
           COMPANY | Quill/street=1 A/phone=2467135/email=a@q.org | Nib/street=1 A/phone=2467135/email=a@n.org
           PERSON  | Ann Lee/street=1 A/city=A/region=A/country=A/phone=2467135 | Ann Lee/street=2 B/city=B/region=B/country=B/phone=9081726
@@ -152,6 +161,11 @@ final class PartyComparisonTest {
           PERSON  | John M Smith                      | Mary Smith
           PERSON  | John M Smith                      | Mary J Smith
           PERSON  | John B Smith/street=1 A           | John Brown/street=2 B
+          PERSON  | John Smith/street=1 A             | John Smith Jr/street=2 B
+          COMPANY | Quill/vat=GB447112390             | Nib/vat=DE447112390
+          COMPANY | Quill/crn=451287                  | Nib/crn=SC451287
+          COMPANY | Quill/street=1 A/founded=1971-04-09 | Nib/street=1 A/founded=04-10-1971
+          COMPANY | Quill/street=1 A/founded=1971-04-09 | Nib/street=1 A/founded=May 1971
           PERSON  | John Smith Sr/street=1 A          | John Smith Jr/street=1 A
           PERSON  | John Smith/dob=1950-03-04         | John Smith Jr/dob=1981-11-23
           PERSON  | Mr J Okafor/street=1 A            | Mrs Jane Okafor/street=1 A
