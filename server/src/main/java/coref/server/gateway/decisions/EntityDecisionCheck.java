@@ -6,6 +6,7 @@ import coref.inference.schema.EntityIds;
 import coref.model.Decision;
 import coref.query.CompletableFutures;
 import coref.query.SnapshotReader;
+import coref.query.changelog.EntityLog;
 import coref.query.changelog.NetChanges;
 import coref.query.changes.Watchlist;
 import coref.query.index.EntityPreview;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Sees by the newest snapshot that a decision's entities are still those which the analyst saw. */
 public record EntityDecisionCheck(
@@ -59,23 +61,30 @@ public record EntityDecisionCheck(
                     : apart.isEmpty() ? objectionToTypes() : objectionToApart());
   }
 
-  private long seenAt(String entity) {
-    return seen.getOrDefault(entity, decision.epoch());
+  /**
+   * The entity must be the same when it was seen, in the epoch whose members are bound, and now.
+   */
+  private CompletableFuture<Optional<ProblemException>> objectionTo(String id) {
+    return first(
+        Stream.of(seen.getOrDefault(id, decision.epoch()), decision.epoch())
+            .distinct()
+            .map(epoch -> objectionSince(epoch, id))
+            .toList());
   }
 
-  private CompletableFuture<Optional<ProblemException>> objectionTo(String id) {
+  private CompletableFuture<Optional<ProblemException>> objectionSince(long epoch, String id) {
     return reader
         .entity(id, 1, null)
         .thenCombine(
-            new Watchlist(reader, seenAt(id)).read(List.of(EntityIds.parse(id))),
+            new Watchlist(reader, epoch).read(List.of(EntityIds.parse(id))),
             (found, since) ->
                 found.isEmpty()
                     ? noEntity(id, snapshot.epoch())
-                    : objectionTo(id, found.get().entity(), since.changed()));
+                    : objectionTo(id, epoch, found.get().entity(), since.changed()));
   }
 
   private Optional<ProblemException> objectionTo(
-      String id, EntityPreview now, List<Watchlist.Change> changes) {
+      String id, long epoch, EntityPreview now, List<Watchlist.Change> changes) {
     long sizeThen = now.size();
     long moved = 0;
     for (Watchlist.Change change : changes) {
@@ -89,8 +98,14 @@ public record EntityDecisionCheck(
           409,
           "Entity %s has been merged or split since you saw it. Look at it again.".formatted(id));
     }
+    if (changes.stream().anyMatch(Watchlist.Change::truncated)) {
+      return refusal(
+          409,
+          "Entity %s has gained or lost over %d mentions since you saw it. Look at it again."
+              .formatted(id, EntityLog.MAX_MENTIONS));
+    }
     if (sizeThen == 0) {
-      return noEntity(id, seenAt(id));
+      return noEntity(id, epoch);
     }
     return apart.size() < sizeThen
         ? Optional.empty()
