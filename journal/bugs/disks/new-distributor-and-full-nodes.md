@@ -23,3 +23,4 @@ The test is `DistributorTermTest.aTermsFirstPlacementGivesNoShardToANodeThatItsP
 
 **In the case's set-up,** `leave_free` emptied its ballast before it wrote the smaller one. For that moment the disk really had room. If the node reported just then, it was rightly given shards, before any distributor was killed, and it kept those that it held whole.
 That happened in two runs of three at a load of 50, and both failed. With a ballast that is shortened in place, and the fix above, three of three held at a load of 75, and no full node was told to load a shard.
+So `leave_free` now resizes the ballast in place. The sizes, the limits and the checks of every case are as before.
