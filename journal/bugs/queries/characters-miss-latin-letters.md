@@ -6,12 +6,10 @@
 
 **Cause.** A value has one list of holders, so characters were indexed under the very term of their Latin letters. Seeking that term would have found all homophones.
 
-The new case showed a second cause. The syllables "sa", "se" and "en" passed for initials and were written out as directions, so 신사동 differed from Sinsa-dong in both directions.
+The new case showed a second cause. The syllables "sa", "se" and "en" passed for initials and were written out as directions, so 신사동 differed from Sinsa-dong in both directions. A third was as old as 0.2.0: ICU spells Hangul letter by letter, so 테헤란로 was "tehelanlo" and not Teheran-ro.
 
-**Fix.** The term of a sound differs from that of the Latin letters by one bit, which `ValueIndex` ignores. So they share a list, and a filter tells them apart. In an address, a run of characters is one word.
+**Fix.** The term of a sound differs from that of the Latin letters by one bit, which `ValueIndex` ignores. So they share a list, and a filter tells them apart. In an address, a run of characters is one word. `HangulTranscription` gives a value a second spelling, by the Revised Romanization.
 
 **Test.** The case `characters-miss-latin-letters`, and `AttributeTermsTest`.
 
-**Cost.** No further term. The index is built again at the upgrade, with the same ids.
-
-**What remains.** As in 0.2.0, Hangul is spelled letter by letter, so 종로 is "jonglo" and not Jongno. A value has one list, so it cannot have both.
+**Cost.** One more term for a value in Hangul that has two spellings. The index is built again at the upgrade, with the same ids.

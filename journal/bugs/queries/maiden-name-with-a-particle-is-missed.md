@@ -11,3 +11,5 @@
 **Test.** The case `maiden-name-with-a-particle-is-missed`, and `SearchableNamesTest`.
 
 **Cost.** One more posting for a maiden name of several words.
+
+**A later form.** After a title, a given name still passed for a particle, so "Mrs Della Quint née Ford" became "Mrs Ford". Titles are now passed over, and `SearchableNamesTest` has that name.

@@ -11,3 +11,5 @@
 **Test.** The case `range-of-numbers-is-another-number`, and `SearchableNamesTest`.
 
 **Cost.** "7-11" and "711" are not the same name.
+
+**A later form.** Roman numerals were first kept apart only in capitals and after a space, so "Fund (I/II)" scored 100 for "Fund III". `SearchableNamesTest` now has the other forms.

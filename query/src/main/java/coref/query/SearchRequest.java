@@ -66,7 +66,7 @@ public record SearchRequest(
 
   /** Whether these attributes need no name beside them. */
   public static boolean canFindAlone(Map<String, String> attrs) {
-    return AttributeTerms.searchable(attrs).length > 0;
+    return !AttributeTerms.searchable(attrs).isEmpty();
   }
 
   /** Whether its results depend on the layouts of dates. */

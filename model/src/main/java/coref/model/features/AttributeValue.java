@@ -4,6 +4,7 @@ import coref.model.contacts.EmailAddresses;
 import coref.model.contacts.PhoneNumber;
 import coref.model.contacts.StreetAddresses;
 import coref.model.text.ExportArtifacts;
+import coref.model.text.HangulTranscription;
 import coref.model.text.MissingValues;
 import coref.model.text.WordList;
 import coref.model.text.WordNormalizer;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -56,6 +58,9 @@ public final class AttributeValue {
   /** Whether it has Chinese characters or Hangul, of which many have the same letters. */
   private final boolean syllabic;
 
+  /** The ways to spell it: its letters, and for Hangul maybe also its sound. */
+  private final List<String> romanizations;
+
   /** The text is one of a value's {@link #items}. */
   public AttributeValue(String key, String text) {
     this.key = key;
@@ -66,7 +71,12 @@ public final class AttributeValue {
     date = identifier ? null : DateValue.of(key, text);
     syllabic =
         phone == null && date == null && !key.equals("gender") && SyllabicNames.hasSyllables(text);
-    letters = phone == null ? readLetters() : phone.digits();
+    letters = phone == null ? readLetters(SyllabicNames::withUsualReadings) : phone.digits();
+    String spoken =
+        syllabic
+            ? readLetters(part -> HangulTranscription.of(SyllabicNames.withUsualReadings(part)))
+            : letters;
+    romanizations = spoken.equals(letters) ? List.of(letters) : List.of(letters, spoken);
   }
 
   /**
@@ -91,23 +101,20 @@ public final class AttributeValue {
     return items;
   }
 
-  private String readLetters() {
-    String read = asRead();
+  private String readLetters(UnaryOperator<String> reading) {
+    String read = syllabic ? reading.apply(text) : text;
     String all =
         WordNormalizer.allJoined(key.equals("email") ? EmailAddresses.withoutLabel(read) : read);
     String form =
         switch (key) {
           case "gender" -> GENDERS.get(all);
           case "address" ->
-              StreetAddresses.normalForm(syllabic ? SyllabicNames.withSyllablesJoined(text) : text);
+              StreetAddresses.normalForm(
+                  syllabic ? SyllabicNames.withSyllablesJoined(text, reading) : text);
           case "org" -> String.join("", organization(read).words());
           default -> identifier && mayBePadded(all) ? IdentifierParser.code(read) : null;
         };
     return all.isEmpty() ? text.strip() : form == null ? all : form;
-  }
-
-  private String asRead() {
-    return syllabic ? SyllabicNames.withUsualReadings(text) : text;
   }
 
   private static ParsedName organization(String name) {
@@ -130,7 +137,8 @@ public final class AttributeValue {
     spellings.put(letters, characters());
     if (phone == null && formsOverlap()) {
       spellings.putIfAbsent(
-          WordNormalizer.allJoined(asRead()), syllabic ? SyllabicNames.allCharacters(text) : "");
+          WordNormalizer.allJoined(SyllabicNames.withUsualReadings(text)),
+          syllabic ? SyllabicNames.allCharacters(text) : "");
     }
     return spellings;
   }
@@ -202,25 +210,26 @@ public final class AttributeValue {
   }
 
   /**
-   * The form that leads to its holders without a name. Characters are indexed under {@linkplain
-   * #soundOf its sound} instead. Null unless it is an identifier, a phone number, an e-mail address
-   * or an address, and no placeholder.
+   * The forms that lead to its holders without a name. Characters are indexed under {@linkplain
+   * #soundOf their sounds} instead. None unless it is an identifier, a phone number, an e-mail
+   * address or an address, and no placeholder.
    */
-  public String lookupForm() {
+  public List<String> lookupForms() {
     if (phone != null) {
-      return LOCAL_PART + phone.localPart();
+      return List.of(LOCAL_PART + phone.localPart());
     }
     boolean identifies =
         (identifier || CONTACT_KEYS.contains(key))
             && !MissingValues.isMissing(text)
             && !letters.chars().allMatch(c -> c == '0');
-    return identifies ? letters : null;
+    return identifies ? romanizations : List.of();
   }
 
   public Set<String> indexedForms() {
     Set<String> forms = new LinkedHashSet<>();
     if (syllabic) {
       spellings().forEach((latin, own) -> Collections.addAll(forms, latin + own, soundOf(latin)));
+      romanizations.forEach(latin -> forms.add(soundOf(latin)));
       return forms;
     }
     if (date != null) {
@@ -239,7 +248,7 @@ public final class AttributeValue {
       forms.add(letters);
     }
     if (phone != null) {
-      forms.add(lookupForm());
+      forms.addAll(lookupForms());
       phone.endings().forEach(ending -> forms.add(ENDING + ending));
     } else if (formsOverlap()) {
       forms.add(WordNormalizer.allJoined(text));
@@ -267,6 +276,7 @@ public final class AttributeValue {
               forms.add(latin + own);
               forms.add(syllabic ? latin : soundOf(latin)); // The same in the other script.
             });
+    forms.addAll(syllabic ? romanizations : List.of());
     if (phone != null) {
       forms.add(ENDING + letters);
       forms.addAll(phone.endings());

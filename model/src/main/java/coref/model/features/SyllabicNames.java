@@ -165,7 +165,7 @@ public final class SyllabicNames {
   }
 
   /** The text with each run of characters as one word, so that no syllable passes for initials. */
-  static String withSyllablesJoined(String text) {
+  static String withSyllablesJoined(String text, UnaryOperator<String> reading) {
     StringBuilder joined = new StringBuilder();
     int[] all = Transliteration.normalize(text).codePoints().toArray();
     for (int from = 0, to; from < all.length; from = to) {
@@ -178,7 +178,7 @@ public final class SyllabicNames {
           && (Transliteration.isSyllable(all[to]) || !UCharacter.isLetterOrDigit(all[to]))) {
         to++;
       }
-      String run = withUsualReadings(new String(all, from, to - from));
+      String run = reading.apply(new String(all, from, to - from));
       joined.append(' ').append(WordNormalizer.allJoined(run)).append(' ');
     }
     return joined.toString();

@@ -14,7 +14,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SearchableNamesTest {
   @ParameterizedTest
   @ValueSource(
-      strings = {"2-4 Elm Road", "1-10 Oak Court", "Unit 12/5", "Web 2.0 Labs", "Fund I/II"})
+      strings = {
+        "2-4 Elm Road",
+        "1-10 Oak Court",
+        "Unit 12/5",
+        "Web 2.0 Labs",
+        "Fund I/II",
+        "Fund (I/II)",
+        "I-II Fund",
+        "fund i/ii"
+      })
   void twoNumbersStayApart(String name) {
     assertThat(NameWords.readings(name, Mention.Type.COMPANY, 10))
         .isEqualTo(NameWords.readings(name.replaceAll("[-/.]", " "), Mention.Type.COMPANY, 10));
@@ -74,6 +83,7 @@ final class SearchableNamesTest {
           Maria van der Berg           | Thistle         | Maria Thistle
           van der Berg, Maria          | Thistle         | Thistle, Maria
           Della Smith                  | Jones           | Della Jones
+          Mrs Della Quint              | Ford            | Mrs Della Ford
           Ruth Pell Varnley            | Pell            | Ruth Pell
           Elke Smit née van Dijk       |                 | Elke Smit; Elke van Dijk; van Dijk
           Edith (née Pellowe) Varnham  |                 | Edith Varnham; Edith Pellowe

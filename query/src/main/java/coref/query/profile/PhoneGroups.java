@@ -21,7 +21,8 @@ final class PhoneGroups {
   /** A text that is equal for the numbers of one group. */
   String formOf(AttributeValue phone) {
     String form = phone.exactForm();
-    List<Group> groups = byEnding.computeIfAbsent(phone.lookupForm(), it -> new ArrayList<>());
+    List<Group> groups =
+        byEnding.computeIfAbsent(String.join(" ", phone.lookupForms()), it -> new ArrayList<>());
     for (int i = 0; i < groups.size(); i++) {
       Group group = groups.get(i);
       if (phone.isSameAs(group.fullest)) {

@@ -17,9 +17,12 @@ import coref.query.names.SearchName;
 import coref.query.names.WeightedName;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,6 +45,9 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
 
   /** Names that are so alike differ by a typo or a minor word at most. */
   private static final int NEAR_SCORE = 80;
+
+  /** A less likely match gives way to the best one for another of the row's names. */
+  private static final double LOW_CONFIDENCE = 0.1;
 
   /**
    * One entity that a row may be about.
@@ -74,6 +80,7 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
     Consumer<Map<String, Integer>> keep =
         some -> some.forEach((id, score) -> named.merge(id, score, Math::max));
     CompletableFuture<Void> found = CompletableFuture.completedFuture(null);
+    List<Set<String>> nearEachName = new ArrayList<>();
     String ownName = NameSpelling.of(row).text();
     // One after another, to take little memory.
     for (String name : names.keySet()) {
@@ -85,12 +92,16 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
               .thenCompose(
                   like -> {
                     keep.accept(like);
+                    Set<String> near = new HashSet<>(like.keySet());
+                    near.removeIf(id -> like.get(id) < NEAR_SCORE);
+                    nearEachName.add(near);
                     List<SearchRequest> searches =
                         own
                             ? RowSearches.byValue(row.type(), attrs, RowSearches.MAX_HOLDERS)
                             : new ArrayList<>();
                     searches.addAll(
-                        furtherSearches(own ? row.name() : name, row.type(), attrs, like, most));
+                        furtherSearches(
+                            own ? row.name() : name, row.type(), attrs, near.size(), most));
                     return CompletableFutures.all(searches.stream().map(this::find).toList());
                   })
               .thenAccept(all -> all.forEach(keep));
@@ -98,7 +109,19 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
     return found
         .thenCompose(all -> scorer.entityScores(row, List.copyOf(named.keySet())))
         .thenApply(fits -> rank(fits, named, name -> aliases.score(readings, name)))
-        .thenApply(matches -> matches.subList(0, Math.min(limit, matches.size())));
+        .thenApply(matches -> select(matches, nearEachName, limit));
+  }
+
+  /** So many of the ranked matches. The many bearers of one name must not hide those of another. */
+  private static List<Match> select(List<Match> ranked, List<Set<String>> nearEachName, int limit) {
+    Set<Match> wanted = new LinkedHashSet<>(ranked.subList(0, Math.min(1, ranked.size())));
+    ranked.stream().filter(match -> match.confidence >= LOW_CONFIDENCE).forEach(wanted::add);
+    nearEachName.stream()
+        .flatMap(near -> ranked.stream().filter(it -> near.contains(it.fit.entity().id())).limit(1))
+        .sorted(Match.BEST_FIRST)
+        .forEach(wanted::add);
+    wanted.addAll(ranked);
+    return wanted.stream().limit(limit).sorted(Match.BEST_FIRST).toList();
   }
 
   /**
@@ -106,12 +129,7 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
    * Where no name is near, tries the typos that only a search sees.
    */
   private static List<SearchRequest> furtherSearches(
-      String name,
-      Mention.Type type,
-      Map<String, List<String>> attrs,
-      Map<String, Integer> like,
-      int most) {
-    long near = like.values().stream().filter(score -> score >= NEAR_SCORE).count();
+      String name, Mention.Type type, Map<String, List<String>> attrs, int near, int most) {
     if (near == 0) {
       return List.of(new SearchRequest(name, type, Map.of(), RowSearches.MAX_HOLDERS));
     }

@@ -106,6 +106,11 @@ final class AttributeTermsTest {
           region       | 陕西                       | Shaanxi              | Shanxi
           org          | 厦门银行股份有限公司       | Xiamen Yinhang       | 沙门银行
           occupation   | 董事长                     | dongshizhang         | 总经理
+          address      | Teheran-ro 152             | 테헤란로 152         | 테헤란로 15
+          address      | 종로구 을지로 3            | Jongno-gu Eulji-ro 3 | Jongno-gu Eulji-ro 4
+          address      | 종로구 을지로 3            | jonglogu euljilo 3   | 종노구 을지로 3
+          region       | 경상북도 백암              | Gyeongsangbuk-do Baegam | Gyeongsangnam-do Baegam
+          city         | Mokpo Gangneung Sillim     | 목포 강릉 신림       | 목포 강릉 신촌
           associates   | 王伟; 李娜                 | Li Na                | 王威
           """)
   void aValueIsFoundByAnotherSpellingAndNotByAnotherValue(
