@@ -12,8 +12,13 @@ import coref.inference.schema.MentionLog;
 import coref.inference.schema.ShardLookup;
 import coref.store.changelog.ChangeLogState;
 
-/** Adds a pass's changes to the {@link MentionLog}, and sends them to the {@link EntityLog}. */
-public record LogMentionsStage(int generation, long epoch, boolean onlyPass) implements Stage {
+/**
+ * Adds a pass's changes to the {@link MentionLog}.
+ *
+ * @param byEntity whether it sends them to the {@link EntityLog} too
+ */
+public record LogMentionsStage(int generation, long epoch, boolean onlyPass, boolean byEntity)
+    implements Stage {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
@@ -29,7 +34,7 @@ public record LogMentionsStage(int generation, long epoch, boolean onlyPass) imp
           if (was != now || replaced) {
             new MentionLog.Entry(handle, epoch, was, replaced).writeTo(log.entryFor(handle));
           }
-          if (was != now) {
+          if (was != now && byEntity) {
             entities.send(was, handle);
             entities.send(now, handle);
           }

@@ -46,7 +46,7 @@ public final class QueryIndex {
    * #BEHIND}. Unless that is 0, the epoch needs another {@link PassPosition#LAST} pass, which need
    * have no changes of its own.
    *
-   * @param logged whether the changes go into the {@link coref.inference.schema.MentionLog}
+   * @param logged whether clients can ask for the changes later
    * @param totals takes the counters that {@link ChangeLogState} reads
    */
   public static long update(
@@ -61,8 +61,10 @@ public final class QueryIndex {
     Stage emit = new EmitIndexDeltasStage(resolution, epoch, pass, movableBytes);
     if (!logged) {
       totals.add(ChangeLogState.UNLOGGED, 1);
-    } else if (pass != PassPosition.REBUILD) {
-      emit = emit.then(new LogMentionsStage(resolution.generation(), epoch, onlyPass));
+    }
+    // A decision on an earlier epoch's entities may be waiting, and binds by the mentions' log.
+    if (pass != PassPosition.REBUILD && (logged || epoch > 1)) {
+      emit = emit.then(new LogMentionsStage(resolution.generation(), epoch, onlyPass, logged));
     }
     Stage reportDepartures = new RetiredIds.ReportDeparturesStage(resolution.generation());
     if (onlyPass) {

@@ -132,7 +132,7 @@ final class ChangeLogTest {
                   shard.put(
                       TABLES.assignments(), handle, new Assignment(entity, EntityIds.NONE).toRow());
                 }));
-    workers.run(new LogMentionsStage(0, epoch, false));
+    workers.run(new LogMentionsStage(0, epoch, false, true));
     workers.run(new EntityLog.LogEntitiesStage(epoch, false));
     workers.endEpoch();
     entityOf.putAll(moves);
