@@ -5,7 +5,7 @@ Not every epoch is read, so the sides are taken from the stream `former_ids`. It
 
 import collections
 import json
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 
 from .history import REFUSED, History, Violation
 
@@ -30,9 +30,9 @@ class IdHistories:
                 else:
                     self.own[entity][mention] = int(side)
 
-    def heirs(self, entity: str, members: Iterable[str], now_in: dict[str, str]) -> dict[str, int]:
+    def heirs(self, entity: str, members: Set[str], now_in: dict[str, str]) -> dict[str, int]:
         """The entities that have the strongest part of these mentions of an id, and how many they have."""
-        own = self.own[entity]
+        own = {mention: merge for mention, merge in self.own[entity].items() if mention in members}
         sizes = collections.Counter(now_in[mention] for mention in members if mention in now_in)
         sides = collections.Counter((now_in.get(mention), merge) for mention, merge in own.items())
         ranks = {part: [*(sides[part, merge] for merge in sorted(set(own.values()))), sizes[part]] for part in sizes}
@@ -61,7 +61,7 @@ def the_largest_part_inherits_the_id(history: History) -> Iterator[Violation]:
 
 
 def ids_note_whom_they_named(history: History) -> Iterator[Violation]:
-    """When they are retired, and when they survive an analyst's merge, until that is undone."""
+    """When they are retired, and when they survive an analyst's merge, until that is undone. Absent mentions count."""
     for (earlier, before), (stream, after) in history.consecutive_partitions():
         then, now = id_histories(history, earlier.epoch), id_histories(history, stream.epoch)
         if not then or not now:
@@ -70,12 +70,14 @@ def ids_note_whom_they_named(history: History) -> Iterator[Violation]:
         bound, perhaps_bound = _under_same(history, stream.epoch, kept)
         for entity, members in before.items():
             has = after.get(entity, members & kept)
-            own = {mention: merge for mention, merge in then.own[entity].items() if mention in has}
+            noted = kept if entity in after else has
+            own = {mention: merge for mention, merge in then.own[entity].items() if mention in noted}
             merged = dict.fromkeys(members & has, max(own.values(), default=0) + 1) | own
-            arrived, joined = (has - members) & published, then.joined[entity] & kept
+            joined = then.joined[entity] & noted
+            arrived = (has - members) & published - joined - own.keys()
             allowed = [merged] if arrived & perhaps_bound else []
             if not arrived & bound:
-                allowed.append({} if joined and not joined & has else own)
+                allowed.append({} if joined & members and not joined & has else own)
             sampled = len(members) > SAMPLED_MENTIONS and arrived & perhaps_bound
             right = now.own[entity].items() <= merged.items() if sampled else now.own[entity] in allowed
             if not right or now.last_named[entity] != (set() if entity in after else has):

@@ -157,6 +157,55 @@ final class RetiredIdsTest {
     assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSize(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMentionThatReturnsIsOnItsOwnSideAgain(boolean underSame) {
+    mergeAndSetApart();
+    corpus.constrain("a1", underSame);
+    put("a1", entity(1));
+    corpus.erase("a2");
+    corpus.publish();
+    corpus.constrain("a1", false);
+    put("a1", entity(5));
+    List.of("b1", "b2").forEach(id -> put(id, entity(6)));
+
+    assertThat(opened(corpus.publish(), entity(1))).isEqualTo(entity(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"undone", "retired", "erased"})
+  void theSideOfAnAbsentMentionEndsWithTheMergeOrTheId(String end) {
+    mergeAndSetApart();
+    put("a1", entity(4));
+    corpus.publish();
+    assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSize(4);
+
+    switch (end) {
+      case "undone" -> List.of("b1", "b2").forEach(id -> put(id, entity(5)));
+      case "retired" -> List.of("a2", "b1", "b2").forEach(id -> put(id, entity(4)));
+      default -> List.of("a2", "b1", "b2").forEach(corpus::erase);
+    }
+    corpus.publish();
+    List.copyOf(corpus.mentions.keySet()).stream().filter(not("a1"::equals)).forEach(corpus::erase);
+    SnapshotReader reader = corpus.publish();
+
+    assertThat(opened(reader, entity(1))).isEqualTo(EntityIds.NONE);
+    assertThat(corpus.rowLengths(InferenceTables.ID_SHARES)).as("of 3 and 4").hasSize(2);
+  }
+
+  /** Entity 1 has a1 and a2, and absorbs b1 and b2. Then a1 leaves for entity 3. */
+  private void mergeAndSetApart() {
+    List.of("a1", "a2").forEach(id -> put(id, entity(1)));
+    List.of("b1", "b2").forEach(id -> put(id, entity(2)));
+    corpus.publish();
+    corpus.constrain("b1", true);
+    List.of("b1", "b2").forEach(id -> put(id, entity(1)));
+    corpus.publish();
+    corpus.constrain("b1", false);
+    put("a1", entity(3));
+    corpus.publish();
+  }
+
   private SnapshotReader publishRandomEpoch(Random random) {
     List<Long> ids = new ArrayList<>(corpus.entities().keySet());
     int passes = 1 + random.nextInt(3);

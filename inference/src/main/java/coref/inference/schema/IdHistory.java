@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * side   = the id (key), the id again (key), the merge (varint)
  * </pre>
  *
- * @param sides only of the former ids and of the mention's present one
+ * @param sides of the former ids and of live ones, also of those that the mention has left
  */
 public record IdHistory(List<FormerId> former, List<MergeSide> sides) {
   public IdHistory() {
@@ -75,9 +75,22 @@ public record IdHistory(List<FormerId> former, List<MergeSide> sides) {
     return sides.stream().noneMatch(same) && sides.add(side);
   }
 
-  /** Drops the sides of the live ids that the mention has left. Returns whether it had any. */
-  public boolean moveTo(long entity) {
-    return sides.removeIf(side -> side.id() != entity && !hadId(side.id()));
+  public boolean hasSide(long id) {
+    return sides.stream().anyMatch(side -> side.id() == id);
+  }
+
+  /** The ids of which a mention in this entity has sides, though they do not name it. */
+  public long[] leftIds(long entity) {
+    return sides.stream()
+        .mapToLong(MergeSide::id)
+        .filter(id -> id != entity && !hadId(id))
+        .distinct()
+        .toArray();
+  }
+
+  /** Drops its sides of an id, unless that is a former one. Returns whether it had any. */
+  public boolean endSides(long id) {
+    return !hadId(id) && sides.removeIf(side -> side.id() == id);
   }
 
   private boolean hadId(long id) {

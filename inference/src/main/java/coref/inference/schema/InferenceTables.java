@@ -118,7 +118,7 @@ public record InferenceTables(
   /**
    * The sums of those. Retired id to the entities that have its mentions, and how many each has.
    * Live id to how many of its mentions it has absorbed in merges. Both count the mentions of each
-   * {@link MergeSide} too.
+   * {@link MergeSide} too, a live id also in the entities to which they have left.
    */
   public static final Table ID_SHARES = new Table(62, "id shares", Kind.PACKED);
 

@@ -66,7 +66,6 @@ public final class ChangeHistory {
   private final RetiredIds retiredIds;
   private final long epoch;
   private final Map<Kind, List<EntityChange>> changes = new EnumMap<>(Kind.class);
-  private long changedSides;
 
   /** Writes every row again, as it is. */
   record RewriteHistoryStage() implements Stage {
@@ -228,8 +227,8 @@ public final class ChangeHistory {
 
   /** Takes each entity of this shard whose mentions changed, with how many it had and has. */
   void record(long entity, long before, long now) {
-    if (before > 0 && now > 0 && retiredIds.survive(entity, before)) {
-      changedSides++;
+    if (before > 0 && now > 0) {
+      retiredIds.survive(entity, before);
     }
     if (before == 0) {
       add(new EntityChange(epoch, Kind.CREATED, entity, now, List.of()));
@@ -249,6 +248,7 @@ public final class ChangeHistory {
     } else if (now == 0) {
       add(new EntityChange(epoch, Kind.ERASED, entity, before, List.of()));
       ShardLookup.redirect(entity, entity, shard);
+      retiredIds.erase(entity);
     }
   }
 
@@ -257,7 +257,7 @@ public final class ChangeHistory {
   }
 
   void save(Counters counters) {
-    counters.add(MergeSides.CHANGED, changedSides);
+    counters.add(MergeSides.CHANGED, retiredIds.changedSides());
     changes.forEach((kind, all) -> counters.add(ChangeLogState.TOTAL + kind.label(), all.size()));
     changes.forEach(
         (kind, all) ->

@@ -23,7 +23,7 @@ import java.util.List;
 public record FormatVersions(
     int record, int tables, int model, long words, int generations, int directory)
     implements Serializable {
-  private static final int RECORD = 8;
+  private static final int RECORD = 9;
 
   // When a derived table changes, set its family's number to one above the higher of these two.
   private static final int GENERATIONS = 6;

@@ -42,9 +42,14 @@ record IdShare(long entity, long mentions, long absorbed, SideCounts sides) {
     return new IdShare(entity, mentions, 0, SideCounts.NONE);
   }
 
-  /** What the home of a live id keeps, which is all but the number of its mentions. */
+  /** Mentions that have sides of an id, and are not counted among its mentions. */
+  static IdShare ofSides(long entity, SideCounts sides) {
+    return new IdShare(entity, 0, 0, sides);
+  }
+
+  /** What the home of a live id keeps of its members, which is all but their number. */
   static IdShare ofLiveId(RowReader home, long id) {
-    return load(home, id).stream().reduce(of(id, 0), IdShare::plus);
+    return load(home, id).stream().filter(it -> it.entity == id).reduce(of(id, 0), IdShare::plus);
   }
 
   IdShare plus(IdShare other) {

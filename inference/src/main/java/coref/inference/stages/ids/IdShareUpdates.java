@@ -42,6 +42,9 @@ final class IdShareUpdates {
     for (FormerId one : history.former()) {
       add(one.id(), IdShare.ofMention(one.id(), history, entity).times(sign));
     }
+    for (long id : history.leftIds(entity)) {
+      add(id, IdShare.ofSides(entity, SideCounts.ofMention(id, history).times(sign)));
+    }
     IdShare own = IdShare.ofMention(entity, history, entity).times(sign);
     addToLiveId(entity, own.absorbed(), own.sides());
   }
@@ -75,7 +78,7 @@ final class IdShareUpdates {
           changes.addAll(IdShare.load(shard, id));
           List<IdShare> shares = IdShare.sum(changes);
           IdShare.store(shard, id, shares);
-          if (changes.stream().anyMatch(share -> share.entity() != id)) {
+          if (changes.stream().anyMatch(share -> share.mentions() != 0)) { // A live id counts none.
             changed.visit(id, shares);
           }
         });

@@ -247,8 +247,10 @@ final class LoggedMovesUpgrade {
                 long before = entities.ceilingEntry(epoch).getValue();
                 if (before != EntityIds.NONE && entities.higherEntry(epoch).getValue() == id) {
                   IdHistory history = IdHistory.of(shard, handle);
-                  history.add(new MergeSide(id, before == id ? epoch : MergeSide.JOINED));
-                  history.store(shard, handle);
+                  if (before == id || !history.hasSide(id)) {
+                    history.add(new MergeSide(id, before == id ? epoch : MergeSide.JOINED));
+                    history.store(shard, handle);
+                  }
                 }
               }
             }

@@ -21,6 +21,7 @@ import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -28,8 +29,10 @@ import java.util.stream.Stream;
  * IdShare#STRONGEST_FIRST stays with them} however the entity comes apart.
  *
  * <p>An id survives such a merge in each epoch in which a mention under a "same" comes to it from
- * another id. The notes end when the last of those mentions leaves again. An instance of this class
- * decides both at the id's home. See journal/retired-ids.md.
+ * another id. A mention keeps its notes while it is away, and returns as what it was. The notes end
+ * when the last mention that the merges brought leaves again, and those of the absent mentions also
+ * when the id is retired. An instance of this class decides that at the id's home. See
+ * journal/retired-ids.md.
  */
 public final class MergeSides {
   /** A counter: the entities for which {@link #note} has to run. */
@@ -38,12 +41,13 @@ public final class MergeSides {
   /** About so many of an id's own mentions stand for all, so that a small merge writes few rows. */
   private static final int SAMPLED_MENTIONS = 4096;
 
-  /** In place of a merge's number: all merges are undone. */
-  private static final long UNDONE = -1;
+  /** In place of a merge's number: the notes end. */
+  private static final long END = -1;
 
   private final Shard shard;
   private final Exchange exchange;
   private final LongSet merged = new LongOpenHashSet();
+  private long requests;
 
   /** Reads what {@link #reportArrival} has sent to this shard's ids. */
   MergeSides(Shard shard, Exchange exchange) {
@@ -73,21 +77,39 @@ public final class MergeSides {
   }
 
   /**
-   * Takes an id that outlives the epoch. Returns whether its members' notes have to change.
+   * Takes an id that outlives the epoch.
    *
    * @param published how many mentions it had
    * @param departed the sides of those that have gone to other entities
    */
-  boolean update(long id, long published, SideCounts departed) {
+  void update(long id, long published, SideCounts departed) {
     if (merged.contains(id)) {
-      new Request(IdShare.ofLiveId(shard, id).sides().nextMerge(), published).send(id, exchange);
-      return true;
+      long merge =
+          IdShare.load(shard, id).stream()
+              .map(IdShare::sides)
+              .reduce(SideCounts.NONE, SideCounts::plus)
+              .nextMerge();
+      request(new Request(id, merge, published), id);
+    } else if (departed.hasJoined() && !IdShare.ofLiveId(shard, id).sides().hasJoined()) {
+      end(id, IdShare.load(shard, id));
     }
-    boolean undone = departed.hasJoined() && !IdShare.ofLiveId(shard, id).sides().hasJoined();
-    if (undone) {
-      new Request(UNDONE, 0).send(id, exchange);
-    }
-    return undone;
+  }
+
+  /** Ends the notes that these shares of the id count. */
+  void end(long id, List<IdShare> shares) {
+    shares.stream()
+        .filter(share -> !share.sides().isEmpty())
+        .forEach(share -> request(new Request(id, END, 0), share.entity()));
+  }
+
+  private void request(Request request, long entity) {
+    request.send(entity, exchange);
+    requests++;
+  }
+
+  /** What this shard adds to {@link #CHANGED}. */
+  long changed() {
+    return requests;
   }
 
   /** Follows the stage that has counted {@link #CHANGED}. A last stage is left deferred. */
@@ -98,14 +120,18 @@ public final class MergeSides {
     workers.defer(new IdShareUpdates.StoreSharesStage());
   }
 
-  /** What the members of an entity are to note, and of how many mentions the sample is drawn. */
-  private record Request(long merge, long sampleOf) {
+  /** What the members of an entity are to note of an id, and the size that is sampled. */
+  private record Request(long id, long merge, long sampleOf) {
     static Request read(ByteReader in) {
-      return new Request(in.signed(), in.varint());
+      return new Request(in.key(), in.signed(), in.varint());
     }
 
     ByteWriter send(long key, Exchange exchange) {
-      return exchange.send(MessageChannels.BOUND_MENTIONS, key).signed(merge).varint(sampleOf);
+      return exchange
+          .send(MessageChannels.BOUND_MENTIONS, key)
+          .key(id)
+          .signed(merge)
+          .varint(sampleOf);
     }
   }
 
@@ -148,28 +174,34 @@ public final class MergeSides {
           MessageChannels.BOUND_MENTIONS,
           Request::read,
           (handle, requests) -> {
-            long id = lookup.assignment(handle).entity();
+            long entity = lookup.assignment(handle).entity();
             IdHistory history = IdHistory.of(shard, handle);
-            SideCounts before = SideCounts.ofMention(id, history);
-            if (change(history, id, requests.get(0), handle, lookup)) {
-              history.store(shard, handle);
-              updates.addToLiveId(id, 0, SideCounts.ofMention(id, history).plus(before.times(-1)));
+            for (Request request : requests) {
+              SideCounts before = SideCounts.ofMention(request.id, history);
+              if (change(history, request, handle, lookup)) {
+                history.store(shard, handle);
+                SideCounts after = SideCounts.ofMention(request.id, history);
+                updates.add(request.id, IdShare.ofSides(entity, after.plus(before.times(-1))));
+              }
             }
           });
       updates.flush();
     }
 
     private static boolean change(
-        IdHistory history, long id, Request request, long handle, ShardLookup lookup) {
-      if (request.merge == UNDONE) {
-        return history.sides().removeIf(side -> side.id() == id);
+        IdHistory history, Request request, long handle, ShardLookup lookup) {
+      long id = request.id;
+      if (request.merge == END) {
+        return history.endSides(id);
       }
       long origin = Departure.origin(lookup, handle);
       if (origin == id) {
         return isSampled(handle, request.sampleOf) && history.add(new MergeSide(id, request.merge));
       }
       // Nothing says on which side a mention is that has come with this epoch.
-      return origin != EntityIds.NONE && history.add(new MergeSide(id, MergeSide.JOINED));
+      return origin != EntityIds.NONE
+          && !history.hasSide(id)
+          && history.add(new MergeSide(id, MergeSide.JOINED));
     }
   }
 }

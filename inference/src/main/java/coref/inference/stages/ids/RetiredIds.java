@@ -10,8 +10,6 @@ import coref.inference.schema.IdHistory;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -21,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Leads each retired id to the entity that has the {@linkplain IdShare#STRONGEST_FIRST strongest
@@ -33,9 +32,6 @@ import java.util.function.Consumer;
  * They run once every entity has its final id. See journal/retired-ids.md.
  */
 public final class RetiredIds {
-  private static final int LIVES = 0;
-  private static final int RETIRED = 1;
-
   /**
    * A retired id that leads elsewhere than before.
    *
@@ -98,36 +94,48 @@ public final class RetiredIds {
   public long retire(long id) {
     List<Report> reports = departures.get(id);
     List<IdShare> shares = IdShare.sum(reports.stream().map(Report::share).toList());
-    IdShare.store(shard, id, shares);
+    List<IdShare> absent = leftEarlier(id, shares);
+    sides.end(id, absent);
+    IdShare.store(shard, id, IdShare.sum(Stream.concat(shares.stream(), absent.stream()).toList()));
     IdShareUpdates updates = new IdShareUpdates(exchange);
     shares.forEach(share -> updates.addToLiveId(share.entity(), share.mentions(), SideCounts.NONE));
     updates.flush();
-    answer(id, RETIRED);
+    reports.stream()
+        .mapToLong(report -> shard.sharding().firstKey(report.shard))
+        .distinct()
+        .forEach(sender -> exchange.send(MessageChannels.DEPARTURES, sender).key(id));
     return shares.get(0).entity();
   }
 
+  /** The sides of the mentions that had left the id before this epoch's departures. */
+  private List<IdShare> leftEarlier(long id, List<IdShare> departed) {
+    return IdShare.sum(
+        Stream.concat(IdShare.load(shard, id).stream(), departed.stream().map(it -> it.times(-1)))
+            .map(share -> IdShare.ofSides(share.entity(), share.sides()))
+            .toList());
+  }
+
+  /** Takes an id whose mentions this epoch has all erased. */
+  public void erase(long id) {
+    sides.end(id, leftEarlier(id, List.of()));
+  }
+
   /**
-   * Takes an id whose mentions have changed, and that lives on. Returns whether it needs {@link
-   * MergeSides#note}.
+   * Takes an id whose mentions have changed, and that lives on.
    *
    * @param published how many mentions it had
    */
-  public boolean survive(long id, long published) {
+  public void survive(long id, long published) {
     SideCounts departed =
         departures.getOrDefault(id, List.of()).stream()
             .map(report -> report.share.sides())
             .reduce(SideCounts.NONE, SideCounts::plus);
-    if (!departed.isEmpty()) {
-      answer(id, LIVES);
-    }
-    return sides.update(id, published, departed);
+    sides.update(id, published, departed);
   }
 
-  private void answer(long id, int fate) {
-    departures.get(id).stream()
-        .mapToLong(report -> shard.sharding().firstKey(report.shard))
-        .distinct()
-        .forEach(sender -> exchange.send(MessageChannels.DEPARTURES, sender).key(id).varint(fate));
+  /** What this shard adds to {@link MergeSides#CHANGED}. */
+  public long changedSides() {
+    return sides.changed();
   }
 
   /** Tells the former ids of each mention that has moved, and the id that it has left. */
@@ -145,7 +153,9 @@ public final class RetiredIds {
             updates.count(history, move.to(), 1);
             if (move.to() != EntityIds.NONE) {
               shares.merge(move, IdShare.ofMention(move.from(), history, move.to()), IdShare::plus);
-              if (!merged.contains(move.to()) && MergeSides.isUnderSame(shard, handle)) {
+              if (!merged.contains(move.to())
+                  && !history.hasSide(move.to())
+                  && MergeSides.isUnderSame(shard, handle)) {
                 merged.add(move.to());
                 MergeSides.reportArrival(move.to(), exchange);
               }
@@ -161,26 +171,22 @@ public final class RetiredIds {
     }
   }
 
-  /** Gives each retired id to its mentions. Those that have left a live id lose its sides. */
+  /** Gives each retired id to its mentions. */
   public record NoteFormerIdsStage(int generation) implements Stage.MailDriven {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       IdShareUpdates.apply(shard, exchange, (id, shares) -> {});
-      Long2IntMap fates = new Long2IntOpenHashMap();
-      exchange.forEach(MessageChannels.DEPARTURES, (first, in) -> fates.put(in.key(), in.count()));
-      if (fates.isEmpty()) {
+      LongSet retired = new LongOpenHashSet();
+      exchange.forEach(MessageChannels.DEPARTURES, (first, in) -> retired.add(in.key()));
+      if (retired.isEmpty()) {
         return;
       }
       Departure.forEach(
           new ShardLookup(shard, InferenceTables.of(generation)),
           (move, handle) -> {
-            if (move.to() != EntityIds.NONE && fates.containsKey(move.from())) {
+            if (move.to() != EntityIds.NONE && retired.contains(move.from())) {
               IdHistory history = IdHistory.of(shard, handle);
-              boolean changed =
-                  fates.get(move.from()) == RETIRED
-                      ? history.add(new FormerId(move.from(), move.to()))
-                      : history.moveTo(move.to());
-              if (changed) {
+              if (history.add(new FormerId(move.from(), move.to()))) {
                 history.store(shard, handle);
               }
             }
