@@ -196,6 +196,21 @@ class EntityDecisionEndpointsTest {
   }
 
   @Test
+  void aRepeatIsRefusedOnceItCouldNotBindTheSameMentions() throws Exception {
+    String request = same(fixture.client(), seen, "a0", "b0");
+    String path = "/v1/decisions/" + decide(fixture.client(), request);
+    fixture.resolve(GatewayFixture.mentions(500, 1));
+    ExportContents export = ExportContents.from(fixture.client(), folder);
+    fixture.close();
+    fixture = new GatewayFixture(folder.resolve("other"), GatewayLimits.DEFAULT);
+    new RestoreClient(fixture.client(), line -> {})
+        .restore(List.of(export.folder()), ExportContents.verifier(folder), 0);
+
+    assertRefused(request, 409, "stands in the newest snapshot");
+    assertThat(fixture.client().get(path).path("status").asText()).isEqualTo("held");
+  }
+
+  @Test
   void whatHasChangedOrCannotBeIsRefused() throws Exception {
     CorefClient client = fixture.client();
     List<String> outdated =

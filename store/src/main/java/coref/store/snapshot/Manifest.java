@@ -116,6 +116,12 @@ public record Manifest(
     return provenance.erasures();
   }
 
+  /** Whether the log of changes says which mentions each entity had in a published epoch. */
+  public boolean knowsEntitiesOf(long earlier) {
+    return earlier == epoch
+        || (earlier >= changeLog().since() && provenance.hasHistoryFrom(earlier));
+  }
+
   public Manifest with(Provenance other) {
     return new Manifest(epoch, publishedAt, cut, resolution, refitRequests, stacks, report, other);
   }

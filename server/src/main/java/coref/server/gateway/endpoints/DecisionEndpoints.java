@@ -220,9 +220,27 @@ public final class DecisionEndpoints implements AutoCloseable {
         .thenCompose(
             state ->
                 state.filter(DecisionState::isActive).isPresent()
-                    ? completedFuture(Optional.empty())
+                    ? completedFuture(objectionToRepeat(decision, snapshot))
                     : new EntityDecisionCheck(decision, draft.apart, draft.seen, snapshot, reader)
                         .objection());
+  }
+
+  /**
+   * A revocation may wait for a snapshot. The repeat then binds the mentions anew, by what the
+   * entities had in the decision's epoch.
+   */
+  private static Optional<ProblemException> objectionToRepeat(
+      Decision decision, Manifest snapshot) {
+    if (snapshot.knowsEntitiesOf(decision.epoch())) {
+      return Optional.empty();
+    }
+    String detail =
+        "This decision stands in the newest snapshot, but cannot be made again: what its entities had"
+            + " in epoch %d is no longer known. If it was revoked since, look at them again and"
+            + " decide anew. Nothing was stored.";
+    return Optional.of(
+        new ProblemException(409, detail.formatted(decision.epoch()))
+            .member("epoch", snapshot.epoch()));
   }
 
   /** A snapshot lacks the latest notes, so they have a limit of their own. */

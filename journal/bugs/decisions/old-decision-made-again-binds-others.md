@@ -1,0 +1,19 @@
+# An old decision on an entity that was revoked and made again bound other mentions
+
+**Found by** an independent test of decisions and ids.
+
+**How it showed.** After a restore, ten `different` were revoked, and made again while the epoch with the revocations was under way. All got a 200, none was obeyed, and each was listed as contradicted by nothing.
+
+**Cause.** The gateway took any repeat of a decision that stood in the newest snapshot. The revocation dropped the bindings, and the next epoch bound anew from a log of changes that did not reach back to the decision's epoch.
+
+**Fix.** A repeat needs an epoch that the log reaches, as a new decision does. Otherwise it gets a 409, which says that the decision stands in the newest snapshot.
+
+**Not built.**
+
+- To refuse only if a revocation waits. Revocations would have to pass through [the admission log](../../admitting-decisions.md), and one that is admitted after the repeat can still be read before it.
+- To send the bound mentions with the repeat. They can be millions.
+- To keep the bindings of a revoked decision. Erasures, exports and salvages would need a further table.
+
+**Test.** The case, and `EntityDecisionEndpointsTest.aRepeatIsRefusedOnceItCouldNotBindTheSameMentions`.
+
+**Cost.** A harmless repeat gets that 409 too, if its epoch is over 30 days old or from before a restore or a salvage. So no note can be added to such a decision. It can still be revoked.
