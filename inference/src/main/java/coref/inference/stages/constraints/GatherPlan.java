@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,7 @@ final class GatherPlan {
   private final Map<Node, Node> groups = new HashMap<>();
   private final Map<Place, Part> parts = new LinkedHashMap<>();
   private final List<Move> moves = new ArrayList<>();
+  private final Set<Decision> tooLarge = new HashSet<>();
 
   /**
    * @param decisions the oldest first
@@ -131,8 +133,15 @@ final class GatherPlan {
   private UnionFind linkParts(List<Decision> decisions) {
     UnionFind linked = new UnionFind(parts.size());
     long[] bytes = parts.values().stream().mapToLong(this::bytesOf).toArray();
-    for (Decision same :
-        decisions.stream().filter(one -> one.kind() == Decision.Kind.SAME).toList()) {
+    List<Decision> sames =
+        decisions.stream().filter(one -> one.kind() == Decision.Kind.SAME).toList();
+    Set<Node> merged =
+        sames.stream()
+            .filter(Decision::isOnEntities)
+            .flatMap(merge -> resolver.nodesOf(merge).stream())
+            .map(groups::get)
+            .collect(Collectors.toSet());
+    for (Decision same : sames) {
       Map<Node, IntSortedSet> byGroup = new LinkedHashMap<>();
       for (Node node : resolver.nodesOf(same)) {
         Node group = groups.get(node);
@@ -142,11 +151,14 @@ final class GatherPlan {
               .add(linked.find(parts.get(new Place(group, entity)).index));
         }
       }
-      for (IntSortedSet roots : byGroup.values()) {
+      for (Map.Entry<Node, IntSortedSet> group : byGroup.entrySet()) {
+        IntSortedSet roots = group.getValue();
         long sum = roots.intStream().mapToLong(root -> bytes[root]).sum();
         if (sum <= maxBytes) {
           roots.forEach((int root) -> linked.union(root, roots.firstInt()));
           bytes[roots.firstInt()] = sum;
+        } else if (roots.size() > 1 && merged.contains(group.getKey())) {
+          tooLarge.add(same);
         }
       }
     }
@@ -202,6 +214,17 @@ final class GatherPlan {
         moves.add(new Move(part.entity, part, to));
       }
     }
+  }
+
+  /**
+   * Some of the "same" that have to give way to the heap, if any in a group with a merge has to.
+   * {@link ChainCapacity} judges the other groups. Merges come first, since a decision on two
+   * mentions may fit without them.
+   */
+  Set<Decision> excess() {
+    Set<Decision> merges =
+        tooLarge.stream().filter(Decision::isOnEntities).collect(Collectors.toSet());
+    return merges.isEmpty() ? tooLarge : merges;
   }
 
   boolean isEmpty() {

@@ -88,7 +88,7 @@ record ResolveConstraintsStage(
 
     Map<Node, Map<Long, Long>> places = batch.places(decisions);
     Set<Decision> excess = new HashSet<>();
-    ConstraintResolver resolver = resolve(batch, places.keySet(), standing, excess);
+    ConstraintResolver resolver = resolve(batch, places, standing, excess);
     List<Decision> pairs = decisions.stream().filter(one -> !one.isOnEntities()).toList();
     ChainSize.store(List.copyOf(batch.mentions.keySet()), pairs, shard);
     if (storeOutcomes(standing, resolver, excess, new EntityOutcomes(batch), writer)
@@ -155,7 +155,10 @@ record ResolveConstraintsStage(
 
   /** Adds the decisions that give way to the heap to {@code excess}. Those overrule no other. */
   private ConstraintResolver resolve(
-      LocatedBatch batch, Set<Node> nodes, List<ActiveDecision> standing, Set<Decision> excess) {
+      LocatedBatch batch,
+      Map<Node, Map<Long, Long>> places,
+      List<ActiveDecision> standing,
+      Set<Decision> excess) {
     Set<Decision> inForce =
         standing.stream()
             .filter(ActiveDecision::inForce)
@@ -163,10 +166,14 @@ record ResolveConstraintsStage(
             .collect(Collectors.toSet());
     List<Decision> left = standing.stream().map(ActiveDecision::decision).toList();
     while (true) {
-      ConstraintResolver resolver = new ConstraintResolver(nodes, left);
+      ConstraintResolver resolver = new ConstraintResolver(places.keySet(), left);
       List<Decision> upheld =
           left.stream().filter(one -> !one.isOnEntities() && resolver.isInForce(one)).toList();
-      if (!excess.addAll(ChainCapacity.excess(batch, upheld, inForce, stepBytes, chainBytes))) {
+      Set<Decision> further = ChainCapacity.excess(batch, upheld, inForce, stepBytes, chainBytes);
+      if (further.isEmpty() && onEntities.length > 0) {
+        further = new GatherPlan(batch, places, resolver, left, chainBytes).excess();
+      }
+      if (!excess.addAll(further)) {
         return resolver;
       }
       left = without(excess, left);
