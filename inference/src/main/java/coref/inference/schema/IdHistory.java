@@ -93,7 +93,7 @@ public record IdHistory(List<FormerId> former, List<MergeSide> sides) {
     return !hadId(id) && sides.removeIf(side -> side.id() == id);
   }
 
-  private boolean hadId(long id) {
+  public boolean hadId(long id) {
     return former.stream().anyMatch(one -> one.id() == id);
   }
 }

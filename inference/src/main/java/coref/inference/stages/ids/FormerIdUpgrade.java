@@ -44,19 +44,34 @@ public final class FormerIdUpgrade {
    *
    * @param bound how many mentions both sides have
    * @param last whether the id is retired, and this is the newest of its sides
+   * @param erased whether the merge is obeyed, and one of its mentions was erased
    */
-  private record Side(long end, long epoch, long id, long other, long bound, boolean last)
+  private record Side(
+      long end, long epoch, long id, long other, long bound, boolean last, boolean erased)
       implements Serializable {
     static Side read(ByteReader in) {
-      return new Side(in.fixed64(), in.varint(), in.key(), in.key(), in.varint(), in.count() == 1);
+      return new Side(
+          in.fixed64(),
+          in.varint(),
+          in.key(),
+          in.key(),
+          in.varint(),
+          in.count() == 1,
+          in.count() == 1);
     }
 
     ByteWriter writeTo(ByteWriter out) {
-      return out.fixed64(end).varint(epoch).key(id).key(other).varint(bound).varint(last ? 1 : 0);
+      return out.fixed64(end)
+          .varint(epoch)
+          .key(id)
+          .key(other)
+          .varint(bound)
+          .varint(last ? 1 : 0)
+          .varint(erased ? 1 : 0);
     }
 
     Side withLast(boolean last) {
-      return new Side(end, epoch, id, other, bound, last);
+      return new Side(end, epoch, id, other, bound, last, erased);
     }
 
     void send(Exchange exchange) {
@@ -67,27 +82,41 @@ public final class FormerIdUpgrade {
   /** The log of changed mentions has every epoch after {@code loggedSince}, if it has any. */
   public static void run(
       Workers workers, int generation, boolean hasFormerIds, OptionalLong loggedSince) {
-    loggedSince.ifPresent(since -> LoggedMovesUpgrade.run(workers, generation, since));
+    Map<Long, Boolean> undone = new HashMap<>();
+    loggedSince.ifPresent(
+        since -> undone.putAll(LoggedMovesUpgrade.run(workers, generation, since)));
     workers.run(new SendSidesStage());
     Map<Long, Side> byEnd = new HashMap<>();
     for (byte[] payload : workers.run(new FindLastSidesStage()).payloads()) {
       Side side = Side.read(new ByteReader(payload));
       byEnd.put(side.end, side);
+      // An export with former ids may be of this version, and have no sides since they have ended.
+      if (side.erased && !side.last && !hasFormerIds) {
+        undone.putIfAbsent(side.id, false);
+      }
     }
     if (!byEnd.isEmpty()) {
       workers.run(new NoteBoundSidesStage(byEnd, hasFormerIds));
     }
     if (!byEnd.isEmpty() || loggedSince.isPresent()) {
       FormerIdRecovery.recount(workers, generation);
-      forgetUndoneMerges(workers, generation);
+      forgetUndoneMerges(workers, generation, undone);
     }
   }
 
-  private static void forgetUndoneMerges(Workers workers, int generation) {
+  /**
+   * An id without a joined mention loses its sides, unless the last one is known to have been
+   * erased.
+   *
+   * @param known for some ids, whether that one has left instead
+   */
+  private static void forgetUndoneMerges(
+      Workers workers, int generation, Map<Long, Boolean> known) {
     Set<Long> undone = new HashSet<>();
     for (byte[] payload : workers.run(new FindUndoneMergesStage()).payloads()) {
       undone.add(new ByteReader(payload).key());
     }
+    undone.removeIf(id -> !known.getOrDefault(id, true));
     if (!undone.isEmpty()) {
       workers.run(new DropSidesStage(undone));
       FormerIdRecovery.recount(workers, generation);
@@ -108,8 +137,9 @@ public final class FormerIdUpgrade {
               long second = EntityIds.parse(merge.entities().get(1));
               long end = merge.number();
               long bound = state.extent().mentions();
-              new Side(end, merge.epoch(), first, second, bound, false).send(exchange);
-              new Side(Bindings.otherSide(end), merge.epoch(), second, first, bound, false)
+              boolean erased = state.inForce() && state.extent().erased();
+              new Side(end, merge.epoch(), first, second, bound, false, erased).send(exchange);
+              new Side(Bindings.otherSide(end), merge.epoch(), second, first, bound, false, erased)
                   .send(exchange);
             }
             return true;

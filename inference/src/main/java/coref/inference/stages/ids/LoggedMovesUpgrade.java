@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 
 /**
  * The part of {@link FormerIdUpgrade} that reads the {@link MentionLog}. For the epochs that it
@@ -46,8 +47,29 @@ final class LoggedMovesUpgrade {
     }
   }
 
-  /** The log has every epoch after {@code since}. A recount must follow. */
-  static void run(Workers workers, int generation, long since) {
+  /** The end of a joined mention's stay. It has not left an id that was retired with it. */
+  private record Going(long epoch, boolean left) {
+    static Going of(long id, NavigableMap<Long, Long> path, IdHistory history) {
+      long epoch =
+          path.descendingKeySet().stream()
+              .filter(it -> path.get(it) == id)
+              .findFirst()
+              .orElseThrow();
+      return epoch == NOW || history.hadId(id)
+          ? new Going(NOW, false)
+          : new Going(epoch, during(epoch, path).to() != EntityIds.NONE);
+    }
+
+    Going later(Going other) {
+      return other.epoch > epoch || (other.epoch == epoch && other.left) ? other : this;
+    }
+  }
+
+  /**
+   * The log has every epoch after {@code since}. A recount must follow. Returns for each merged id
+   * whether the last joined mention to go has left for another entity, as against being erased.
+   */
+  static Map<Long, Boolean> run(Workers workers, int generation, long since) {
     List<List<Long>> mentionPairs = new ArrayList<>();
     Set<Set<Long>> entityPairs = new HashSet<>();
     for (byte[] payload : workers.run(new ListSamesStage()).payloads()) {
@@ -64,9 +86,16 @@ final class LoggedMovesUpgrade {
     Map<Long, Set<Long>> merges = mergesIn(sent.payloads(), mentionPairs, entityPairs);
     workers.run(new FindLastMovesStage());
     workers.run(new NoteLoggedIdsStage());
+    Map<Long, Going> last = new HashMap<>();
     if (!merges.isEmpty()) {
-      workers.run(new NoteLoggedSidesStage(generation, since, merges));
+      for (byte[] payload :
+          workers.run(new NoteLoggedSidesStage(generation, since, merges)).payloads()) {
+        ByteReader in = new ByteReader(payload);
+        last.merge(in.key(), new Going(in.varint(), in.count() == 1), Going::later);
+      }
     }
+    return last.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, it -> it.getValue().left));
   }
 
   /** For each id, the epochs in which the two subjects of a "same" came together under it. */
@@ -233,28 +262,40 @@ final class LoggedMovesUpgrade {
     }
   }
 
+  /** Its payloads are the ids, each with the last {@link Going} of this shard. */
   private record NoteLoggedSidesStage(int generation, long since, Map<Long, Set<Long>> merges)
       implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      forEachMention(
-          shard,
-          generation,
-          since,
-          (handle, entities) -> {
-            for (long id : entities.values()) {
-              for (long epoch : merges.getOrDefault(id, Set.of())) {
-                long before = entities.ceilingEntry(epoch).getValue();
-                if (before != EntityIds.NONE && entities.higherEntry(epoch).getValue() == id) {
-                  IdHistory history = IdHistory.of(shard, handle);
-                  if (before == id || !history.hasSide(id)) {
-                    history.add(new MergeSide(id, before == id ? epoch : MergeSide.JOINED));
-                    history.store(shard, handle);
-                  }
-                }
-              }
+      Map<Long, Going> last = new TreeMap<>();
+      forEachMention(shard, generation, since, (handle, path) -> note(handle, path, shard, last));
+      last.forEach(
+          (id, going) ->
+              counters.addPayload(
+                  new ByteWriter()
+                      .key(id)
+                      .varint(going.epoch)
+                      .varint(going.left ? 1 : 0)
+                      .toBytes()));
+    }
+
+    private void note(
+        long handle, NavigableMap<Long, Long> path, Shard shard, Map<Long, Going> last) {
+      for (long id : path.values()) {
+        for (long epoch : merges.getOrDefault(id, Set.of())) {
+          Departure move = during(epoch, path);
+          if (move.from() != EntityIds.NONE && move.to() == id) {
+            IdHistory history = IdHistory.of(shard, handle);
+            if (move.from() == id) {
+              history.add(new MergeSide(id, epoch));
+            } else if (!history.hasSide(id)) {
+              history.add(new MergeSide(id, MergeSide.JOINED));
+              last.merge(id, Going.of(id, path, history), Going::later);
             }
-          });
+            history.store(shard, handle);
+          }
+        }
+      }
     }
   }
 }
