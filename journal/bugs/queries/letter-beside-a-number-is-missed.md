@@ -10,4 +10,4 @@
 
 **Test.** The case `letter-beside-a-number-is-missed`, and `SearchableNamesTest`.
 
-**Cost.** One more entry for such names. The index is built again at the upgrade. A legal form is still never joined to its neighbour, so "AB 12 Ltd" does not find "AB12 Ltd".
+**Cost.** One more entry for such names. The index is built again at the upgrade.

@@ -27,6 +27,9 @@ public final class TwinNames {
   private static final Pattern UMLAUT_E =
       Pattern.compile("(?<=[aou])(?<![qxy]u|^[dhjst]a|^cha)e(?=..)");
 
+  /** A longer beginning of a word is one that a narrow column has cut off. */
+  private static final int MAX_SHORT_FORM = 5;
+
   private TwinNames() {}
 
   /** Whether a name may be that of a twin of the person who has these names. */
@@ -40,6 +43,9 @@ public final class TwinNames {
 
   private static boolean shareGivenName(
       ValueWords name, ValueWords other, NameVocabulary vocabulary) {
+    if (beginsRareWord(name, other) || beginsRareWord(other, name)) {
+      return false;
+    }
     return switch (ValueComparison.level(NameAlignment.compare(name, other, vocabulary))) {
       case PART, REFINEMENT -> true;
       // Twins are often named a letter apart, as Dana and Dina are.
@@ -49,6 +55,24 @@ public final class TwinNames {
               || differInFamilyName(name, other);
       case VARIANT, CONFLICT -> false;
     };
+  }
+
+  /** Chris is short for Christa, but Jun is as likely to be Junjie's twin. */
+  private static boolean beginsRareWord(ValueWords name, ValueWords other) {
+    List<String> mine = List.of(name.words);
+    List<String> theirs = List.of(other.words);
+    // A word that is only written apart, as in Mac Donald, is among the letters of both.
+    List<String> rare =
+        theirs.stream()
+            .filter(word -> !name.joined().contains(word) && !DistinctWords.isGivenName(word))
+            .toList();
+    return mine.stream()
+        .filter(
+            word -> word.length() > 1 && word.length() <= MAX_SHORT_FORM && !theirs.contains(word))
+        .anyMatch(
+            word ->
+                rare.stream()
+                    .anyMatch(it -> it.length() > word.length() + 1 && it.startsWith(word)));
   }
 
   private static boolean differInUmlautsOnly(

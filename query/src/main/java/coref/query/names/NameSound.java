@@ -34,6 +34,8 @@ public record NameSound(String consonants, String syllables) {
         numbered.append(word);
       } else if (hasDigit(words, i) && !hasDigit(words, i - 1) && !hasDigit(words, i + 1)) {
         numbered.append(word); // "7 Eleven" may be written "7Eleven", but "9-11" is not 911.
+      } else if (i == 0 && word.length() == 2 && hasDigit(words, 1)) {
+        numbered.append(word); // In "AB 12" it is no legal form.
       }
     }
     if (!WordNormalizer.hasDigit(numbered.toString())) {
