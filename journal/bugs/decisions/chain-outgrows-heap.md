@@ -50,3 +50,9 @@ An exact score needs the entity's distinct values, [paging the row lost](../accu
 
 It has twice had no epoch in time, on a loaded machine. Seven further runs all held, so the cause is inferred. The gateway acknowledges some 2,100 decisions in 10 to 20 s, and the epochs fall behind.
 In three measured runs they needed 13, 19 and 31 s of CPU after the last one, partly for passes that overflow a task and are halved. Pinned to one core, that took 32 s. So the case fails with less than about two thirds of a core. Epochs never stopped.
+
+## The set-up of `two-full-chains` stalled once
+
+That run left no log. Its chains of 1,100 are close to the gateway's limit, which was 1,122, 1,124 and 1,127 mentions on three seeds. All three set-ups ended within 80 s, after 650 to 1,200 answers of 429.
+The stall can be produced with the serial collector, which a JVM picks on one core or with little memory. It reports a smaller heap, so the limit is about 1,057. The service then rightly answers 409, and the set-up sends each such decision again for ten minutes.
+So that stall is the case's, and no run showed the product waiting. Whether the first one had the same cause is not known. The case is unchanged.
