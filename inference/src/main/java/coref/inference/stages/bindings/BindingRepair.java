@@ -5,9 +5,11 @@ import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.BindingQueue;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
@@ -88,6 +90,11 @@ final class BindingRepair {
               Objects.requireNonNullElseGet(counts.remove(state.decision().number()), Count::new);
           shard.put(InferenceTables.DECISION_STATES, key, judge(state, count, lost).toRow());
           new BindingQueue(shard).add(state.decision().number());
+          if (count.stored == 0) {
+            for (String entity : state.decision().entities()) {
+              exchange.send(MessageChannels.BOUND_MENTIONS, EntityIds.parse(entity));
+            }
+          }
         }
       }
       lost.addTo(counters);
@@ -112,18 +119,25 @@ final class BindingRepair {
     }
   }
 
-  /** Frees the mentions of the decisions that do not stand. */
-  record DropEndedStage() implements Stage.MailDriven {
+  /**
+   * Frees the mentions of the decisions that do not stand, and begins a {@link FreedEntitySearch}.
+   */
+  record DropEndedStage(int generation) implements Stage.MailDriven {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      LongSet freed = new LongOpenHashSet();
+      exchange.forEach(MessageChannels.BOUND_MENTIONS, (entity, in) -> freed.add(entity));
       exchange.forEach(
           MessageChannels.BINDING_REPORTS,
           (key, in) -> {
             LongSet ended = new LongOpenHashSet(in.longs());
             for (long handle : BoundMentions.of(shard, ended::contains)) {
               BoundMentions.unbind(shard, handle, ended);
+              freed.add(lookup.assignment(handle).entity());
             }
           });
+      freed.forEach((long entity) -> FreedEntitySearch.request(entity, exchange));
     }
   }
 }

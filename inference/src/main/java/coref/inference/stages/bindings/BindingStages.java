@@ -57,10 +57,11 @@ public final class BindingStages {
    * Makes the bindings of a damaged record agree with its decisions. The payloads are parts of a
    * list of losses. A rebuild must follow.
    */
-  public static Counters repair(Workers workers) {
+  public static Counters repair(Workers workers, int generation) {
     workers.run(new BindingRepair.CountSurvivorsStage());
     Counters lost = workers.run(new BindingRepair.JudgeSurvivorsStage());
-    workers.run(new BindingRepair.DropEndedStage());
+    workers.run(new BindingRepair.DropEndedStage(generation));
+    FreedEntitySearch.run(workers, generation);
     return lost;
   }
 }

@@ -88,7 +88,7 @@ public record RecordRepair(
     FormerIdRecovery.recount(workers, resolution.generation());
     lost.add(DecisionStages.repeat(workers, decisions, requested));
     lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
-    lost.add(BindingStages.repair(workers));
+    lost.add(BindingStages.repair(workers, resolution.generation()));
     return lost;
   }
 
@@ -131,8 +131,8 @@ public record RecordRepair(
 
   /**
    * Only for entities that the repair has made, or that may have been given back a mention which
-   * had left them. The others stay as they are, also those that have lost the mentions which held
-   * them together, since those may be sent again.
+   * had left them. Unless a decision on them ends, the others stay as they are, also those that
+   * have lost the mentions which held them together, since those may be sent again.
    */
   private static void searchAgain(long entity, Shard home) {
     home.put(InferenceTables.UNSETTLED, entity, new byte[0]);
