@@ -41,7 +41,8 @@ public record PublishedLog(
    * The entries that were found.
    *
    * @param streams as {@link ReplayedLog} reads them
-   * @param gaplessUpTo an entry with a higher {@link ArrivalOrder} may follow one that is missing
+   * @param gaplessUpTo an entry with a higher {@link ArrivalOrder} may follow one that is missing.
+   *     It is {@link Long#MAX_VALUE} if none is
    */
   public record Stored(Cut streams, long gaplessUpTo) {}
 
@@ -80,7 +81,10 @@ public record PublishedLog(
       List<LogEntry> read = read(piece, order, found.apply(piece.stream()));
       streams.putAll(ReplayedLog.store(read, environment, next));
     }
-    return new Stored(new Cut(streams), ArrivalOrder.endOf(lastGaplessEpoch(epoch, cuts, found)));
+    long gapless = lastGaplessEpoch(epoch, cuts, found);
+    return new Stored(
+        new Cut(streams),
+        gapless == published.epoch() ? Long.MAX_VALUE : ArrivalOrder.endOf(gapless));
   }
 
   /** The last epoch up to which every entry since the given one was found. */

@@ -5,6 +5,7 @@ import static coref.inference.schema.InferenceTables.MENTIONS;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.distributor.backup.ArrivalOrder;
 import coref.distributor.rebuild.OlderRecords.OlderSnapshot;
@@ -16,10 +17,12 @@ import coref.inference.stages.admission.ResumedAdmission;
 import coref.inference.stages.admission.ResumedAdmission.Baseline;
 import coref.inference.stages.admission.SentBody;
 import coref.store.compaction.SurvivingRows;
+import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Admits the replayed mentions to the records that were rewritten, and tells {@link
@@ -27,7 +30,8 @@ import java.util.Map;
  * note.
  *
  * @param older as {@link OlderRecords#snapshots} gives them
- * @param gaplessUpTo the last {@link ArrivalOrder} before which the log lacks nothing
+ * @param gaplessUpTo the last {@link ArrivalOrder} before which the log lacks nothing, or {@link
+ *     Long#MAX_VALUE}
  * @param lastEpochOfOtherRule as {@link OlderRecords} gives it
  * @param loggedSince the log of changes had every epoch after this one
  */
@@ -45,7 +49,7 @@ record ResumeAdmissionStage(
       ResumedAdmission admission =
           new ResumedAdmission(
               shard,
-              handle -> rows.holeAbove(MENTIONS, handle).map(it -> baseline(rows, it, handle)),
+              handle -> baseline(rows, shard.index(), handle),
               ArrivalOrder::isInexact,
               gaplessUpTo,
               ArrivalOrder.endOf(lastEpochOfOtherRule),
@@ -61,14 +65,29 @@ record ResumeAdmissionStage(
     list.addTo(counters);
   }
 
-  private Baseline baseline(SurvivingRows rows, long lostBlob, long handle) {
-    return older.get(lostBlob).stream()
+  private Optional<Baseline> baseline(SurvivingRows rows, int shard, long handle) {
+    Optional<Long> hole = rows.holeAbove(MENTIONS, handle);
+    // The id's other bodies lie anywhere in its bucket.
+    List<Segment> lost =
+        rewritten.records().get(shard).stream()
+            .filter(it -> older.containsKey(it.blob()) && hole.orElse(it.blob()) == it.blob())
+            .filter(it -> it.firstKey() <= Sharding.colocatedKey(handle, -1))
+            .filter(it -> it.lastKey() >= Sharding.colocatedKey(handle, 0))
+            .toList();
+    if (lost.isEmpty()) {
+      return Optional.empty();
+    }
+    return lost.stream()
+        .filter(it -> it.firstKey() <= handle && handle <= it.lastKey())
+        .flatMap(it -> older.get(it.blob()).stream())
         .filter(it -> it.isIntactAt(handle))
         .findFirst()
         .map(
             it ->
                 new Baseline(
-                    ArrivalOrder.endOf(it.epoch()), rows.rowIn(it.intact(), MENTIONS, handle)))
-        .orElse(new Baseline(0, null));
+                    ArrivalOrder.endOf(it.epoch()),
+                    (table, key) -> rows.rowIn(it.intact(), table, key),
+                    hole.isPresent()))
+        .or(() -> Optional.of(new Baseline(0, (table, key) -> null, hole.isPresent())));
   }
 }

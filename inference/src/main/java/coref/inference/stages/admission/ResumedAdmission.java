@@ -2,26 +2,33 @@ package coref.inference.stages.admission;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Shard;
+import coref.dataflow.Table;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
 import coref.model.corrections.PartyComparison;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Admits logged bodies to a record that has lost some of its rows. Whether a table's row is refused
- * depends on the body that it meets, so it must not meet a later one. Each id therefore resumes
- * where its surviving row stood, and no body that came before that can displace it.
+ * depends on the body that it meets, so it must not meet a later one.
  *
- * @param baselines by handle. Empty if no lost file can have replaced its row
+ * <p>If the log is whole since an intact snapshot, an id is admitted again from there, which gives
+ * its conflicts too. Otherwise it resumes where its surviving row stood, and no body that came
+ * before that can displace it.
+ *
+ * @param baselines by handle. Empty if no lost file can have had any of its bodies
  * @param isInexact whether {@link SentBody#epoch} only guesses at the order of arrival
- * @param gaplessUpTo a body with a higher {@link SentBody#epoch} may follow one that the log lacks
+ * @param gaplessUpTo a body with a higher {@link SentBody#epoch} may follow one that the log lacks.
+ *     It is {@link Long#MAX_VALUE} if that lacks none
  * @param otherRuleUpTo an earlier version may have judged the bodies up to this {@link
  *     SentBody#epoch}
  * @param past what the surviving rows say of those
@@ -35,62 +42,114 @@ public record ResumedAdmission(
     long otherRuleUpTo,
     PastVerdicts past,
     LossList list) {
+  private static final List<Table> BODIES =
+      List.of(InferenceTables.MENTIONS, InferenceTables.SUPERSEDED, InferenceTables.CONFLICTS);
+
   /**
-   * An id in the last snapshot that has it intact.
+   * The last snapshot that has an id intact.
    *
-   * @param upTo the last {@link SentBody#epoch} that the snapshot has taken
-   * @param row null if it has none
+   * @param upTo the last {@link SentBody#epoch} that it has taken, or 0 if there is no such
+   *     snapshot
+   * @param rows its record, by table and key
+   * @param mayBeReplaced whether a lost file may have replaced the id's surviving row
    */
-  public record Baseline(long upTo, byte[] row) {}
+  public record Baseline(long upTo, BiFunction<Table, Long, byte[]> rows, boolean mayBeReplaced) {}
 
   /** Takes all bodies whose ids have this key. */
   public void admit(long key, List<SentBody> sent) {
-    LoggedBody.byId(sent).forEach((id, log) -> resume(key, id, log));
+    LoggedBody.byId(sent).forEach((id, log) -> admit(key, id, log));
   }
 
-  private void resume(long key, String id, List<LoggedBody> log) {
+  private void admit(long key, String id, List<LoggedBody> log) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
     long handle = lookup.handleOf(id);
-    if (lookup.isErased(handle)) {
+    RankedBody survivor = stored(handle);
+    Optional<Baseline> baseline = baselines.apply(handle);
+    boolean isMissing = survivor == null || survivor.isSubstitute();
+    if (lookup.isErased(handle) || (baseline.isEmpty() && !isMissing)) {
       return;
     }
-    RankedBody survivor = stored(handle);
-    int judged = survivor == null ? 0 : countJudged(log, survivor, handle);
-    List<Optional<Verdict>> verdicts = verdicts(handle, log, survivor);
-    Counters ignored = new Counters();
-    for (int at = 0; at < log.size(); at++) {
-      RankedBody body = log.get(at).body();
-      if (at >= judged || !couldDisplace(body, survivor)) {
-        var sent = new SentBody(0, body.row(), verdicts.get(at).orElse(Verdict.OPEN));
-        AdmitMentionsStage.admitSent(key, List.of(sent), shard, lookup, ignored);
-      } else if (!body.repeats(survivor)) {
-        new UnresolvedBodies(handle, shard, ignored).keep(body, survivor);
-      }
+    byte[] first = baseline.map(it -> it.rows.apply(InferenceTables.MENTIONS, handle)).orElse(null);
+    List<Optional<Verdict>> verdicts =
+        verdicts(handle, log, first == null && survivor != null ? survivor.row() : first);
+    boolean isWhole = gaplessUpTo == Long.MAX_VALUE;
+    boolean isRepeated =
+        isWhole
+            && handle == key
+            && baseline.filter(it -> it.upTo > 0).isPresent()
+            && (survivor != null || first == null)
+            && repeat(handle, log, verdicts, baseline.get());
+    if (!isRepeated) {
+      int judged = isMissing ? 0 : countJudged(log, survivor, first, baseline.get());
+      resume(key, handle, log, verdicts, judged);
     }
     RankedBody winner = stored(handle);
-    boolean mayHaveBeenRefused =
-        (survivor == null || survivor.isSubstitute())
-            && winner.mention().guarded()
-            && log.get(0).arrival() > gaplessUpTo;
-    if (mayHaveBeenRefused) {
+    if (isMissing && winner.mention().guarded() && log.get(0).arrival() > gaplessUpTo) {
+      // It may have been refused.
       shard.put(InferenceTables.MENTIONS, handle, AdmitMentionsStage.asSubstitute(winner.row()));
-      new UnresolvedBodies(handle, shard, ignored).dropConflict(winner);
+      new UnresolvedBodies(handle, shard, new Counters()).dropConflict(winner);
     }
-    boolean isGuessed =
-        verdicts.contains(Optional.empty())
-            || log.stream()
-                .anyMatch(it -> isInexact.test(it.arrival()) && competes(it.body(), winner));
     // A survivor that may have been replaced is listed already.
-    if (survivor == null && (mayHaveBeenRefused || isGuessed)) {
+    if (survivor == null
+        && (!isWhole
+            || verdicts.contains(Optional.empty())
+            || log.stream()
+                .anyMatch(it -> isInexact.test(it.arrival()) && competes(it.body(), winner)))) {
       list.add("maybe-older", id, winner.revision());
     }
   }
 
-  private List<Optional<Verdict>> verdicts(long handle, List<LoggedBody> log, RankedBody first) {
+  /**
+   * Admits the bodies since the baseline to its rows. Returns false, and changes nothing, if that
+   * does not lead to the surviving row, or past it.
+   */
+  private boolean repeat(
+      long handle, List<LoggedBody> log, List<Optional<Verdict>> verdicts, Baseline baseline) {
+    ScratchShard scratch = new ScratchShard(shard, baseline.rows);
+    byte[] survivor = shard.get(InferenceTables.MENTIONS, handle);
+    byte[] row = scratch.get(InferenceTables.MENTIONS, handle);
+    boolean hasMetSurvivor = survivor == null || Arrays.equals(row, survivor);
+    for (int at = 0; at < log.size(); at++) {
+      if (log.get(at).arrival() > baseline.upTo) {
+        admitTo(scratch, handle, log.get(at).body(), verdicts.get(at));
+        row = scratch.get(InferenceTables.MENTIONS, handle);
+        hasMetSurvivor |= Arrays.equals(row, survivor);
+      }
+    }
+    boolean agrees =
+        row != null && (baseline.mayBeReplaced ? hasMetSurvivor : Arrays.equals(row, survivor));
+    if (agrees) {
+      scratch.commit(BODIES);
+    }
+    return agrees;
+  }
+
+  private void resume(
+      long key, long handle, List<LoggedBody> log, List<Optional<Verdict>> verdicts, int judged) {
+    RankedBody survivor = stored(handle);
+    for (int at = 0; at < log.size(); at++) {
+      RankedBody body = log.get(at).body();
+      if (at >= judged || !couldDisplace(body, survivor)) {
+        admitTo(shard, key, body, verdicts.get(at));
+      } else if (!body.repeats(survivor)) {
+        new UnresolvedBodies(handle, shard, new Counters()).keep(body, survivor);
+      }
+    }
+  }
+
+  private static void admitTo(Shard rows, long key, RankedBody body, Optional<Verdict> verdict) {
+    AdmitMentionsStage.admitSent(
+        key,
+        List.of(new SentBody(0, body.row(), verdict.orElse(Verdict.OPEN))),
+        rows,
+        new ShardLookup(rows, InferenceTables.of(0)),
+        new Counters());
+  }
+
+  private List<Optional<Verdict>> verdicts(long handle, List<LoggedBody> log, byte[] first) {
     List<LoggedBody> old = log.stream().filter(it -> it.arrival() <= otherRuleUpTo).toList();
     List<Optional<Verdict>> verdicts =
-        new ArrayList<>(
-            old.isEmpty() ? List.of() : past.of(handle, old, first == null ? null : first.row()));
+        new ArrayList<>(old.isEmpty() ? List.of() : past.of(handle, old, first));
     verdicts.addAll(Collections.nCopies(log.size() - old.size(), Optional.of(Verdict.OPEN)));
     return verdicts;
   }
@@ -101,16 +160,12 @@ public record ResumedAdmission(
   }
 
   /** How many of the first bodies the survivor is known to have met, or to have come after. */
-  private int countJudged(List<LoggedBody> log, RankedBody survivor, long handle) {
-    if (survivor.isSubstitute()) {
-      return 0;
-    }
-    Optional<Baseline> baseline = baselines.apply(handle);
-    if (baseline.isEmpty()) {
+  private static int countJudged(
+      List<LoggedBody> log, RankedBody survivor, byte[] then, Baseline baseline) {
+    if (!baseline.mayBeReplaced) {
       return log.size();
     }
-    int taken = (int) log.stream().filter(it -> it.arrival() <= baseline.get().upTo).count();
-    byte[] then = baseline.get().row;
+    int taken = (int) log.stream().filter(it -> it.arrival() <= baseline.upTo).count();
     if (then != null && isSame(new RankedBody(then), survivor)) {
       return taken;
     }
