@@ -1,5 +1,7 @@
 package coref.distributor.rebuild;
 
+import static java.util.stream.Collectors.toSet;
+
 import coref.dataflow.Counters;
 import coref.dataflow.FusingWorkers;
 import coref.dataflow.codec.ByteReader;
@@ -114,6 +116,10 @@ final class Restorer {
     for (ExportFile kind : ExportFile.values()) {
       load(kind);
     }
+    orders.dropRevocationsOf(
+        passes.run(workers -> workers.run(new RowImporter.ListRevokedStage())).payloads().stream()
+            .map(id -> new ByteReader(id).string())
+            .collect(toSet()));
     if (!hasMergeSides) {
       passes.addIdHistories(
           ResolutionState.EMPTY,

@@ -108,6 +108,22 @@ final class RowImporter {
     }
   }
 
+  /** Each note is the id of a decision that is revoked. */
+  record ListRevokedStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.scan(
+          InferenceTables.DECISION_STATES,
+          (key, row) -> {
+            DecisionState state = DecisionState.fromRow(row);
+            if (!state.isActive()) {
+              counters.addPayload(new ByteWriter().string(state.decision().id()).toBytes());
+            }
+            return true;
+          });
+    }
+  }
+
   /** Each note is the highest ticket of a shard's decision states. */
   record StoreRowsStage() implements Stage {
     private record ImportedAssignment(String mention, long entity) {}

@@ -87,6 +87,14 @@ public final class ConfirmedOrders {
     }
   }
 
+  /**
+   * Leaves out the revocations of these decisions. An export has no ticket of a revocation, so each
+   * would pass for a newer one, and hide its author.
+   */
+  public void dropRevocationsOf(Set<String> decisionIds) {
+    revocations.removeIf(it -> decisionIds.contains(it.decision().id()));
+  }
+
   /** An erasure deletes the decisions on its mention, so their revocations are left out. */
   public List<LogEntry> entries() {
     return Stream.concat(
