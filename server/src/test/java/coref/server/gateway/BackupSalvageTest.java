@@ -75,6 +75,9 @@ class BackupSalvageTest {
   private long loseShard() throws Exception {
     long newest = service.client.latest().path("epoch").asLong();
     service.close();
+    while (Files.exists(manifestFile(newest + 1))) {
+      newest++; // It was published meanwhile.
+    }
     Path blobs = service.folder.resolve("blobs");
     for (long epoch = newest; Files.exists(manifestFile(epoch)); epoch--) {
       for (Segment segment : manifest(epoch).segments().get(1)) {
