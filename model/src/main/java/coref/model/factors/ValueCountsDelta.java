@@ -13,6 +13,9 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
  * If the top values change, any value may be explained differently, and all of them become rows.
  */
 final class ValueCountsDelta implements StrictFormCost.TopValues {
+  /** A person with so many conflicts among the top values is a jumble: see {@link #isChance}. */
+  private static final int CONFLICTS_OF_A_JUMBLE = 5;
+
   private final ComparisonCache cache;
   private CostsBySource costs;
 
@@ -326,6 +329,7 @@ final class ValueCountsDelta implements StrictFormCost.TopValues {
 
   /** A row's best link to one of the first few top values. */
   private int bestComparison(int row, int few) {
+    int conflicts = 0;
     for (int rank = 0; rank < few; rank++) {
       int link = cache.compare(values[row], values[ranked[rank]], costs);
       if (ValueComparison.level(link) == ComparisonLevel.PART
@@ -334,6 +338,13 @@ final class ValueCountsDelta implements StrictFormCost.TopValues {
         return link; // None can do better.
       }
       options[rank] = link;
+      conflicts += isConflict(comparisons[ranked[rank]]) ? 1 : 0;
+    }
+    for (int rank = 0; conflicts >= CONFLICTS_OF_A_JUMBLE && rank < few; rank++) {
+      if (isChance(options[rank])) {
+        options[rank] =
+            ValueComparison.under(ValueComparison.source(options[rank]), ValueComparison.CONFLICT);
+      }
     }
     int best = ValueComparison.under(values[row].source(), ValueComparison.CONFLICT);
     int sourceOfConflict = isTop[row] ? mildestOfOptions(few) : values[row].source();
@@ -352,6 +363,19 @@ final class ValueCountsDelta implements StrictFormCost.TopValues {
       }
     }
     return best;
+  }
+
+  private static boolean isConflict(int link) {
+    return link != ValueComparison.NONE && ValueComparison.level(link) == ComparisonLevel.CONFLICT;
+  }
+
+  /**
+   * Whether some of a jumble's many pairs are this alike by chance. A merge of two jumbles changes
+   * the top values, and two such pairs would pay for it.
+   */
+  private boolean isChance(int link) {
+    return ValueComparison.level(link).compareTo(ComparisonLevel.TYPO) >= 0
+        && costs.of(link).vocabulary().person();
   }
 
   /** The source at whose costs a top value conflicts: see {@link CostsBySource}. */
