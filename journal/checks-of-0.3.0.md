@@ -63,17 +63,9 @@ At `b6dd6aed`, 22 of 24 cases on upgrades held. `earlier-backup-forgets-its-tuni
 
 Each was seen once, or read in the code.
 
-- A salvage was accepted but not published within 120 s, after the backup's target had been full during a purge.
-- In 4 of 10 salvages with a whole log, a few conflicts vanished, or new ones appeared. The list has no line for them.
-- A correction that is lost in a gap of the log, after an id's logged body, may go unlisted.
-- If `PublicationRecorder` cannot write, changes since a time may skip an epoch.
-- `kafka-consumer-groups --reset-offsets --to-current`, which the upgrade steps name, was only imitated with another client.
-- A Kafka stranger without a revision exits with 0 if its id is stored only at a higher one.
-- A token that is bound to a source can put its mention into another source's filing.
-- "John Smith Jr" at another address replaces "John Smith". A renamed company is held back if its VAT number or founding date is also written otherwise.
-- `No. 4821`, `last4 4821` and `UNKNOWN1` make automatic matches. So may a twin whose family name comes first and is a usual given name.
-- Aliases under `alias_1`, or separated by `|`, are not searched. "3 M Company" misses "3M Company", and "Chongqing" misses 重慶.
-- A frame's repeated header becomes a person if its columns were renamed. A quoted word in a CSV's header is refused with a misleading message.
+- A backup that overlaps a purge loses its hold on the log, so `restore --time` is refused until the next backup.
+- A follower that chains `to=T` and `from=T` may skip an epoch while its time is being recorded.
+- In a salvage of six nodes, one retired id got another successor. Whether that was right was not checked.
 
 ## Accuracy
 

@@ -162,6 +162,14 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [Offsets of an earlier release were not checked after a restore](connectors/kafka-old-offsets-outlive-a-restore.md)
 - [A conflict was forgotten once Kafka had deleted its records](connectors/kafka-retention-hides-a-conflict.md)
 - [Yesterday's listing stood for a part that never began](connectors/yesterdays-listing-stands-for-a-part.md)
+- [A part of a base left files to a part that had not listed them](connectors/base-part-trusts-an-older-listing.md)
+- [A correction far from its conflict failed every `--wait`](connectors/kafka-distant-correction-fails-every-wait.md)
+- [An idle run left offsets without a barrier](connectors/kafka-idle-run-leaves-offsets-unmarked.md)
+- [With Kafka's newer protocol, the `--wait` after a killed one reported no conflict](connectors/kafka-new-protocol-hides-a-conflict.md)
+- [Over 40,000 corrected strangers fail every `--wait` (open)](connectors/kafka-outgrows-its-notes-of-strangers.md)
+- [A member that took over a partition put an older barrier on it](connectors/kafka-standby-ages-the-barrier.md)
+- [A stranger without a revision passes for an outdated one (open)](connectors/kafka-stranger-passes-for-an-old-revision.md)
+- [A part that was run again yesterday stood for today's](connectors/late-part-of-yesterday-hides-a-file.md)
 
 ## Decisions
 
@@ -211,6 +219,13 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The first version of the sides of merges kept some too long, and missed others](decisions/sides-outlive-their-merge.md)
 - [A merge joined two mentions that were decided to be different](decisions/merge-breaks-a-different-of-others.md)
 - [A stranger was still credited with the refund of a conflict](decisions/merge-draws-a-stranger.md)
+- [A busy entity hid its split from a decision](decisions/busy-entity-hides-a-split.md)
+- [A decision during the load of a base bound the wrong mentions](decisions/decision-during-a-base-binds-others.md)
+- [A merge bound a stranger whom the analyst never saw](decisions/merge-binds-a-passing-stranger.md)
+- [Two decided groups of unlike people joined each other](decisions/merged-strangers-draw-each-other.md)
+- [At the heap's limit, the wrong decision gave way if one was on entities](decisions/newest-same-breaks-an-entity-kept-whole.md)
+- [An old decision on an entity that was revoked and made again bound other mentions](decisions/old-decision-made-again-binds-others.md)
+- [A mention that left a merged entity and came back counted as the other person's](decisions/returned-mention-loses-its-side.md)
 
 ## Disks
 
@@ -366,6 +381,16 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A maiden name of several words, or in mid-name, was missed](queries/maiden-name-with-a-particle-is-missed.md)
 - [A range of numbers was read as one number](queries/range-of-numbers-is-another-number.md)
 - [A twin was a match if the family name came first](queries/twin-with-family-name-first-is-a-match.md)
+- [An address or identifier in characters did not find its Latin letters](queries/characters-miss-latin-letters.md)
+- [Chongqing did not find 重慶](queries/chongqing-is-missed.md)
+- [A common alias hid a near match of the row's own name](queries/common-alias-hides-a-near-match.md)
+- [The last digits of a number made a match if they had a label](queries/labelled-digits-are-a-match.md)
+- [A row's later alias did not find its party among namesakes](queries/later-alias-is-lost-among-namesakes.md)
+- [A space beside a number hid a company](queries/letter-beside-a-number-is-missed.md)
+- [Aliases under numbered keys, or between bars, were not searched](queries/numbered-alias-is-missed.md)
+- [A twin was a match if the leading family name was a given name too](queries/twin-named-thomas-is-a-match.md)
+- [A twin passed for an umlaut that is written out](queries/twin-passes-for-an-umlaut.md)
+- [Changes since a time skipped an epoch whose time could not be recorded](queries/unrecorded-time-skips-an-epoch.md)
 
 ## Refits
 
@@ -433,6 +458,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A replayed decision on entities forgot what it had bound](restores/replayed-decision-forgets-its-extent.md)
 - [A restore dropped a request for a split or a refit](restores/restore-drops-a-split-or-refit.md)
 - [A restore to a time passed over a deleted stream of the held log](restores/restore-to-a-time-skips-a-deleted-log.md)
+- [A restored export forgot who had revoked each decision](restores/restored-export-forgets-who-revoked.md)
 
 ## Salvage
 
@@ -482,6 +508,10 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A salvage that lacked some cuts served refused strangers](salvage/salvage-without-cuts-lets-strangers-win.md)
 - [A salvage moves mentions that it does not list](salvage/salvage-moves-an-unlisted-mention.md)
 - [A salvage across a gap in the log served refused strangers](salvage/salvage-across-a-gap-admits-a-refused-row.md)
+- [After a repair, the retained epochs answered 503 for good](salvage/repaired-epoch-stays-unreadable.md)
+- [A salvage across a gap in the log served old revisions, and listed none](salvage/salvage-across-a-gap-hides-a-lost-revision.md)
+- [A salvage with a whole log changed the conflicts](salvage/salvage-changes-conflicts.md)
+- [A merge of entities that a salvage had revoked still held two strangers](salvage/salvage-revokes-a-merge-and-leaves-it-merged.md)
 
 ## Security
 
@@ -603,6 +633,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A group's VAT number hid another company number](tables/shared-vat-hides-another-company-number.md)
 - [A son replaced his father](tables/son-replaces-his-father.md)
 - [A corrected typo beside a new VAT number became a conflict](tables/same-identifier-excuses-no-typo.md)
+- [A "Jr" at another address replaced his namesake, and respelled values held companies back](tables/junior-replaces-his-namesake.md)
+- [A quoted word in a header hid the header](tables/quoted-word-in-a-header.md)
+- [The repeated header of a frame with renamed columns became a person](tables/renamed-frame-makes-its-header-a-person.md)
 
 ## Upgrades
 
@@ -632,6 +665,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The tokens of a restore that 0.2.0 had staged were not suspended](upgrades/staged-tokens-stay-valid.md)
 - [A replay judges an earlier version's corrections by today's rule](upgrades/replay-rejudges-old-corrections.md)
 - [An upgrade applied a strictness that a restore had undone](upgrades/lost-old-model-revives-an-undone-strictness.md)
+- [An upgrade took a merge for undone if its joined mention was erased](upgrades/upgrade-drops-sides-after-an-erasure.md)
 
 ## Users
 
@@ -665,6 +699,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [An unverified address signed in as an analyst](users/unverified-email-signs-in.md)
 - [A delayed second try of a removal undid a later grant](users/late-second-try-of-a-removal.md)
 - [Another administrator's removal ended the pause of grants](users/removing-and-granting-holds-off-a-removal.md)
+- [A bound token could add to the filing of another source](users/bound-token-joins-another-filing.md)
 
 ## Voters
 
@@ -692,3 +727,4 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The status did not name the newcomer that the voters waited for](voters/status-names-the-awaited-newcomer.md)
 - [A voter went on writing to a deleted log](voters/deleted-voter-log-counts-as-whole.md)
 - [A voter went on writing to a log that was cut in place](voters/emptied-voter-log.md)
+- [A voter with a cut log and a later term was elected](voters/cut-logs-of-a-later-term-win.md)

@@ -44,9 +44,7 @@ public record EntityDecisionCheck(
           refusal(404, "Epoch %d has not been published.".formatted(decision.epoch())));
     }
     long earliest = seen.values().stream().reduce(decision.epoch(), Math::min);
-    boolean known =
-        earliest >= snapshot.changeLog().since() && snapshot.provenance().hasHistoryFrom(earliest);
-    if (!known && earliest < snapshot.epoch()) {
+    if (!snapshot.knowsEntitiesOf(earliest)) {
       return completedFuture(
           refusal(
               409,
