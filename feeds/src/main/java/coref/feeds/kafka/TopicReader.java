@@ -1,16 +1,11 @@
 package coref.feeds.kafka;
 
-import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import coref.feeds.kafka.FedService.EarlierTopic;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +35,6 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  */
 public final class TopicReader implements AutoCloseable {
   private static final Pattern ADDRESS = Pattern.compile("kafka://([^/@]+)/([\\w.-]+)/?");
-  private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
   /**
@@ -53,37 +47,6 @@ public final class TopicReader implements AutoCloseable {
   public record Options(Duration timeout, boolean fromOldest, String receipt) {
     boolean confirms() {
       return receipt != null;
-    }
-  }
-
-  /**
-   * How far this member has come in one of its partitions.
-   *
-   * @param oldest the first record that Kafka had at the assignment
-   * @param receipt from before any run sent the record {@code first}
-   * @param reported as in {@link OffsetMark}
-   */
-  private record Progress(
-      long oldest,
-      long first,
-      String receipt,
-      long reported,
-      Set<String> outrankedBy,
-      long committedBefore,
-      OffsetAndMetadata next) {
-    Progress at(OffsetAndMetadata later) {
-      return new Progress(oldest, first, receipt, reported, outrankedBy, committedBefore, later);
-    }
-
-    Progress allReported(Set<String> winners) {
-      return new Progress(oldest, first, receipt, next.offset(), winners, committedBefore, next);
-    }
-
-    Delivery deliveryOf(long offset) {
-      if (offset >= committedBefore) {
-        return Delivery.NEW;
-      }
-      return offset < reported ? Delivery.REPORTED : Delivery.COMMITTED;
     }
   }
 
@@ -114,17 +77,15 @@ public final class TopicReader implements AutoCloseable {
   /** Where the partitions ended when this began. Those that never had a record are left out. */
   private final Map<TopicPartition, Long> ends = new HashMap<>();
 
-  private final Map<TopicPartition, Progress> assigned = new HashMap<>();
+  private final Map<TopicPartition, PartitionProgress> assigned = new HashMap<>();
 
   /** The partitions that the current poll has assigned. */
   private final Set<TopicPartition> newlyAssigned = new HashSet<>();
 
   private FedService service;
   private ReportedWinners winners;
+  private OffsetValidator validator;
   private String topicId;
-
-  /** What the group's last run has read, until it is accepted. */
-  private final Set<EarlierTopic> earlierTopics = EnumSet.noneOf(EarlierTopic.class);
 
   /** Whether an offset needs a new mark, and it is not known yet which are this member's. */
   private boolean awaitsAssignment;
@@ -163,17 +124,7 @@ public final class TopicReader implements AutoCloseable {
       throw new BadInputException(
           "Name a topic as kafka://HOST:PORT/TOPIC, with commas between several brokers.");
     }
-    Properties settings = defaults(options.timeout);
-    settings.putAll(own);
-    if (!settings.getProperty("group.protocol", "").equalsIgnoreCase("consumer")) {
-      // A killed member's partitions wait this long for another. The newer protocol has no such
-      // setting.
-      settings.putIfAbsent("session.timeout.ms", "10000");
-    }
-    settings.put("bootstrap.servers", parts.group(1));
-    // Either of these could pass over records that were never stored.
-    settings.put("enable.auto.commit", "false");
-    settings.put("auto.offset.reset", "none");
+    Properties settings = ConsumerSettings.of(parts.group(1), own, options.timeout);
     TopicReader reader =
         new TopicReader(address.substring(0, parts.end(2)), parts.group(2), settings, options);
     try {
@@ -188,24 +139,11 @@ public final class TopicReader implements AutoCloseable {
     }
   }
 
-  private static Properties defaults(Duration timeout) {
-    Properties settings = new Properties();
-    settings.put("isolation.level", "read_committed");
-    settings.put("allow.auto.create.topics", "false");
-    settings.put("max.poll.records", "4000");
-    settings.put("receive.buffer.bytes", "-1");
-    // A service that is behind may refuse a request for many minutes.
-    settings.put("max.poll.interval.ms", "3600000");
-    long millis = Math.max(timeout.toMillis(), FIRST_CONTACT_TIMEOUT.toMillis());
-    settings.put("default.api.timeout.ms", (int) Math.min(millis, Integer.MAX_VALUE));
-    return settings;
-  }
-
   private void subscribe(String topic, String group) throws IOException, InterruptedException {
     List<TopicPartition> partitions;
     try {
       partitions =
-          consumer.partitionsFor(topic, FIRST_CONTACT_TIMEOUT).stream()
+          consumer.partitionsFor(topic, ConsumerSettings.FIRST_CONTACT_TIMEOUT).stream()
               .map(partition -> new TopicPartition(topic, partition.partition()))
               .toList();
     } catch (TimeoutException e) {
@@ -218,19 +156,13 @@ public final class TopicReader implements AutoCloseable {
       throw new BadInputException(address + ": no such topic; check its name");
     }
     topicId = metadata.id();
+    validator =
+        new OffsetValidator(address, topicId, consumer, metadata, service, options.fromOldest);
     // One cluster may get another address, and one address another cluster.
-    List<String> feeds =
-        List.of(metadata.clusterId() + "/" + topic + " " + group, address + " " + group);
-    for (String feed : feeds) {
-      earlierTopics.add(service.compareTopic(feed, topicId));
-    }
-    consumer.committed(startsOf(Set.copyOf(partitions)).keySet()).forEach(this::noteAtStart);
-    if (!earlierTopics.equals(Set.of(EarlierTopic.SAME_OR_NONE))) {
-      for (String feed : feeds) {
-        service.replaceTopic(feed, topicId);
-      }
-      earlierTopics.clear();
-    }
+    validator.acceptTopic(
+        List.of(metadata.clusterId() + "/" + topic + " " + group, address + " " + group),
+        Set.copyOf(partitions));
+    consumer.committed(Set.copyOf(partitions)).forEach(this::noteAtStart);
     ends.putAll(metadata.ends(Set.copyOf(partitions)));
     ends.values().removeIf(end -> end == 0);
     consumer.subscribe(List.of(topic), new Assignments());
@@ -249,14 +181,14 @@ public final class TopicReader implements AutoCloseable {
   private final class Assignments implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-      startsOf(Set.copyOf(partitions))
+      validator
+          .startsOf(Set.copyOf(partitions))
           .forEach(
               (partition, start) -> {
-                long from = Math.max(start.oldest, start.first);
-                consumer.seek(
-                    partition,
-                    from < start.committedBefore ? new OffsetAndMetadata(from) : start.next);
-                assigned.put(partition, start);
+                PartitionProgress progress =
+                    PartitionProgress.startOf(start.oldest(), start.committed(), options, winners);
+                consumer.seek(partition, progress.resumesAt());
+                assigned.put(partition, progress);
               });
       newlyAssigned.addAll(partitions);
       awaitsAssignment = false;
@@ -268,137 +200,13 @@ public final class TopicReader implements AutoCloseable {
     }
   }
 
-  /**
-   * Where to begin in these partitions.
-   *
-   * @throws KafkaException if going on in any of the partitions could pass over records
-   */
-  private Map<TopicPartition, Progress> startsOf(Set<TopicPartition> partitions) {
-    // All three only grow, so in this order a running member causes no false alarm.
-    Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
-    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(partitions);
-    Map<TopicPartition, Long> newEnds = metadata.ends(partitions);
-    List<String> gaps = new ArrayList<>();
-    for (TopicPartition partition : partitions) {
-      gap(starts.get(partition), committed.get(partition), newEnds.get(partition))
-          .ifPresent(gap -> gaps.add("in partition " + partition.partition() + ", " + gap));
-    }
-    if (!gaps.isEmpty()) {
-      Collections.sort(gaps);
-      throw new KafkaException(lacksRecords(String.join("; ", gaps)));
-    }
-    Map<TopicPartition, OffsetAndMetadata> valid = withoutRewound(committed);
-    requireNotLost(valid);
-    return partitions.stream()
-        .collect(toMap(it -> it, it -> startOf(starts.get(it), valid.get(it))));
-  }
-
-  /** With {@code fromOldest}, an offset whose records may be lost counts as none. */
-  private Map<TopicPartition, OffsetAndMetadata> withoutRewound(
-      Map<TopicPartition, OffsetAndMetadata> committed) {
-    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(committed);
-    offsets.values().removeIf(offset -> options.fromOldest && isLost(offset));
-    return offsets;
-  }
-
-  private boolean isLost(OffsetAndMetadata committed) {
-    if (committed == null || committed.offset() == 0) {
-      return false;
-    }
-    Optional<OffsetMark> mark = OffsetMark.of(committed);
-    // Earlier releases set no barrier, or no mark. An offset that is set by hand has no leader
-    // epoch.
-    boolean isOfConsumer = mark.isPresent() || committed.leaderEpoch().isPresent();
-    return mark.map(OffsetMark::barrier)
-        .map(service::isLost)
-        .orElse(isOfConsumer && service.wasRestoredOrSalvaged());
-  }
-
-  private Progress startOf(long oldest, OffsetAndMetadata committed) {
-    OffsetAndMetadata next = committed == null ? new OffsetAndMetadata(oldest) : committed;
-    Optional<OffsetMark> mark = OffsetMark.of(committed).filter(it -> options.confirms());
-    long first = mark.map(OffsetMark::unconfirmed).orElse(next.offset());
-    String receipt = mark.map(OffsetMark::receipt).orElse(options.receipt);
-    // Without the winners that were reported, the records count as not reported.
-    Optional<OffsetMark> report = mark.filter(it -> winners.unpack(it.outrankedBy()).isPresent());
-    return new Progress(
-        oldest,
-        first,
-        receipt,
-        report.map(OffsetMark::reported).orElse(0L),
-        report.map(OffsetMark::outrankedBy).orElse(Set.of()),
-        next.offset(),
-        next);
-  }
-
-  private Optional<String> gap(long start, OffsetAndMetadata committed, long end) {
-    if (committed == null && earlierTopics.contains(EarlierTopic.OTHER) && !options.fromOldest) {
-      return Optional.of(
-          "the topic was deleted and created again, so whatever was unread of the old one is gone (to go on, pass --from-oldest once)");
-    }
-    if (committed == null
-        && earlierTopics.equals(Set.of(EarlierTopic.UNKNOWN))
-        && !options.fromOldest) {
-      return Optional.of(
-          "the group has no offset, and a restored service cannot tell whether the topic was created again (if the group is new, or to go on, pass --from-oldest once)");
-    }
-    if (committed == null) {
-      return start == 0 || options.fromOldest
-          ? Optional.empty()
-          : Optional.of(
-              "the records 0 to %d are deleted, and the group's offset may have expired (if the group is new, pass --from-oldest once)"
-                  .formatted(start - 1));
-    }
-    boolean ofOtherTopic =
-        OffsetMark.of(committed).filter(mark -> !mark.topicId().equals(topicId)).isPresent();
-    if (ofOtherTopic || committed.offset() > end) {
-      return Optional.of(
-          "the offset %d is from before the topic was created again or cut back"
-              .formatted(committed.offset()));
-    }
-    if (committed.offset() < start) {
-      return Optional.of(
-          "the records %d to %d were deleted unread".formatted(committed.offset(), start - 1)
-              + (isLost(committed)
-                  ? ", and a restore or a salvage may have given up earlier ones"
-                  : ""));
-    }
-    return start > 0 && isLost(committed)
-        ? Optional.of(
-            "the records 0 to %d are deleted, and a restore or a salvage may have given up some of them"
-                .formatted(start - 1))
-        : Optional.empty();
-  }
-
-  private void requireNotLost(Map<TopicPartition, OffsetAndMetadata> committed) {
-    List<String> lost =
-        committed.entrySet().stream()
-            .filter(it -> isLost(it.getValue()))
-            .map(
-                it ->
-                    "before %d in partition %d"
-                        .formatted(it.getValue().offset(), it.getKey().partition()))
-            .sorted()
-            .toList();
-    if (!lost.isEmpty()) {
-      throw new KafkaException(
-          "%s: the service may lack records %s. It was restored, salvaged or started on older disks, or is another service. Pass --from-oldest once to read the topic again, or set the offsets with kafka-consumer-groups --reset-offsets."
-              .formatted(address, String.join(", ", lost)));
-    }
-  }
-
-  private String lacksRecords(Object which) {
-    return "%s no longer has the records at which the group stands: %s. Send them from another source, and move the group on with kafka-consumer-groups --reset-offsets --to-earliest."
-        .formatted(address, which);
-  }
-
   /** Gives the next records, and returns whether there were any. */
   public boolean poll(RecordConsumer records) throws IOException, InterruptedException {
     ConsumerRecords<byte[], byte[]> polled;
     try {
       polled = consumer.poll(POLL_TIMEOUT);
     } catch (OffsetOutOfRangeException e) {
-      throw new IOException(lacksRecords(e.offsetOutOfRangePartitions()), e);
+      throw new IOException(validator.lacksRecords(e.offsetOutOfRangePartitions()), e);
     }
     if (!newlyAssigned.isEmpty()) {
       // The next mark also stands for what the partitions' earlier owners have sent.
@@ -411,7 +219,7 @@ public final class TopicReader implements AutoCloseable {
     newlyAssigned.clear();
     for (TopicPartition partition : polled.partitions()) {
       String name = address + "/" + partition.partition();
-      Progress progress = assigned.get(partition);
+      PartitionProgress progress = assigned.get(partition);
       for (ConsumerRecord<byte[], byte[]> one : polled.records(partition)) {
         records.accept(name, one.offset(), one.value(), progress.deliveryOf(one.offset()));
       }
@@ -422,7 +230,7 @@ public final class TopicReader implements AutoCloseable {
             (partition, next) ->
                 assigned.computeIfPresent(
                     partition,
-                    (same, was) -> next.offset() > was.committedBefore ? was.at(next) : was));
+                    (same, was) -> next.offset() > was.committedBefore() ? was.at(next) : was));
     return !polled.isEmpty();
   }
 
@@ -440,21 +248,8 @@ public final class TopicReader implements AutoCloseable {
     String barrier = service.barrier();
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     assigned.forEach(
-        (partition, progress) -> {
-          OffsetAndMetadata next = progress.next;
-          OffsetMark mark =
-              isUnconfirmed
-                  ? new OffsetMark(
-                      topicId,
-                      progress.first,
-                      progress.receipt,
-                      progress.reported,
-                      progress.outrankedBy,
-                      barrier)
-                  : new OffsetMark(topicId, null, null, 0, Set.of(), barrier);
-          offsets.put(
-              partition, new OffsetAndMetadata(next.offset(), next.leaderEpoch(), mark.text()));
-        });
+        (partition, progress) ->
+            offsets.put(partition, progress.toCommit(topicId, barrier, isUnconfirmed)));
     offsets.keySet().retainAll(partitions);
     try {
       consumer.commitSync(offsets);
@@ -481,40 +276,40 @@ public final class TopicReader implements AutoCloseable {
   /** What the earlier runs have passed to {@link #markReported}. */
   public Set<String> outrankedBy() {
     Set<String> packed =
-        assigned.values().stream().flatMap(it -> it.outrankedBy.stream()).collect(toSet());
+        assigned.values().stream().flatMap(it -> it.outrankedBy().stream()).collect(toSet());
     return winners.unpack(packed).orElseThrow();
   }
 
   /** Tells the user of the unconfirmed records that could not come again. */
   public List<String> describeUnchecked() {
     return assigned.entrySet().stream()
-        .filter(it -> it.getValue().first < it.getValue().oldest)
+        .filter(it -> it.getValue().first() < it.getValue().oldest())
         .map(
             it ->
                 "%s/%d: the records %d to %d were sent, but Kafka deleted them before a --wait found them free of conflicts. See /v1/conflicts, and run this once with --until-end instead to accept them."
                     .formatted(
                         address,
                         it.getKey().partition(),
-                        it.getValue().first,
-                        it.getValue().oldest - 1))
+                        it.getValue().first(),
+                        it.getValue().oldest() - 1))
         .sorted()
         .toList();
   }
 
   /** The receipts from before the records that {@link #confirm} would cover were first sent. */
   public List<String> startingReceipts() {
-    return assigned.values().stream().map(Progress::receipt).toList();
+    return assigned.values().stream().map(PartitionProgress::receipt).toList();
   }
 
   /** Whether the group has committed all that the topic held when this reader was opened. */
   public boolean isGroupAtEnd() {
     if (awaitsAssignment
         || assigned.entrySet().stream()
-            .anyMatch(it -> consumer.position(it.getKey()) < it.getValue().committedBefore)) {
+            .anyMatch(it -> consumer.position(it.getKey()) < it.getValue().committedBefore())) {
       return false;
     }
     Map<TopicPartition, OffsetAndMetadata> committed =
-        withoutRewound(consumer.committed(ends.keySet()));
+        validator.withoutRewound(consumer.committed(ends.keySet()));
     if (unconfirmed.entrySet().stream()
         .anyMatch(
             it ->

@@ -1,0 +1,73 @@
+package coref.feeds.kafka;
+
+import coref.feeds.kafka.TopicReader.Delivery;
+import coref.feeds.kafka.TopicReader.Options;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+
+/**
+ * How far a member has come in one of its partitions.
+ *
+ * @param oldest the first record that Kafka had at the assignment
+ * @param receipt from before any run sent the record {@code first}
+ * @param reported as in {@link OffsetMark}
+ */
+record PartitionProgress(
+    long oldest,
+    long first,
+    String receipt,
+    long reported,
+    Set<String> outrankedBy,
+    long committedBefore,
+    OffsetAndMetadata next) {
+  /** At an assignment. {@code committed} is null if the group has no valid offset. */
+  static PartitionProgress startOf(
+      long oldest, OffsetAndMetadata committed, Options options, ReportedWinners winners) {
+    OffsetAndMetadata next = committed == null ? new OffsetAndMetadata(oldest) : committed;
+    Optional<OffsetMark> mark = OffsetMark.of(committed).filter(it -> options.confirms());
+    long first = mark.map(OffsetMark::unconfirmed).orElse(next.offset());
+    String receipt = mark.map(OffsetMark::receipt).orElse(options.receipt());
+    // Without the winners that were reported, the records count as not reported.
+    Optional<OffsetMark> report = mark.filter(it -> winners.unpack(it.outrankedBy()).isPresent());
+    return new PartitionProgress(
+        oldest,
+        first,
+        receipt,
+        report.map(OffsetMark::reported).orElse(0L),
+        report.map(OffsetMark::outrankedBy).orElse(Set.of()),
+        next.offset(),
+        next);
+  }
+
+  PartitionProgress at(OffsetAndMetadata later) {
+    return new PartitionProgress(
+        oldest, first, receipt, reported, outrankedBy, committedBefore, later);
+  }
+
+  PartitionProgress allReported(Set<String> winners) {
+    return new PartitionProgress(
+        oldest, first, receipt, next.offset(), winners, committedBefore, next);
+  }
+
+  Delivery deliveryOf(long offset) {
+    if (offset >= committedBefore) {
+      return Delivery.NEW;
+    }
+    return offset < reported ? Delivery.REPORTED : Delivery.COMMITTED;
+  }
+
+  /** Where to read on: unconfirmed records come again, if Kafka still has them. */
+  OffsetAndMetadata resumesAt() {
+    long from = Math.max(oldest, first);
+    return from < committedBefore ? new OffsetAndMetadata(from) : next;
+  }
+
+  OffsetAndMetadata toCommit(String topicId, String barrier, boolean isUnconfirmed) {
+    OffsetMark mark =
+        isUnconfirmed
+            ? new OffsetMark(topicId, first, receipt, reported, outrankedBy, barrier)
+            : new OffsetMark(topicId, null, null, 0, Set.of(), barrier);
+    return new OffsetAndMetadata(next.offset(), next.leaderEpoch(), mark.text());
+  }
+}
