@@ -3,38 +3,27 @@ package coref.cli.ingest;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.batch.options.InputOptions;
 import coref.batch.output.AtomicOutputFile;
-import coref.batch.output.LocalPaths;
 import coref.batch.output.ProgressReporter;
-import coref.batch.tables.NamedFile;
 import coref.cli.client.StatusCommand;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
-import coref.client.Barrier;
-import coref.client.BaseClient;
 import coref.client.CorefClient;
 import coref.client.EpochFailureMonitor;
 import coref.client.IngestClient;
-import coref.client.NumberedRowsCheck;
 import coref.client.Receipts;
 import coref.client.TableLoad;
 import coref.feeds.kafka.TopicReader;
-import coref.feeds.s3.S3Store;
-import coref.inference.batch.InputFile;
-import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
-import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,9 +38,6 @@ import picocli.CommandLine.Spec;
     description = "Sends mentions from files, S3 or Kafka to a running service.")
 public final class IngestCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
-
-  /** About 200,000 mentions. A smaller load is one epoch, which needs no refit either. */
-  private static final long MIN_BASE_BYTES = 64 << 20;
 
   private static final Set<String> FILE_OPTIONS = Set.of("--base", "--part", "--no-check");
   private static final Set<String> SOURCE_OPTIONS = Set.of("--source", "--shared-docs");
@@ -112,13 +98,6 @@ public final class IngestCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   InputPart part;
 
-  private volatile String baseStep = "sending the mentions";
-
-  /** How far the reading has come, as the end of a line of progress. */
-  private volatile String position = "";
-
-  private final List<InputFile> files = new ArrayList<>();
-
   /** Null without --rejects. */
   private RejectsFile rejects;
 
@@ -131,11 +110,14 @@ public final class IngestCommand implements Callable<Integer> {
       // Or else all clients would send each request to the same node.
       Collections.rotate(service.urls, -part.index * service.urls.size() / part.count);
     }
-    int requests = parallel == null ? Math.max(4, 2 * service.urls.size() / parts()) : parallel;
+    int requests =
+        parallel == null
+            ? Math.max(4, 2 * service.urls.size() / InputPart.countOf(part))
+            : parallel;
     OptionChecks.check("--parallel", requests, 1, 4096);
     requireFittingOptions();
     CorefClient client = service.client(TIMEOUT);
-    IngestClient ingestClient = new IngestClient(client, requests, parts());
+    IngestClient ingestClient = new IngestClient(client, requests, InputPart.countOf(part));
     try (TableLoad load = readsTopic() ? null : TableLoad.begin(client, input.sharesIds());
         Receipts receipts = await ? new Receipts() : null) {
       ingestClient.sendTablesAs(load);
@@ -147,22 +129,30 @@ public final class IngestCommand implements Callable<Integer> {
   /** Returns the exit code. */
   private int ingest(CorefClient client, IngestClient ingestClient, Receipts receipts)
       throws IOException, InterruptedException {
+    FileIngest files =
+        new FileIngest(
+            new FileIngest.Options(unchecked, base, part, Duration.ofSeconds(failureTimeout)),
+            input,
+            client,
+            ingestClient,
+            spec.commandLine());
     if (!readsTopic()) {
-      listFiles(client);
+      files.list(names);
     }
     PrintWriter out = spec.commandLine().getOut();
     try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr());
         TopicReader topic = readsTopic() ? openTopic(client, receipts, progress) : null) {
-      try (RejectsFile opened = openRejects()) {
+      try (RejectsFile opened = openRejects(files.localPaths())) {
         rejects = opened;
+        IngestProgress sending = new IngestProgress(progress, ingestClient);
         if (topic != null) {
-          sendTopic(topic, client, ingestClient, receipts, progress);
+          sendTopic(topic, client, ingestClient, receipts, sending);
         } else {
-          sendFiles(client, ingestClient, progress);
+          files.send(rejects, sending);
         }
         out.println(ingestClient.acknowledged() + " mentions acknowledged.");
         if (part != null) {
-          sendSharesOfAbsentParts(client, ingestClient, progress);
+          files.sendSharesOfAbsentParts(sending);
         }
       }
       if (rejects != null) {
@@ -193,27 +183,6 @@ public final class IngestCommand implements Callable<Integer> {
     return conflicts.isEmpty() ? 0 : 1;
   }
 
-  private void sendSharesOfAbsentParts(
-      CorefClient client, IngestClient ingestClient, ProgressReporter progress)
-      throws IOException, InterruptedException {
-    long own = ingestClient.acknowledged();
-    progress.setActivity("waiting for the other parts to begin");
-    for (List<InputFile> share; !(share = part.claimShare()).isEmpty(); ) {
-      files.clear();
-      files.addAll(share);
-      input.check(part.allFiles(), files);
-      sendFiles(client, ingestClient, progress);
-    }
-    if (ingestClient.acknowledged() > own) {
-      spec.commandLine()
-          .getOut()
-          .println(
-              ingestClient.acknowledged()
-                  - own
-                  + " more acknowledged for parts that have not begun on these files.");
-    }
-  }
-
   private boolean readsTopic() {
     return names.stream().anyMatch(name -> name.startsWith(TopicIngest.SCHEME));
   }
@@ -239,57 +208,13 @@ public final class IngestCommand implements Callable<Integer> {
     return spec.mixins().get(mixin).findOption(name) != null;
   }
 
-  private void listFiles(CorefClient client) throws IOException, InterruptedException {
-    Set<InputFile> all = new LinkedHashSet<>();
-    for (String name : names) {
-      if (name.startsWith(S3Store.SCHEME)) {
-        all.addAll(S3Store.list(name));
-      } else if (LocalPaths.isUrl(name)) {
-        throw new BadInputException(
-            name
-                + " is a URL that cannot be read; expected a path, s3://BUCKET/PATH or kafka://BROKER/TOPIC.");
-      } else {
-        all.addAll(LocalFile.list(Path.of(name)));
-      }
-    }
-
-    files.addAll(part == null ? all : part.choose(all, base, client));
-    if (files.size() < all.size()) {
-      spec.commandLine()
-          .getErr()
-          .printf("Part %d has %d of the %d files.%n", part.index, files.size(), all.size());
-    }
-
-    if (!files.isEmpty()) {
-      input.check(List.copyOf(all), files);
-    }
-  }
-
-  private RejectsFile openRejects() throws IOException {
+  private RejectsFile openRejects(List<Path> inputs) throws IOException {
     if (rejectsPath == null) {
       return null;
     }
-    AtomicOutputFile.check(
-        List.of(rejectsPath),
-        files.stream()
-            .filter(LocalFile.class::isInstance)
-            .map(file -> Path.of(file.toString()))
-            .toList());
+    AtomicOutputFile.check(List.of(rejectsPath), inputs);
     input.leaveOutBadRows();
     return RejectsFile.open(rejectsPath);
-  }
-
-  private void sendFiles(CorefClient client, IngestClient ingestClient, ProgressReporter progress)
-      throws IOException, InterruptedException {
-    try (BaseClient baseClient = baseClient(client, ingestClient)) {
-      if (baseClient != null || checksLinesFirst() || checksIds()) {
-        progress.setActivity("checking the files");
-        check(client, ingestClient, baseClient, progress);
-      }
-      progress.setActivity(
-          () -> ingestClient.acknowledged() == 0 ? baseStep : progressOf(ingestClient));
-      send(client, ingestClient, baseClient);
-    }
   }
 
   private TopicReader openTopic(CorefClient client, Receipts receipts, ProgressReporter progress)
@@ -304,24 +229,17 @@ public final class IngestCommand implements Callable<Integer> {
       CorefClient client,
       IngestClient ingestClient,
       Receipts receipts,
-      ProgressReporter progress)
+      IngestProgress progress)
       throws IOException, InterruptedException {
     kafka.untilEnd |= await;
-    progress.setActivity(() -> progressOf(ingestClient));
+    progress.setActivity(() -> progress.describe(rejects));
     kafka.send(
         topic,
         new MentionLines(input, client, rejects),
         rejects,
         ingestClient,
         receipts,
-        lag -> position = ", " + lag + " records behind");
-  }
-
-  private String progressOf(IngestClient ingestClient) {
-    return ingestClient.acknowledged()
-        + " mentions acknowledged so far"
-        + (rejects == null ? "" : ", " + rejects.count() + " lines rejected")
-        + position;
+        lag -> progress.setPosition(lag + " records behind"));
   }
 
   private void awaitSettled(
@@ -335,122 +253,5 @@ public final class IngestCommand implements Callable<Integer> {
                 failures.failure(), "waiting for a settled snapshot that holds them"));
     JsonNode settled = ingestClient.awaitSettled(failures);
     spec.commandLine().getOut().println(StatusCommand.describe(settled));
-  }
-
-  /** With --rejects no line can stop the others, so each is checked as it is sent. */
-  private boolean checksLinesFirst() {
-    return !unchecked && rejects == null;
-  }
-
-  /** A further reading, which tells the user nothing and keeps no rejects. */
-  private FileLines silentLines(CorefClient client) {
-    return new FileLines(
-        input, client, rejects == null ? null : Rejects.DISCARDED, note -> {}, null);
-  }
-
-  /** Null unless the files are to be sent as a base. */
-  private BaseClient baseClient(CorefClient client, IngestClient ingestClient)
-      throws IOException, InterruptedException {
-    if (files.isEmpty()
-        || (!base
-            && (unchecked
-                || part != null
-                || !isLargeAndSortable()
-                || !BaseClient.isAdvisable(client)))) {
-      return null;
-    }
-    int index = part == null ? 0 : part.index;
-
-    return new BaseClient(client, ingestClient, index, parts(), step -> baseStep = step);
-  }
-
-  private int parts() {
-    return part == null ? 1 : part.count;
-  }
-
-  /** Whether the files are large, and the temporary folder has room to sort them. */
-  private boolean isLargeAndSortable() {
-    long bytes = files.stream().mapToLong(file -> Math.max(0, file.size())).sum();
-    return bytes >= MIN_BASE_BYTES
-        && new File(System.getProperty("java.io.tmpdir")).getUsableSpace() > 2 * bytes;
-  }
-
-  private void check(
-      CorefClient client,
-      IngestClient ingestClient,
-      BaseClient baseClient,
-      ProgressReporter progress)
-      throws IOException, InterruptedException {
-    for (int i = 0; i < files.size(); i++) {
-      files.set(i, NamedFile.rereadable(files.get(i)));
-    }
-    TableIdCheck ids = new TableIdCheck(input, tables());
-    try {
-      // A file with a bad line gets that line's message alone.
-      List<String> notes = new ArrayList<>();
-      FileLines lines = new FileLines(input, client, rejects, notes::add, checksIds() ? ids : null);
-      if (baseClient != null) {
-        baseClient.read(files, lines);
-      } else if (!checksLinesFirst()) {
-        tables().forEach(table -> input.read(table, note -> {}, ids.rowsOf(table)));
-      } else {
-        ingestClient.check(files, lines);
-      }
-      notes.forEach(spec.commandLine().getErr()::println);
-      if (checksIds()) {
-        ids.requireDistinct();
-        progress.setActivity(
-            "waiting to compare the ids with all that was sent before (--shared-ids skips this)");
-        Barrier.awaitHeld(
-            client, new EpochFailureMonitor(client, Duration.ofSeconds(failureTimeout)));
-        progress.setActivity("comparing the ids with those of the service");
-        if (input.numbersRows()) {
-          requireNewNames(client);
-        }
-        ids.requireNoStrangers(client, spec.commandLine().getErr()::println);
-      }
-    } catch (BadInputException e) {
-      throw new BadInputException(
-          e.getMessage()
-              + (ingestClient.acknowledged() == 0
-                  ? ". Nothing was stored."
-                  : ". Nothing of that part's share was stored."));
-    }
-  }
-
-  private boolean checksIds() {
-    return !input.sharesIds() && !tables().isEmpty();
-  }
-
-  private void requireNewNames(CorefClient client) throws IOException, InterruptedException {
-    NumberedRowsCheck earlier = new NumberedRowsCheck(client, input.namesSource());
-    for (InputFile table : tables()) {
-      earlier.require(table, silentLines(client));
-    }
-  }
-
-  private void send(CorefClient client, IngestClient ingestClient, BaseClient baseClient)
-      throws IOException, InterruptedException {
-    try {
-      // The check has shown how the files are read, before anything was sent.
-      if (baseClient != null) {
-        baseClient.send();
-      } else {
-        Consumer<String> notes =
-            checksLinesFirst() ? note -> {} : spec.commandLine().getErr()::println;
-        FileLines lines = new FileLines(input, client, rejects, notes, null);
-        if (files.size() > 1) {
-          lines.onFile(number -> position = ", at file %d of %d".formatted(number, files.size()));
-        }
-        ingestClient.send(files, lines);
-      }
-    } catch (BadInputException e) {
-      throw new BadInputException(
-          e.getMessage() + ". Other lines may be stored; sending them again does no harm.");
-    }
-  }
-
-  private List<InputFile> tables() {
-    return files.stream().filter(file -> input.formatOf(file).isPresent()).toList();
   }
 }

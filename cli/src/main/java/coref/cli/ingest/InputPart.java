@@ -43,6 +43,11 @@ final class InputPart {
   /** By part, the files that this client leaves to others so far. */
   private final ListMultimap<Integer, InputFile> otherShares = ArrayListMultimap.create();
 
+  /** How many clients there are. Without the options, {@code part} is null. */
+  static int countOf(InputPart part) {
+    return part == null ? 1 : part.count;
+  }
+
   void check() {
     OptionChecks.check("--parts", count, 1, StagedSurvey.MAX_PARTS);
     OptionChecks.check("--part", index, 0, count - 1);

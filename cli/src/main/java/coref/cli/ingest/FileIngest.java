@@ -1,0 +1,245 @@
+package coref.cli.ingest;
+
+import coref.batch.options.InputOptions;
+import coref.batch.output.LocalPaths;
+import coref.batch.tables.NamedFile;
+import coref.client.Barrier;
+import coref.client.BaseClient;
+import coref.client.CorefClient;
+import coref.client.EpochFailureMonitor;
+import coref.client.IngestClient;
+import coref.client.NumberedRowsCheck;
+import coref.feeds.s3.S3Store;
+import coref.inference.batch.InputFile;
+import coref.inference.batch.LocalFile;
+import coref.model.mentions.BadInputException;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import picocli.CommandLine;
+
+/** Lists the files of one client, checks them, and sends them, as a base if that is due. */
+final class FileIngest {
+  /** About 200,000 mentions. A smaller load is one epoch, which needs no refit either. */
+  private static final long MIN_BASE_BYTES = 64 << 20;
+
+  /**
+   * @param unchecked whether lines may be sent before all are checked
+   * @param base whether the user has asked for a base
+   * @param part null if this is the only client
+   */
+  record Options(boolean unchecked, boolean base, InputPart part, Duration failureTimeout) {}
+
+  private final Options options;
+  private final InputPart part;
+  private final InputOptions input;
+  private final CorefClient client;
+  private final IngestClient ingestClient;
+  private final CommandLine command;
+  private final List<InputFile> files = new ArrayList<>();
+  private volatile String baseStep = "sending the mentions";
+
+  /** Null without --rejects. */
+  private RejectsFile rejects;
+
+  FileIngest(
+      Options options,
+      InputOptions input,
+      CorefClient client,
+      IngestClient ingestClient,
+      CommandLine command) {
+    this.options = options;
+    this.part = options.part;
+    this.input = input;
+    this.client = client;
+    this.ingestClient = ingestClient;
+    this.command = command;
+  }
+
+  /** Finds this client's files, and checks that the options fit them. */
+  void list(List<String> names) throws IOException, InterruptedException {
+    Set<InputFile> all = new LinkedHashSet<>();
+    for (String name : names) {
+      if (name.startsWith(S3Store.SCHEME)) {
+        all.addAll(S3Store.list(name));
+      } else if (LocalPaths.isUrl(name)) {
+        throw new BadInputException(
+            name
+                + " is a URL that cannot be read; expected a path, s3://BUCKET/PATH or kafka://BROKER/TOPIC.");
+      } else {
+        all.addAll(LocalFile.list(Path.of(name)));
+      }
+    }
+
+    files.addAll(part == null ? all : part.choose(all, options.base, client));
+    if (files.size() < all.size()) {
+      command
+          .getErr()
+          .printf("Part %d has %d of the %d files.%n", part.index, files.size(), all.size());
+    }
+
+    if (!files.isEmpty()) {
+      input.check(List.copyOf(all), files);
+    }
+  }
+
+  /** Those of its files that are on this machine. */
+  List<Path> localPaths() {
+    return files.stream()
+        .filter(LocalFile.class::isInstance)
+        .map(file -> Path.of(file.toString()))
+        .toList();
+  }
+
+  /** Bad lines go to {@code kept}, unless that is null. */
+  void send(RejectsFile kept, IngestProgress progress) throws IOException, InterruptedException {
+    rejects = kept;
+    sendFiles(progress);
+  }
+
+  private void sendFiles(IngestProgress progress) throws IOException, InterruptedException {
+    try (BaseClient baseClient = baseClient()) {
+      if (baseClient != null || checksLinesFirst() || checksIds()) {
+        progress.setActivity("checking the files");
+        check(baseClient, progress);
+      }
+      progress.setActivity(
+          () -> ingestClient.acknowledged() == 0 ? baseStep : progress.describe(rejects));
+      sendChecked(baseClient, progress);
+    }
+  }
+
+  /** Call it after {@link #send}, if there are several parts. */
+  void sendSharesOfAbsentParts(IngestProgress progress) throws IOException, InterruptedException {
+    long own = ingestClient.acknowledged();
+    progress.setActivity("waiting for the other parts to begin");
+    for (List<InputFile> share; !(share = part.claimShare()).isEmpty(); ) {
+      files.clear();
+      files.addAll(share);
+      input.check(part.allFiles(), files);
+      sendFiles(progress);
+    }
+    if (ingestClient.acknowledged() > own) {
+      command
+          .getOut()
+          .println(
+              ingestClient.acknowledged()
+                  - own
+                  + " more acknowledged for parts that have not begun on these files.");
+    }
+  }
+
+  /** With --rejects no line can stop the others, so each is checked as it is sent. */
+  private boolean checksLinesFirst() {
+    return !options.unchecked && rejects == null;
+  }
+
+  /** A further reading, which tells the user nothing and keeps no rejects. */
+  private FileLines silentLines() {
+    return new FileLines(
+        input, client, rejects == null ? null : Rejects.DISCARDED, note -> {}, null);
+  }
+
+  /** Null unless the files are to be sent as a base. */
+  private BaseClient baseClient() throws IOException, InterruptedException {
+    if (files.isEmpty()
+        || (!options.base
+            && (options.unchecked
+                || part != null
+                || !isLargeAndSortable()
+                || !BaseClient.isAdvisable(client)))) {
+      return null;
+    }
+    int index = part == null ? 0 : part.index;
+
+    return new BaseClient(
+        client, ingestClient, index, InputPart.countOf(part), step -> baseStep = step);
+  }
+
+  /** Whether the files are large, and the temporary folder has room to sort them. */
+  private boolean isLargeAndSortable() {
+    long bytes = files.stream().mapToLong(file -> Math.max(0, file.size())).sum();
+    return bytes >= MIN_BASE_BYTES
+        && new File(System.getProperty("java.io.tmpdir")).getUsableSpace() > 2 * bytes;
+  }
+
+  private void check(BaseClient baseClient, IngestProgress progress)
+      throws IOException, InterruptedException {
+    for (int i = 0; i < files.size(); i++) {
+      files.set(i, NamedFile.rereadable(files.get(i)));
+    }
+    TableIdCheck ids = new TableIdCheck(input, tables());
+    try {
+      // A file with a bad line gets that line's message alone.
+      List<String> notes = new ArrayList<>();
+      FileLines lines = new FileLines(input, client, rejects, notes::add, checksIds() ? ids : null);
+      if (baseClient != null) {
+        baseClient.read(files, lines);
+      } else if (!checksLinesFirst()) {
+        tables().forEach(table -> input.read(table, note -> {}, ids.rowsOf(table)));
+      } else {
+        ingestClient.check(files, lines);
+      }
+      notes.forEach(command.getErr()::println);
+      if (checksIds()) {
+        ids.requireDistinct();
+        progress.setActivity(
+            "waiting to compare the ids with all that was sent before (--shared-ids skips this)");
+        Barrier.awaitHeld(client, new EpochFailureMonitor(client, options.failureTimeout));
+        progress.setActivity("comparing the ids with those of the service");
+        if (input.numbersRows()) {
+          requireNewNames();
+        }
+        ids.requireNoStrangers(client, command.getErr()::println);
+      }
+    } catch (BadInputException e) {
+      throw new BadInputException(
+          e.getMessage()
+              + (ingestClient.acknowledged() == 0
+                  ? ". Nothing was stored."
+                  : ". Nothing of that part's share was stored."));
+    }
+  }
+
+  private boolean checksIds() {
+    return !input.sharesIds() && !tables().isEmpty();
+  }
+
+  private void requireNewNames() throws IOException, InterruptedException {
+    NumberedRowsCheck earlier = new NumberedRowsCheck(client, input.namesSource());
+    for (InputFile table : tables()) {
+      earlier.require(table, silentLines());
+    }
+  }
+
+  private void sendChecked(BaseClient baseClient, IngestProgress progress)
+      throws IOException, InterruptedException {
+    try {
+      // The check has shown how the files are read, before anything was sent.
+      if (baseClient != null) {
+        baseClient.send();
+      } else {
+        Consumer<String> notes = checksLinesFirst() ? note -> {} : command.getErr()::println;
+        FileLines lines = new FileLines(input, client, rejects, notes, null);
+        if (files.size() > 1) {
+          lines.onFile(
+              number -> progress.setPosition("at file %d of %d".formatted(number, files.size())));
+        }
+        ingestClient.send(files, lines);
+      }
+    } catch (BadInputException e) {
+      throw new BadInputException(
+          e.getMessage() + ". Other lines may be stored; sending them again does no harm.");
+    }
+  }
+
+  private List<InputFile> tables() {
+    return files.stream().filter(file -> input.formatOf(file).isPresent()).toList();
+  }
+}
