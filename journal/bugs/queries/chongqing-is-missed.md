@@ -6,8 +6,8 @@
 
 **Cause.** ICU gives each character one reading, whatever its word: "zhong qing", "cheng dou".
 
-**Fix.** `character-readings.txt` has the usual readings of some 70 words and characters. A model listed them, and most were compared with ICU's. A value is read by them, and a name in both ways. 陕西 is Shaanxi, so Shanxi no longer finds it.
+**Fix.** `character-readings.txt` has the usual readings of some 70 words and characters. A model listed them, and most were compared with ICU's. Values and names are read both by them and by ICU. At first a value was read only by the list, and a second test found that 市长 had lost its "shizhang". 陕西 is Shaanxi, so Shanxi no longer finds it.
 
-**Test.** The case `chongqing-is-missed`, `AttributeTermsTest` and `SearchableNamesTest`.
+**Test.** The cases `chongqing-is-missed` and `mayor-is-read-as-shichang`, `AttributeTermsTest` and `SearchableNamesTest`.
 
 **Cost.** The index is built again at the upgrade. A rarer word may be missing from the list. The model reads characters as before.

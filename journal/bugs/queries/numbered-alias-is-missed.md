@@ -8,6 +8,8 @@
 
 **Fix.** For search and screening, a key may have a number and the word "name", and there are more usual keys. Bars, line breaks and the quotes of a list such as `['A', 'B']` separate names too. Commas and slashes do not, since names have them.
 
-**Test.** The case `numbered-alias-is-missed`, and `SearchableNamesTest`.
+At first `former_company_name` counted for people too, and a second test found them under their employers' names. Keys with "company" now count only for companies.
+
+**Test.** The cases `numbered-alias-is-missed` and `former-employer-becomes-an-alias`, and `SearchableNamesTest`.
 
 **Cost.** The index is built again at the upgrade. The model reads other names as before, so that no entity changes. Such an alias therefore gives a `name_score` of 100, but adds to `confidence` only as any attribute does.

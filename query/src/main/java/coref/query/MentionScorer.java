@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -106,7 +107,7 @@ public final class MentionScorer {
             executor)
         .thenCompose(
             lone ->
-                entityScores(lone, resolved.mention().type(), List.of(), resolved.entity())
+                entityScores(lone, resolved.mention(), List.of(), resolved.entity())
                     .thenCompose(fits -> withOverruled(fits, resolved))
                     .thenComposeAsync(fits -> explanation(resolved, lone, fits), executor));
   }
@@ -147,12 +148,12 @@ public final class MentionScorer {
    */
   public CompletableFuture<List<EntityScore>> entityScores(Mention mention, List<String> entities) {
     return CompletableFuture.supplyAsync(() -> model.summarizeQuery(mention), executor)
-        .thenCompose(lone -> entityScores(lone, mention.type(), entities, null));
+        .thenCompose(lone -> entityScores(lone, mention, entities, null));
   }
 
   /** {@code own} is the entity that holds the mention, or null. */
   private CompletableFuture<List<EntityScore>> entityScores(
-      Summary lone, Mention.Type type, List<String> entities, String own) {
+      Summary lone, Mention mention, List<String> entities, String own) {
     return nearest(LongStream.of(MoveUnit.newMention(0, lone).keys()).limit(MAX_KEYS), CANDIDATES)
         .thenApply(
             nearest ->
@@ -168,8 +169,10 @@ public final class MentionScorer {
                     client,
                     model,
                     sum ->
-                        sum.entity().type() == type
-                            ? Optional.of(entityScore(lone, sum, sum.entity().id().equals(own)))
+                        sum.entity().type() == mention.type()
+                            ? Optional.of(
+                                entityScore(
+                                    lone, mention.name(), sum, sum.entity().id().equals(own)))
                             : Optional.empty()))
         .thenCompose(fits -> CompletableFutures.all(fits.stream().map(this::completed).toList()))
         .thenApply(
@@ -217,11 +220,12 @@ public final class MentionScorer {
   }
 
   private static EntityScore entityScore(
-      Summary lone, EntitySummaryCache.CachedSummary sum, boolean holdsIt) {
+      Summary lone, String name, EntitySummaryCache.CachedSummary sum, boolean holdsIt) {
     if (holdsIt && sum.sampled()) {
       throw new EntityTooLargeException(sum.entity());
     }
     Summary entity = sum.summary();
+    List<String> spellings = Stream.of(name, sum.entity().name()).filter(Objects::nonNull).toList();
     // Summaries are not thread-safe, and a question's entities are scored on several threads.
     synchronized (lone) {
       synchronized (entity) {
@@ -230,7 +234,7 @@ public final class MentionScorer {
         for (SingleValuedField field : IDENTIFYING) {
           // A value that passes for a typo has a positive term too.
           long term = terms.get(field.label());
-          identifying += term <= 0 || entity.hasEqualCode(field, lone) ? term : 0;
+          identifying += term <= 0 || entity.hasEqualCode(field, lone, spellings) ? term : 0;
         }
         return new EntityScore(sum.entity(), terms, sum.sampled(), Math.max(0, identifying));
       }

@@ -1,14 +1,15 @@
 package coref.model.comparison;
 
+import coref.model.features.ParsedName;
+import coref.model.text.Romanization;
 import coref.model.text.WordList;
+import coref.model.text.WordNormalizer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Which names may be those of twins, whom an equal birth date does not tell apart. In doubt they
@@ -23,26 +24,26 @@ public final class TwinNames {
           .flatMap(List::stream)
           .collect(Collectors.toSet());
 
-  /** The e of an umlaut that is written out. Not that of Korean Dae or Chinese Yue. */
-  private static final Pattern UMLAUT_E =
-      Pattern.compile("(?<=[aou])(?<![qxy]u|^[dhjst]a|^cha)e(?=..)");
-
   /** A longer beginning of a word is one that a narrow column has cut off. */
   private static final int MAX_SHORT_FORM = 5;
 
   private TwinNames() {}
 
-  /** Whether a name may be that of a twin of the person who has these names. */
+  /**
+   * Whether a name may be that of a twin of the person who has these names.
+   *
+   * @param spellings some of the names as they were written, since their words have lost any umlaut
+   */
   public static boolean mayBeTwin(
-      ValueWords name, List<ValueWords> known, NameVocabulary vocabulary) {
+      ValueWords name, List<ValueWords> known, NameVocabulary vocabulary, List<String> spellings) {
     // An initial fits both twins, so it counts only if no more is known.
     List<ValueWords> full = known.stream().filter(it -> it.first().length() > 1).toList();
     return (full.isEmpty() ? known : full)
-        .stream().noneMatch(other -> shareGivenName(name, other, vocabulary));
+        .stream().noneMatch(other -> shareGivenName(name, other, vocabulary, spellings));
   }
 
   private static boolean shareGivenName(
-      ValueWords name, ValueWords other, NameVocabulary vocabulary) {
+      ValueWords name, ValueWords other, NameVocabulary vocabulary, List<String> spellings) {
     if (beginsRareWord(name, other) || beginsRareWord(other, name)) {
       return false;
     }
@@ -51,7 +52,7 @@ public final class TwinNames {
       // Twins are often named a letter apart, as Dana and Dina are.
       case SPELLING, TYPO, TYPOS, LOOKALIKE, RENAMING ->
           name.joined().equals(other.joined())
-              || differInUmlautsOnly(name, other, vocabulary)
+              || differInUmlautsOnly(name, other, vocabulary, spellings)
               || differInFamilyName(name, other);
       case VARIANT, CONFLICT -> false;
     };
@@ -76,35 +77,33 @@ public final class TwinNames {
   }
 
   private static boolean differInUmlautsOnly(
-      ValueWords name, ValueWords other, NameVocabulary vocabulary) {
-    List<String> families =
-        Stream.of(name, other)
-            .filter(
-                it ->
-                    DistinctWords.isGivenName(it.first())
-                        || GIVEN_NAMES_WITH_UMLAUTS.contains(it.first()))
-            .map(it -> foldUmlauts(it.last()))
-            .toList();
-    // In an unlisted given name the e may be all that tells twins apart: Kaela and Kala.
-    Predicate<String> mayHaveOne =
+      ValueWords name, ValueWords other, NameVocabulary vocabulary, List<String> spellings) {
+    Set<String> writtenOut =
+        spellings.stream()
+            .flatMap(
+                text -> {
+                  List<String> plain = WordNormalizer.of(text, ParsedName.MAX_WORDS);
+                  return WordNormalizer.of(
+                          Romanization.withUmlautsSpelled(text), ParsedName.MAX_WORDS)
+                      .stream()
+                      .filter(word -> !plain.contains(word));
+                })
+            .collect(Collectors.toSet());
+    // In any other word the e may be all that tells twins apart: Kaela and Kala.
+    Predicate<String> hasOne =
         word ->
-            GIVEN_NAMES_WITH_UMLAUTS.contains(word)
-                || FAMILY_NAMES.containsKey(word)
-                || families.contains(foldUmlauts(word));
+            writtenOut.contains(word)
+                || GIVEN_NAMES_WITH_UMLAUTS.contains(word)
+                || FAMILY_NAMES.containsKey(word);
     int comparison =
-        NameAlignment.compare(
-            foldUmlauts(name, mayHaveOne), foldUmlauts(other, mayHaveOne), vocabulary);
+        NameAlignment.compare(foldUmlauts(name, hasOne), foldUmlauts(other, hasOne), vocabulary);
     return !name.bothHaveCharacters(other) && !ValueComparison.level(comparison).isNoise();
   }
 
-  private static String foldUmlauts(String word) {
-    return UMLAUT_E.matcher(word).replaceAll("");
-  }
-
-  private static ValueWords foldUmlauts(ValueWords name, Predicate<String> mayHaveOne) {
+  private static ValueWords foldUmlauts(ValueWords name, Predicate<String> hasOne) {
     String[] words =
         Arrays.stream(name.words)
-            .map(word -> mayHaveOne.test(word) ? foldUmlauts(word) : word)
+            .map(word -> hasOne.test(word) ? Romanization.withoutUmlauts(word) : word)
             .toArray(String[]::new);
     return new ValueWords(words, name.weights.clone(), name.weight, name.shape, null);
   }

@@ -44,6 +44,16 @@ public final class AttributeValue {
   private static final Pattern IDLE_IN_NUMBER =
       Pattern.compile("(?<=\\d)(?:[, '](?=\\d{3}(?!\\d))|\\.00?$)");
 
+  /**
+   * The ways to read characters: as is usual, Hangul by its sound, and as ICU does. The last never
+   * spells Shaanxi as its neighbour Shanxi.
+   */
+  private static final List<UnaryOperator<String>> READINGS =
+      List.of(
+          SyllabicNames::withUsualReadings,
+          text -> HangulTranscription.of(SyllabicNames.withUsualReadings(text)),
+          text -> text.replaceAll("[陕陝]", " shaan "));
+
   private final String key;
   private final String text;
   private final boolean identifier;
@@ -58,7 +68,7 @@ public final class AttributeValue {
   /** Whether it has Chinese characters or Hangul, of which many have the same letters. */
   private final boolean syllabic;
 
-  /** The ways to spell it: its letters, and for Hangul maybe also its sound. */
+  /** The ways to spell it: its letters first, and for characters maybe others. */
   private final List<String> romanizations;
 
   /** The text is one of a value's {@link #items}. */
@@ -71,12 +81,9 @@ public final class AttributeValue {
     date = identifier ? null : DateValue.of(key, text);
     syllabic =
         phone == null && date == null && !key.equals("gender") && SyllabicNames.hasSyllables(text);
-    letters = phone == null ? readLetters(SyllabicNames::withUsualReadings) : phone.digits();
-    String spoken =
-        syllabic
-            ? readLetters(part -> HangulTranscription.of(SyllabicNames.withUsualReadings(part)))
-            : letters;
-    romanizations = spoken.equals(letters) ? List.of(letters) : List.of(letters, spoken);
+    letters = phone == null ? readLetters(READINGS.get(0)) : phone.digits();
+    romanizations =
+        syllabic ? READINGS.stream().map(this::readLetters).distinct().toList() : List.of(letters);
   }
 
   /**

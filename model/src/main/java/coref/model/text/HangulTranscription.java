@@ -18,8 +18,8 @@ public final class HangulTranscription {
   private static final String[] FINALS_BEFORE_A_VOWEL =
       ",g,kk,ks,n,nj,n,d,r,lg,lm,lb,ls,lt,lp,r,m,b,ps,s,ss,ng,j,ch,k,t,p,".split(",", -1);
 
-  /** Road, village and town. Each follows a hyphen, across which sounds do not change. */
-  private static final String UNITS = "로리읍";
+  /** Road, village, town and township. Sounds do not change across the hyphen before each. */
+  private static final String UNITS = "로리읍면";
 
   private HangulTranscription() {}
 
@@ -62,19 +62,21 @@ public final class HangulTranscription {
     }
     return switch (FINALS[last] + next) {
       case "nr" -> "l";
-      case "kr" -> "ng";
-      case "pr" -> "m";
+      case "kr", "kn", "km" -> "ng";
+      case "tr", "tn", "tm" -> "n";
+      case "pr", "pn", "pm" -> "m";
       default -> FINALS[last];
     };
   }
 
-  /** The district of Jongno-gu is named after a road, and has no hyphen before that. */
+  /** Within a word, as in Jongno-gu, such a syllable is no unit. */
   private static boolean continuesWord(String text, int at) {
     return at > 0
         && at < text.length()
         && isHangul(text.charAt(at - 1))
         && isHangul(text.charAt(at))
-        && (UNITS.indexOf(text.charAt(at)) < 0 || text.startsWith("구", at + 1));
+        && (UNITS.indexOf(text.charAt(at)) < 0
+            || (at + 1 < text.length() && isHangul(text.charAt(at + 1))));
   }
 
   private static boolean isHangul(int c) {

@@ -57,7 +57,7 @@ final class SearchableNamesTest {
     "aka_name_2, 2",
     "alias_1_name, 2",
     "alt_names, 2",
-    "PreviousName_1.CompanyName, 2",
+    "PreviousName_1.CompanyName, 0",
     "alias_1_type, 0",
     "alias_count, 0",
     "other, 0",
