@@ -11,6 +11,7 @@ import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import coref.model.tuning.Odds;
 import coref.query.index.EntityPreview;
+import coref.query.names.NameSpelling;
 import coref.query.results.ResolvedMention;
 import coref.query.shard.BlockMembersQuery;
 import coref.query.shard.ConfidenceQueries.EntityRowQuery;
@@ -23,7 +24,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -225,7 +225,7 @@ public final class MentionScorer {
       throw new EntityTooLargeException(sum.entity());
     }
     Summary entity = sum.summary();
-    List<String> spellings = Stream.of(name, sum.entity().name()).filter(Objects::nonNull).toList();
+    List<String> spellings = List.of(NameSpelling.shorten(name), sum.entity().name());
     // Summaries are not thread-safe, and a question's entities are scored on several threads.
     synchronized (lone) {
       synchronized (entity) {
