@@ -32,6 +32,8 @@ final class LastingFacts {
   private static final Pattern FOUNDING_KEY =
       Pattern.compile("incorporat|founded|founding|establish");
 
+  private static final String VAT = "vat";
+
   /** Of two identifiers, or of two dates of birth. */
   enum Agreement {
     SAME,
@@ -59,7 +61,7 @@ final class LastingFacts {
       List<String> mine = codes(one, kind);
       List<String> theirs = codes(other, kind);
       Agreement agreement =
-          kind.startsWith("vat") ? compareVatNumbers(mine, theirs) : compareCodes(mine, theirs);
+          kind.startsWith(VAT) ? compareVatNumbers(mine, theirs) : compareCodes(mine, theirs);
       if (agreement != Agreement.UNKNOWN) {
         identifiers.add(agreement);
       }
@@ -74,6 +76,13 @@ final class LastingFacts {
   /** How many kinds of identifier compare so. */
   int identifiers(Agreement agreement) {
     return Collections.frequency(identifiers, agreement);
+  }
+
+  boolean differInVatNumber() {
+    return one.identifiers.keySet().stream()
+        .filter(kind -> kind.startsWith(VAT))
+        .map(kind -> compareVatNumbers(codes(one, kind), codes(other, kind)))
+        .anyMatch(it -> it == Agreement.TYPO || it == Agreement.DIFFERENT);
   }
 
   /** Whether no identifier differs, and the sender's own number is the same. */

@@ -1,8 +1,10 @@
 package coref.model.corrections;
 
 import coref.model.corrections.LastingFacts.Agreement;
+import coref.model.features.ParsedName;
 import coref.model.mentions.Mention;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -43,6 +45,10 @@ public final class PartyComparison {
 
   private final boolean person;
   private final NameOverlap name;
+
+  /** Whether the names have one legal form, and as many words. */
+  private final boolean haveOneForm;
+
   private final LastingFacts facts;
   private final Agreement born;
   private final Circumstances circumstances;
@@ -50,6 +56,11 @@ public final class PartyComparison {
   private PartyComparison(ComparedRow one, ComparedRow other, NameOverlap name) {
     this.name = name;
     person = one.isPerson();
+    ParsedName mine = one.features.name();
+    ParsedName theirs = other.features.name();
+    haveOneForm =
+        mine.words().size() == theirs.words().size()
+            && Objects.equals(mine.qualifier(), theirs.qualifier());
     facts = new LastingFacts(one, other);
     born = facts.birthDate();
     circumstances = new Circumstances(one, other, name);
@@ -101,7 +112,8 @@ public final class PartyComparison {
       return circumstances.changes() <= USUAL_CHANGES - name.steps();
     }
     if (name == NameOverlap.NEAR && facts.identifiers(Agreement.SAME) > 0) {
-      return circumstances.changes() == 0;
+      // A group's companies may share a tax number, but they differ by more than a typo.
+      return circumstances.changes() == 0 && (person || haveOneForm || facts.differInVatNumber());
     }
     boolean supported = born == Agreement.SAME || facts.identifiers(Agreement.SAME) > 0;
     return name == NameOverlap.WHOLE

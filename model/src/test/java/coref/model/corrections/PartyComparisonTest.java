@@ -65,6 +65,8 @@ final class PartyComparisonTest {
           COMPANY | Apex Ltd/street=1 A               | Apex plc/street=2 B
           COMPANY | Quill/vat=GB447112390             | Nib/vat=GB447112390
           COMPANY | Quill/vat=GB447112390             | Nib/vat=447 1123 90
+          COMPANY | Quill Ltd/crn=04471123/vat=GB447112390 | Quill plc/crn=04471123/vat=GB902817354
+          COMPANY | Quill Timbre/crn=04471123/ein=551209471 | Quill Timber/crn=09920417/ein=551209471
           COMPANY | Quill/crn=04471123/vat_number=BE0447112390 | Nib/crn=04471123/vat_number=0447.112.390
           COMPANY | Quill/street=1 A/founded=1971-04-09 | Nib/street=1 A/founded=9 April 1971
           COMPANY | Quill/street=1 A/founded=1971-04-19 | Nib/street=1 A/founded=04-19-1971
@@ -163,6 +165,8 @@ final class PartyComparisonTest {
           PERSON  | John B Smith/street=1 A           | John Brown/street=2 B
           PERSON  | John Smith/street=1 A             | John Smith Jr/street=2 B
           COMPANY | Quill/vat=GB447112390             | Nib/vat=DE447112390
+          COMPANY | Quill Ltd/crn=04471123/ein=551209471 | Quill Holdings Ltd/crn=09920417/ein=551209471
+          COMPANY | Quill Ltd/crn=04471123/ein=551209471 | Quill LLP/crn=09920417/ein=551209471
           COMPANY | Quill/crn=451287                  | Nib/crn=SC451287
           COMPANY | Quill/street=1 A/founded=1971-04-09 | Nib/street=1 A/founded=04-10-1971
           COMPANY | Quill/street=1 A/founded=1971-04-09 | Nib/street=1 A/founded=May 1971
