@@ -83,7 +83,7 @@ public final class QuotedWordReader extends Reader {
     for (; end < lines.length() && !endsValue(lines.charAt(end)); end++) {
       char c = lines.charAt(end);
       quotes += c == '"' ? 1 : 0;
-      wordFollows = c != '"' && (wordFollows || Character.isLetterOrDigit(c));
+      wordFollows = c != '"' && (wordFollows || Character.isLetterOrDigit(c) || c == ')');
     }
     return quotes % 2 == 0 && wordFollows ? end : start;
   }

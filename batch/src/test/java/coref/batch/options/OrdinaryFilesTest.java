@@ -204,6 +204,13 @@ final class OrdinaryFilesTest {
   }
 
   @Test
+  void aValueThatBeginsWithAQuotedWordMayEndWithOneInBrackets() throws IOException {
+    assertThat(read("t.csv", "id,name\n1,\"Bud\" Ray (\"Junior\")\n"))
+        .extracting(it -> it.name())
+        .containsExactly("\"Bud\" Ray (\"Junior\")");
+  }
+
+  @Test
   void aHeaderWithBrokenQuotesIsRefusedForThem() {
     assertThatThrownBy(() -> read("t.csv", "id,name,\"a \"b\", c\"\n1,Ann Quill,Nib\n"))
         .hasMessageContaining("broken CSV");
