@@ -29,14 +29,23 @@ def test_a_repeated_header_is_skipped_although_a_column_was_added():
     assert [mention.id for mention in frames.mentions(frame.assign(type="person"))] == ["1"]
 
 
-@pytest.mark.parametrize(
-    "header", [("ref", "Full Name", "town"), ("No.", "OFFICER_NAME", "town"), ("id", "Nachname", "city")]
-)
-def test_a_repeated_header_is_skipped_although_columns_were_renamed(header):
-    frame = pd.DataFrame(
-        [("1", "Full Name", "Leeds"), header, ("b", "No Name", "York")], columns=["id", "name", "city"]
-    )
-    assert [mention.id for mention in frames.mentions(frame, type="company")] == ["1", "b"]
+def renamed(*row):
+    frame = pd.DataFrame([("1", "Full Name", "Leeds"), row, ("b", "NO_NAME", "York")], columns=["id", "name", "city"])
+    return [mention.id for mention in frames.mentions(frame, type="company")]
+
+
+def test_a_repeated_header_is_skipped_although_its_name_was_renamed():
+    assert renamed("id", "Nachname", "city") == ["1", "b"]
+
+
+@pytest.mark.parametrize("header", [("ref", "Full Name", "town"), ("No.", "OFFICER_NAME", "town")])
+def test_what_only_seems_to_be_a_header_is_refused(header):
+    with pytest.raises(ValueError, match="position 1 seems to be a header"):
+        renamed(*header)
+
+
+def test_a_row_with_a_digit_is_no_former_header():
+    assert renamed("a", "Company Name", "Paris 8") == ["1", "a", "b"]
 
 
 def test_a_second_header_in_another_order_is_refused():

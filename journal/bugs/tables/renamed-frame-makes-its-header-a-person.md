@@ -6,8 +6,8 @@
 
 **Cause.** A row was compared with the frame's columns only if its name was one of them.
 
-**Fix.** It is also compared if its id is. And a row is skipped if its name is a title such as "Full Name" or `officer_name`, and its id has no digit.
+**Fix.** It is also compared if its id is. And the frame is refused if a row's name is a title such as "Full Name" or `officer_name`, and none of its cells has a digit. Skipping such rows [lost some](frame-drops-a-row-named-like-a-title.md).
 
 **Test.** That case, and `test_frame_keys.py`.
 
-**Cost.** One more look-up and one regular expression for each row; not timed. A real row with such a title for its name and no digit in its id is skipped too. If the id and the name were both renamed, only English titles are known, since the frame no longer has its header.
+**Cost.** One more look-up and one regular expression for each row; not timed. A real row with such a title for its name and no digit has to be sent as a `Mention`. If the id and the name were both renamed, only English titles are known, since the frame no longer has its header.
