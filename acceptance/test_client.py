@@ -246,6 +246,12 @@ def test_a_rounded_identifier_is_refused_in_a_flat_dict_too(client: Client) -> N
         client.ingest([{"id": "rounded", "type": "person", "name": "Ann Lee", "identifier": float(10**17 + 1)}])
 
 
+@pytest.mark.parametrize("fields", [{"identifier": float(10**17 + 1)}, {"attrs": {"identifier": float(10**17 + 1)}}])
+def test_a_rounded_identifier_is_refused_within_a_filing(client: Client, fields: dict) -> None:
+    with pytest.raises(ValueError, match="rounded"):
+        client.ingest([{"doc": "rounded", "mentions": [{"type": "person", "name": "Ann Lee", **fields}]}])
+
+
 @pytest.mark.parametrize("id", ["NULL", "\\N", "7\xa0", "\u202f7"])
 def test_a_frame_refuses_the_ids_that_the_commands_refuse(id):
     frame = pd.DataFrame({"id": ["Nat", id], "name": ["Ann Lee", "Tom Orr"]})

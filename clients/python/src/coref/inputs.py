@@ -128,13 +128,23 @@ def _converted(file: File, source: Source | None) -> Iterator[Iterable[bytes]]:
 def _line(mention: Mention | Mapping[str, Any]) -> bytes:
     given = as_sent(mention) if isinstance(mention, Mention) else mention
     fields = {name: None if isinstance(v, float) and v != v else v for name, v in given.items()}
-    for name, value in fields.items():
-        if isinstance(value, float) and not str(name).startswith("_") and not isinstance(mention, Mention):
-            cells.text(value)  # Raises for an identifier that may have been rounded.
+    if not isinstance(mention, Mention):
+        _require_unrounded(fields)
     attrs = fields.get("attrs")
     if isinstance(attrs, Mapping):
         fields["attrs"] = {key: _attribute(value) for key, value in attrs.items()}
     return json.dumps(fields, ensure_ascii=False, default=_as_json).encode(errors="backslashreplace")
+
+
+def _require_unrounded(fields: Mapping[str, Any]) -> None:
+    """Raises for an identifier that may have been rounded, in a mention or in those of a filing."""
+    attrs, mentions = fields.get("attrs"), fields.get("mentions")
+    for name, value in [*fields.items(), *(attrs.items() if isinstance(attrs, Mapping) else [])]:
+        if isinstance(value, float) and not str(name).startswith("_"):
+            cells.text(value)
+    for mention in mentions if isinstance(mentions, list | tuple) else []:
+        if isinstance(mention, Mapping):
+            _require_unrounded(mention)
 
 
 def _attribute(value: object) -> object:
