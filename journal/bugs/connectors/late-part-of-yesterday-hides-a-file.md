@@ -10,4 +10,4 @@
 
 **Test.** `late-part-of-yesterday-hides-a-file`.
 
-**Cost.** With copies of a folder whose times differ, a part that begins after another has ended sends that one's share again. A run that was killed has no such note, and still counts by names and sizes.
+**Cost.** With copies of a folder whose times differ, a part that begins after another has ended sends that one's share again. A run on a local folder that was killed has no such note, and still counts by names and sizes.

@@ -10,6 +10,7 @@ import com.google.common.collect.SetMultimap;
 import coref.client.CorefClient;
 import coref.dataflow.codec.Hashes;
 import coref.inference.batch.InputFile;
+import coref.inference.batch.LocalFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -79,7 +80,7 @@ final class PartListings {
   /** What each part has listed in all its runs, the latest last. */
   private final ListMultimap<Integer, Sample> listed = ArrayListMultimap.create();
 
-  /** By part, a checksum of the names and sizes of its files. */
+  /** By part, a checksum of the names, sizes and ETags of its files. */
   private final Map<Integer, Long> shares = new HashMap<>();
 
   /** By part, a checksum of the versions of its files. */
@@ -101,8 +102,11 @@ final class PartListings {
     for (InputFile file : files) {
       int index = part.partOf(file.shortName());
       long name = Hashes.of(file.shortName());
-      shares.merge(index, Hashes.of(name, file.size()), Long::sum);
-      versions.merge(index, Hashes.of(name, Hashes.of(file.version())), Long::sum);
+      long version = Hashes.of(name, Hashes.of(file.version()));
+      // Copies of a local folder differ in their times, but an object's ETag is the same for all.
+      shares.merge(
+          index, Hashes.of(file instanceof LocalFile ? name : version, file.size()), Long::sum);
+      versions.merge(index, version, Long::sum);
     }
     read(client.note(KIND, keyOf(part.index), undertaking(part.index), /* replaces= */ true));
   }
