@@ -283,3 +283,8 @@ def test_a_stranger_behind_a_higher_revision_is_reported_once(broker: Broker, se
     )
     assert "revised:a" in service.run(*ingest, expect=1).stderr
     service.run(*ingest)
+
+
+def test_a_service_that_is_down_hides_no_bad_address_from_a_wait():
+    options = ["--wait", "--url", f"http://127.0.0.1:{free_port()}"]
+    assert "kafka://HOST" in coref("ingest", "kafka://no-topic", *options, expect=2, COREF_TOKEN="any").stderr

@@ -3,6 +3,7 @@ package coref.cli.ingest;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.client.Barrier;
 import coref.client.CorefClient;
+import coref.client.Receipts;
 import coref.dataflow.codec.Hashes;
 import coref.feeds.kafka.FedService;
 import java.io.IOException;
@@ -32,10 +33,13 @@ final class RemoteFedService implements FedService {
   private final Map<String, Boolean> lostByBarrier = new HashMap<>();
   private final Map<String, String> winners = new HashMap<>();
   private final boolean salvaged;
+  private final String receipt;
   private String barrier;
   private long checked = System.nanoTime();
 
-  RemoteFedService(CorefClient client, String source) throws IOException, InterruptedException {
+  RemoteFedService(CorefClient client, String source, Receipts receipts)
+      throws IOException, InterruptedException {
+    receipt = receipts == null ? null : receipts.begin(client);
     this.client = client;
     this.source = source;
     JsonNode now = Barrier.takeStamped(client);
@@ -67,6 +71,11 @@ final class RemoteFedService implements FedService {
         "/v1/notes/topics?key=%s&value=%s&replace=%b".formatted(key, topicId, replaces)
             + (source == null ? "" : "&source=" + CorefClient.encode(source));
     return CorefClient.confirm(client.post(path, ""), "notes").path(key).asText();
+  }
+
+  @Override
+  public String receipt() {
+    return receipt;
   }
 
   @Override

@@ -110,10 +110,9 @@ final class TopicIngest {
     return TopicReader.open(
         address,
         settings,
-        new TopicReader.Options(
-            timeout, fromOldest, receipts == null ? null : receipts.begin(client)),
+        new TopicReader.Options(timeout, fromOldest, receipts != null),
         () -> {
-          service = new RemoteFedService(client, source);
+          service = new RemoteFedService(client, source, receipts);
           return service;
         });
   }

@@ -22,6 +22,9 @@ public interface FedService {
 
   void replaceTopic(String feed, String topicId) throws IOException, InterruptedException;
 
+  /** From before this run has sent anything. Null if the run confirms nothing. */
+  String receipt();
+
   /** A barrier from after all that was sent, for the offsets. */
   String barrier();
 

@@ -1,7 +1,6 @@
 package coref.feeds.kafka;
 
 import coref.feeds.kafka.TopicReader.Delivery;
-import coref.feeds.kafka.TopicReader.Options;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -21,13 +20,16 @@ record PartitionProgress(
     Set<String> outrankedBy,
     long committedBefore,
     OffsetAndMetadata next) {
-  /** At an assignment. {@code committed} is null if the group has no valid offset. */
+  /**
+   * At an assignment. {@code committed} is null if the group has no valid offset, and {@code
+   * newReceipt} if this run confirms nothing.
+   */
   static PartitionProgress startOf(
-      long oldest, OffsetAndMetadata committed, Options options, ReportedWinners winners) {
+      long oldest, OffsetAndMetadata committed, String newReceipt, ReportedWinners winners) {
     OffsetAndMetadata next = committed == null ? new OffsetAndMetadata(oldest) : committed;
-    Optional<OffsetMark> mark = OffsetMark.of(committed).filter(it -> options.confirms());
+    Optional<OffsetMark> mark = OffsetMark.of(committed).filter(it -> newReceipt != null);
     long first = mark.map(OffsetMark::unconfirmed).orElse(next.offset());
-    String receipt = mark.map(OffsetMark::receipt).orElse(options.receipt());
+    String receipt = mark.map(OffsetMark::receipt).orElse(newReceipt);
     // Without the winners that were reported, the records count as not reported.
     Optional<OffsetMark> report = mark.filter(it -> winners.unpack(it.outrankedBy()).isPresent());
     return new PartitionProgress(

@@ -41,14 +41,10 @@ public final class TopicReader implements AutoCloseable {
    * @param timeout how long a commit is tried while the brokers do not answer, and an open
    *     transaction is waited for
    * @param fromOldest whether a group without valid offsets may start although records may be gone
-   * @param receipt the service's, from before this run sends anything, or null. With one, committed
-   *     records come again in each run, until one calls {@link #confirm}
+   * @param confirms whether committed records come again in each run, until one calls {@link
+   *     #confirm}
    */
-  public record Options(Duration timeout, boolean fromOldest, String receipt) {
-    boolean confirms() {
-      return receipt != null;
-    }
-  }
+  public record Options(Duration timeout, boolean fromOldest, boolean confirms) {}
 
   /** How far earlier runs have come with a record. */
   public enum Delivery {
@@ -186,7 +182,8 @@ public final class TopicReader implements AutoCloseable {
           .forEach(
               (partition, start) -> {
                 PartitionProgress progress =
-                    PartitionProgress.startOf(start.oldest(), start.committed(), options, winners);
+                    PartitionProgress.startOf(
+                        start.oldest(), start.committed(), service.receipt(), winners);
                 consumer.seek(partition, progress.resumesAt());
                 assigned.put(partition, progress);
               });
