@@ -32,3 +32,12 @@ In those two runs the case had its core to itself. Under `./test` it shares that
 At load averages of 80 to 150 it took 116 s, and 175 s when it was given longer. In that run the supervisors' children had used 135 s of the one core. So the time goes to starting 18 JVMs, and not to a wait.
 
 `coref --version` went from 0.54 to 0.45 s, and back to 0.52 with the archive's checksum. So the other commands and the Python package, which start no node, do without it.
+
+## Two later attempts
+
+At a load of about 70 the first epoch came after 98 s, and the 18 JVMs had used 96 s of the core by then: servers 24, voters 20, workers 17, supervisors 16, bookies 11 and distributors 8. Compiling took about 25 s, the main threads 24, and the threads of the RPC 15. Each figure is from one run, and neither attempt was kept.
+
+| attempt | first epoch | why not |
+| --- | --- | --- |
+| Only the quick compiler, in every JVM | 84 s | It gains a seventh, and servers and workers would never get the optimizing compiler |
+| Status calls wait 10 s and keep their connections for 60, in case TLS handshakes are repeated | 118 s, at a higher load | The threads of the RPC used no less CPU, so that guess was wrong |

@@ -18,3 +18,5 @@ That run had about 7 s for each step, and a search has up to 18. These ways out 
 **A later attempt** cut the deaths of workers, and did not end them. A sound pass took about 0.3 s, and one that ended a worker 3 s. So a share that runs out of memory is now divided by eight, and not by two, and its failure counts as three.
 Two such mentions among 2,000 then cost under 10 failures, where they cost 19, with as few sound mentions in quarantine (`twoMentionsThatExhaustTheHeapAreNarrowedDownAtTheCostOfFewWorkers`).
 The case went from 72 s to 52 s, in one run each at a load of about 40. The search has about a third more passes.
+
+**Where the rest goes.** At a load of over 100 the epoch took 64 s. The first 23 s were three attempts at the whole epoch, and the next 38 s a search with six failing passes. Searching after the first failure would save about 15 s. That was not tried, since one worker that is short of memory for another reason would then start a search.
