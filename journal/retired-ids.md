@@ -57,7 +57,7 @@ The record said whom an absorbed id named, but not whom the surviving id named. 
 2. The id's home counts them by entity and number.
 3. One order serves live and retired ids: most mentions of the oldest merge, then of the next, then the largest part. Nothing asks why an entity has come apart.
 4. When the last joined mention leaves a live id for another entity, the merges are undone and the notes are deleted. An erasure does not end them, since later mentions of the other person may be left.
-5. A mention that leaves keeps its notes until then, or until the id is retired, and [returns as what it was](bugs/decisions/returned-mention-loses-its-side.md).
+5. A mention that leaves keeps its notes until then, unless the id is retired or the absent outweigh the rest, and [returns as what it was](bugs/decisions/returned-mention-loses-its-side.md).
 
 The merge is recognised by its effect, so it makes no difference which kind of decision caused it, or how long that had been contradicted. To keep an entity whole joins nothing, and leaves no note.
 
@@ -80,7 +80,7 @@ These were ruled out by reading the code. None was built.
 An id that named A, and then A and B, was stored by users who meant either. The rule serves those who stored it first.
 
 - After a right merge, the entity may grow far beyond the id's first mentions. If most of those are then set apart or corrected, the id goes with them.
-- Any arrival of a mention under a `same` that has no side yet counts as a merge, also if the search or a revocation brings it. The id then goes with the mentions that it had at that time.
+- Any arrival of a mention under a `same` counts as a merge, also if the search or a revocation brings it. The id then goes with the mentions that it had at that time.
 - If all of the id's own side is erased, the id stays with the rest. To retire it would break the links to a person who was rightly merged.
 - Of an own side of over 4,096 mentions, a sample of about that size is noted, chosen by a hash. Otherwise one `same` on two mentions could write millions of rows. If the whole sample is erased, the largest part inherits.
 

@@ -74,7 +74,9 @@ def ids_note_whom_they_named(history: History) -> Iterator[Violation]:
             own = {mention: merge for mention, merge in then.own[entity].items() if mention in noted}
             merged = dict.fromkeys(members & has, max(own.values(), default=0) + 1) | own
             joined = then.joined[entity] & noted
-            arrived = (has - members) & published - joined - own.keys()
+            arrived = (has - members) & published
+            if _outweigh(own.keys() - has, own):
+                own, merged = ({it: sides[it] for it in sides.keys() & has} for sides in (own, merged))
             allowed = [merged] if arrived & perhaps_bound else []
             if not arrived & bound:
                 allowed.append({} if joined & members and not joined & has else own)
@@ -83,6 +85,14 @@ def ids_note_whom_they_named(history: History) -> Iterator[Violation]:
             if not right or now.last_named[entity] != (set() if entity in after else has):
                 detail = f"epoch {stream.epoch} notes {now.own[entity]} and {now.last_named[entity]} for {entity}"
                 yield Violation("entity-ids", detail[:500], stream.event)
+
+
+def _outweigh(some: Set[str], own: dict[str, int]) -> bool:
+    """Whether these mentions of an id's own side come before all its others."""
+    lead: collections.Counter[int] = collections.Counter()
+    for mention, merge in own.items():
+        lead[merge] += 1 if mention in some else -1
+    return next((lead[merge] > 0 for merge in sorted(lead) if lead[merge]), False)
 
 
 def _lines(history: History, op: str, epoch: int) -> list[str] | None:

@@ -7,12 +7,27 @@ When A's other three were erased and the merge was revoked, A's id opened B. Tha
 
 **Cause.** A mention lost [its side](../../retired-ids.md#an-id-that-survives-a-merge) as soon as it left a live id. Its return was a further merge, in which it had joined, and B was of the id's own side.
 
-**Fix.** It keeps its notes while it is away, and its return is no merge. The id's home counts the absent ones by entity, as it does for a retired id.
-So it can reach them when the notes end: when the merges are undone, or the id is retired or erased. A salvage or an upgrade keeps them too.
+**Fix.** It keeps its notes while it is away, and is not noted as joined when it returns. The id's home counts the absent ones by entity, as it does for a retired id.
+So it can reach them when the notes end: when the merges are undone, or the id is retired or erased. A salvage drops the absent mentions' notes, and an upgrade makes none.
 
 **Not built.** To leave ended notes in place, and tell them by a number that never starts again. Exports would have had to carry that number for each id, and the notes would stay for good.
 
 **Test.** The case, `RetiredIdsTest.aMentionThatReturnsIsOnItsOwnSideAgain` and `theSideOfAnAbsentMentionEndsWithTheMergeOrTheId`. `random-histories` and the checker expect the absent mentions' notes exactly.
 
 **Cost.** When notes end, the mentions of the entities that have absent ones are visited too. Record format 9, since an older build would count the absent as present; the upgrade rewrites the record.
-A stray that the id had before a merge also returns to the id's own side, however late.
+
+## A bug of the first fix
+
+**Found by** an independent test of it (`merged-stray-takes-the-id`).
+
+**How it showed.** Strays of A's own side were corrected and left, one by one, until they were most of it, or the rest was erased. A mistaken merge with them, and its revocation, then gave them A's id: 10 of 10.
+
+**Cause.** Their notes outranked those that had stayed, and their arrival did not count as a merge.
+
+**Fix.** The absent mentions' notes end in the epoch in which they come to outweigh the rest. So no part that returns can take the id by leaving again. Any arrival under a `same` is a merge, as before.
+
+**Not built.** To tell a new `same` from a revoked removal. A mention's shard does not know how old its bindings are, and a merge can take effect long after it was made.
+
+**Test.** That case, and `RetiredIdsTest.absentMentionsThatOutweighTheRestLoseTheirSide`.
+
+**Cost.** A stray that returns while it is in the minority is on the id's own side, as if it had never left. If the rest of that side is then erased, the id goes with it.

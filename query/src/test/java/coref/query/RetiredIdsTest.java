@@ -193,6 +193,21 @@ final class RetiredIdsTest {
     assertThat(corpus.rowLengths(InferenceTables.ID_SHARES)).as("of 3 and 4").hasSize(2);
   }
 
+  @Test
+  void absentMentionsThatOutweighTheRestLoseTheirSide() {
+    mergeAndSetApart();
+    corpus.erase("a2");
+    corpus.publish();
+    corpus.constrain("a1", true);
+    put("a1", entity(1));
+    corpus.publish();
+    corpus.constrain("a1", false);
+    put("a1", entity(5));
+    List.of("b1", "b2").forEach(id -> put(id, entity(6)));
+
+    assertThat(opened(corpus.publish(), entity(1))).isEqualTo(entity(6));
+  }
+
   /** Entity 1 has a1 and a2, and absorbs b1 and b2. Then a1 leaves for entity 3. */
   private void mergeAndSetApart() {
     List.of("a1", "a2").forEach(id -> put(id, entity(1)));

@@ -88,6 +88,11 @@ public record IdHistory(List<FormerId> former, List<MergeSide> sides) {
         .toArray();
   }
 
+  /** Drops the sides of the {@link #leftIds}. Returns whether it had any. */
+  public boolean moveTo(long entity) {
+    return sides.removeIf(side -> side.id() != entity && !hadId(side.id()));
+  }
+
   /** Drops its sides of an id, unless that is a former one. Returns whether it had any. */
   public boolean endSides(long id) {
     return !hadId(id) && sides.removeIf(side -> side.id() == id);

@@ -49,10 +49,9 @@ public final class FormerIdRecovery {
   /**
    * Counts all shares anew, and redirects by them. An id that has lost all of its shares leads
    * nowhere, since it could no longer follow its mentions. One that had none keeps its redirect.
+   * Mentions lose the sides of the ids that they have left.
    */
   public static void recount(Workers workers, int generation) {
-    workers.run(new SendLeftIdsStage(generation));
-    workers.run(new FindRetiredLeftIdsStage());
     workers.run(new CountFormerIdsStage(generation));
     workers.run(new RedirectStage());
   }
@@ -104,53 +103,9 @@ public final class FormerIdRecovery {
     }
   }
 
-  /** Asks each id that a mention has left whether it is still live. */
-  private record SendLeftIdsStage(int generation) implements Stage {
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
-      LongList unassigned = new LongArrayList();
-      shard.scan(
-          InferenceTables.FORMER_IDS,
-          (handle, row) -> {
-            long entity = Assignment.entityOf(lookup.assignment(handle));
-            if (entity == EntityIds.NONE) {
-              unassigned.add(handle);
-              return true;
-            }
-            for (long id : IdHistory.fromRow(row).leftIds(entity)) {
-              exchange.send(MessageChannels.DEPARTURES, id).key(handle);
-            }
-            return true;
-          });
-      unassigned.forEach((long handle) -> shard.delete(InferenceTables.FORMER_IDS, handle));
-    }
-  }
-
-  private record FindRetiredLeftIdsStage() implements Stage.MailDriven {
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      exchange.forEach(
-          MessageChannels.DEPARTURES,
-          (id, in) -> {
-            long handle = in.key();
-            if (shard.get(InferenceTables.REDIRECTS, id) != null) {
-              exchange.send(MessageChannels.DEPARTURES, handle).key(id);
-            }
-          });
-    }
-  }
-
   private record CountFormerIdsStage(int generation) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      exchange.forEach(
-          MessageChannels.DEPARTURES,
-          (handle, in) -> {
-            IdHistory history = IdHistory.of(shard, handle);
-            history.endSides(in.key());
-            history.store(shard, handle);
-          });
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       IdShareUpdates updates = new IdShareUpdates(exchange);
       shard.scan(
@@ -160,13 +115,26 @@ public final class FormerIdRecovery {
             IdShare.fromRow(row).forEach(share -> updates.add(id, share.times(-1)));
             return true;
           });
+      LongList outdated = new LongArrayList();
       shard.scan(
           InferenceTables.FORMER_IDS,
           (handle, row) -> {
-            updates.count(IdHistory.fromRow(row), lookup.assignment(handle).entity(), 1);
+            long entity = Assignment.entityOf(lookup.assignment(handle));
+            IdHistory history = IdHistory.fromRow(row);
+            if (entity == EntityIds.NONE || history.moveTo(entity)) {
+              outdated.add(handle);
+            }
+            updates.count(history, entity, 1);
             return true;
           });
       updates.flush();
+      for (long handle : outdated) {
+        long entity = Assignment.entityOf(lookup.assignment(handle));
+        IdHistory history =
+            entity == EntityIds.NONE ? new IdHistory() : IdHistory.of(shard, handle);
+        history.moveTo(entity);
+        history.store(shard, handle);
+      }
     }
   }
 

@@ -24,7 +24,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -165,7 +164,7 @@ public final class FormerIdUpgrade {
     }
   }
 
-  /** The recount that follows drops the sides of the ids that were retired without the mention. */
+  /** The recount that follows drops the sides of the ids that a mention has left. */
   private record NoteBoundSidesStage(Map<Long, Side> byEnd, boolean hasFormerIds) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -203,11 +202,11 @@ public final class FormerIdUpgrade {
       shard.scan(
           InferenceTables.ID_SHARES,
           (id, row) -> {
-            List<IdShare> shares = IdShare.fromRow(row);
-            if (shares.stream().anyMatch(share -> !share.sides().isEmpty())
-                && shares.stream()
-                    .filter(share -> share.entity() == id || share.mentions() > 0)
-                    .noneMatch(share -> share.sides().hasJoined())) {
+            SideCounts sides =
+                IdShare.fromRow(row).stream()
+                    .map(IdShare::sides)
+                    .reduce(SideCounts.NONE, SideCounts::plus);
+            if (!sides.isEmpty() && !sides.hasJoined()) {
               counters.addPayload(new ByteWriter().key(id).toBytes());
             }
             return true;

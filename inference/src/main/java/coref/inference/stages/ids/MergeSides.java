@@ -29,10 +29,9 @@ import java.util.stream.Stream;
  * IdShare#STRONGEST_FIRST stays with them} however the entity comes apart.
  *
  * <p>An id survives such a merge in each epoch in which a mention under a "same" comes to it from
- * another id. A mention keeps its notes while it is away, and returns as what it was. The notes end
- * when the last mention that the merges brought leaves again, and those of the absent mentions also
- * when the id is retired. An instance of this class decides that at the id's home. See
- * journal/retired-ids.md.
+ * another id. The notes end when the last mention that the merges brought leaves again. Those of
+ * absent mentions last for their return, but end early if they outweigh the rest, or the id is
+ * retired. An instance of this class decides that at the id's home. See journal/retired-ids.md.
  */
 public final class MergeSides {
   /** A counter: the entities for which {@link #note} has to run. */
@@ -83,16 +82,24 @@ public final class MergeSides {
    * @param departed the sides of those that have gone to other entities
    */
   void update(long id, long published, SideCounts departed) {
+    List<IdShare> shares = IdShare.load(shard, id);
+    List<IdShare> absent = shares.stream().filter(share -> share.entity() != id).toList();
+    SideCounts all = sidesOf(shares);
+    SideCounts present = all.plus(sidesOf(absent).times(-1));
     if (merged.contains(id)) {
-      long merge =
-          IdShare.load(shard, id).stream()
-              .map(IdShare::sides)
-              .reduce(SideCounts.NONE, SideCounts::plus)
-              .nextMerge();
-      request(new Request(id, merge, published), id);
-    } else if (departed.hasJoined() && !IdShare.ofLiveId(shard, id).sides().hasJoined()) {
-      end(id, IdShare.load(shard, id));
+      request(new Request(id, all.nextMerge(), published), id);
+    } else if (departed.hasJoined() && !present.hasJoined()) {
+      end(id, shares);
+      return;
     }
+    // Or else a merge with the absent ones would give them the id when it is undone.
+    if (SideCounts.OWN_SIDE_FIRST.compare(sidesOf(absent), present) < 0) {
+      end(id, absent);
+    }
+  }
+
+  private static SideCounts sidesOf(List<IdShare> shares) {
+    return shares.stream().map(IdShare::sides).reduce(SideCounts.NONE, SideCounts::plus);
   }
 
   /** Ends the notes that these shares of the id count. */

@@ -153,9 +153,7 @@ public final class RetiredIds {
             updates.count(history, move.to(), 1);
             if (move.to() != EntityIds.NONE) {
               shares.merge(move, IdShare.ofMention(move.from(), history, move.to()), IdShare::plus);
-              if (!merged.contains(move.to())
-                  && !history.hasSide(move.to())
-                  && MergeSides.isUnderSame(shard, handle)) {
+              if (!merged.contains(move.to()) && MergeSides.isUnderSame(shard, handle)) {
                 merged.add(move.to());
                 MergeSides.reportArrival(move.to(), exchange);
               }
