@@ -26,7 +26,9 @@ The log of changes says in which epochs an id's body was replaced.
 
 A restore with an unknown verdict is refused. A salvage cannot wait for another time, so it asks today's rule, and lists the id as `maybe-older`.
 
-A log of today's model format is judged by today's rule, which is exact and needs no further download. `RuleVersionTest` fails when the rule's code changes, and says to raise the format.
+If a salvage came before that snapshot, only its log of changes counts, since the salvage has guessed at the conflicts.
+
+Each cut of a backup names its model's format. An epoch of today's format is judged by today's rule, which is exact and needs no further download. `RuleVersionTest` fails when the rule's code changes, and says to raise the format.
 
 ## What failed
 

@@ -16,6 +16,7 @@ import coref.inference.stages.admission.ReadMentionsStage;
 import coref.inference.stages.admission.SentBody;
 import coref.model.mentions.Mention;
 import coref.store.backup.Backup;
+import coref.store.backup.BackupPoint;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.PointName;
 import coref.store.backup.ReplayedLog;
@@ -23,6 +24,7 @@ import coref.store.backup.RestorePlan;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
+import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.worker.EpochWorkers;
@@ -48,8 +50,11 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
     Cut log = new Cut(later.base().log());
     // What only waited has never been judged.
     if (plan.reached().epoch() == saved.epoch()
-        || saved.provenance().format().judgesRowsAsToday()
-        || !hasGuardedRows(log)) {
+        || saved.provenance().format().judgesRowsAsToday()) {
+      return log;
+    }
+    long lastOld = lastEpochOfOtherRule();
+    if (!hasGuardedRows(log, lastOld)) {
       return log;
     }
     PointName next =
@@ -61,7 +66,9 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
     StampStage stamp =
         new StampStage(
             later.epoch(),
+            lastOld,
             witness.changeLog().since(),
+            BackupPoint.PublishedCut.of(witness).lastSalvage() > saved.epoch(),
             saved.sharding(),
             later.base().substitutedIn(saved.segments().stream().map(Segment::recordOf).toList()));
 
@@ -73,7 +80,7 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
         throw new BackupRefusedException(
             ("An earlier version of coref wrote this backup, and it does not tell whether that took"
                     + " a row for the mention \"%s\" as a correction, or listed it as a conflict."
-                    + " Give the time %s or %s, or restore with that version and upgrade then.")
+                    + " Give the time %s or %s.")
                 .formatted(
                     in.string(),
                     Instant.ofEpochMilli(backup.point(plan.base()).ownEpoch().publishedAt()),
@@ -83,9 +90,28 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
     return new Cut(streams);
   }
 
-  private boolean hasGuardedRows(Cut log) throws IOException {
+  /** The one before the upgrade, or else the last that is replayed. */
+  private long lastEpochOfOtherRule() throws IOException {
+    for (PointName name : backup.catalog().points()) {
+      if (name.epoch() > plan.base().epoch()) {
+        for (BackupPoint.PublishedCut cut : backup.point(name).epochs()) {
+          if (cut.model() == FormatVersions.CURRENT.model()) {
+            return cut.epoch() - 1;
+          }
+        }
+      }
+      if (name.epoch() >= plan.reached().epoch()) {
+        break;
+      }
+    }
+    return plan.reached().epoch();
+  }
+
+  private boolean hasGuardedRows(Cut log, long upTo) throws IOException {
     try (EpochWorkers running = later.workers().begin(later.empty(), 0)) {
-      return running.run(new CountStage(new ReplayedMentions(log, Mention::guarded))).get(GUARDED)
+      return running
+              .run(new CountStage(new ReplayedMentions(log, Mention::guarded), upTo))
+              .get(GUARDED)
           > 0;
     }
   }
@@ -104,10 +130,14 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
     return notes;
   }
 
-  private record CountStage(ReplayedMentions mentions) implements Stage {
+  private record CountStage(ReplayedMentions mentions, long upTo) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      mentions.read(shard.index(), shard.sharding().shards(), it -> counters.add(GUARDED, 1));
+      mentions.readWithEpochs(
+          shard.index(),
+          shard.sharding().shards(),
+          (row, epoch) -> counters.add(GUARDED, epoch <= upTo ? 1 : 0),
+          event -> {});
     }
   }
 
@@ -118,7 +148,12 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
    * @param base the record of each shard that the replay begins with. Later ones are parts of those
    */
   private record StampStage(
-      long epoch, long loggedSince, Sharding baseSharding, List<List<Segment>> base)
+      long epoch,
+      long otherRuleUpTo,
+      long loggedSince,
+      boolean isSalvaged,
+      Sharding baseSharding,
+      List<List<Segment>> base)
       implements Stage.MailDriven {
     @Override
     public boolean waitsForStorage() {
@@ -127,7 +162,8 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
 
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      PastVerdicts verdicts = new PastVerdicts(shard, loggedSince, mark -> mark);
+      PastVerdicts verdicts =
+          new PastVerdicts(shard, otherRuleUpTo, loggedSince, mark -> mark, isSalvaged);
       TreeSet<String> unknown = new TreeSet<>();
       int whole = baseSharding.shardOf(shard.sharding().firstKey(shard.index()));
       TaskEnvironment environment = TaskEnvironment.current();

@@ -52,11 +52,12 @@ record ResumeAdmissionStage(
               handle -> baseline(rows, shard.index(), handle),
               ArrivalOrder::isInexact,
               gaplessUpTo,
-              ArrivalOrder.endOf(lastEpochOfOtherRule),
               new PastVerdicts(
                   shard,
+                  ArrivalOrder.endOf(lastEpochOfOtherRule),
                   rows.hasHoles(IndexTables.MENTION_LOG) ? Long.MAX_VALUE : loggedSince,
-                  ArrivalOrder::epochOf),
+                  ArrivalOrder::epochOf,
+                  /* isSalvaged= */ false),
               list);
       exchange.forEachKey(MessageChannels.MENTIONS, SentBody::readFrom, admission::admit);
     } catch (IOException e) {

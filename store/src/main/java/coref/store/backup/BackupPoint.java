@@ -37,13 +37,15 @@ public record BackupPoint(
    * wanted.
    *
    * @param lastSalvage its epoch, or 0
+   * @param model the format of its model, or 0 if an earlier version has noted the cut
    */
   public record PublishedCut(
       long epoch,
       long publishedAt,
       Cut cut,
       @JsonInclude(JsonInclude.Include.NON_NULL) String tuning,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastSalvage) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastSalvage,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int model) {
     public static PublishedCut of(Manifest snapshot) {
       var salvage = snapshot.provenance().salvage();
       return new PublishedCut(
@@ -51,7 +53,8 @@ public record BackupPoint(
           snapshot.publishedAt(),
           snapshot.cut(),
           snapshot.provenance().tuning(),
-          salvage == null ? 0 : salvage.epoch());
+          salvage == null ? 0 : salvage.epoch(),
+          snapshot.provenance().format().model());
     }
 
     /** JSON in gzip, and that in Base64, since a single node stores its notes as text. */

@@ -61,7 +61,7 @@ class RestorePlanTest {
             new PointName(epoch, 100 * epoch + millis, epoch, 0),
             new SnapshotClaim(epoch, 0, 0, 0, null),
             Arrays.stream(epochs)
-                .mapToObj(it -> new PublishedCut(it, 100 * it, cut(it), null, 0))
+                .mapToObj(it -> new PublishedCut(it, 100 * it, cut(it), null, 0, 0))
                 .toList(),
             withLog ? LogPiece.between(epoch, cut(previous), cut(epoch)) : null,
             LogPiece.between(epoch, cut(epoch), cut(epoch + 1)),

@@ -28,10 +28,18 @@ import java.util.function.LongUnaryOperator;
  * UnresolvedBodies} may tell. See journal/verdicts-in-a-replay.md.
  *
  * @param shard of the later snapshot. Only its record is read
+ * @param otherRuleUpTo today's rule has judged the bodies after this {@link SentBody#epoch}
  * @param loggedSince its {@link MentionLog} has all of every epoch after this one
  * @param epochOf the epoch of a {@link SentBody#epoch}, or 0 if that is not known
+ * @param isSalvaged whether a salvage has judged the rows again, so that its conflicts prove
+ *     nothing
  */
-public record PastVerdicts(Shard shard, long loggedSince, LongUnaryOperator epochOf) {
+public record PastVerdicts(
+    Shard shard,
+    long otherRuleUpTo,
+    long loggedSince,
+    LongUnaryOperator epochOf,
+    boolean isSalvaged) {
   /**
    * Takes all bodies whose ids have one key, and hands each on with its verdict.
    *
@@ -66,11 +74,12 @@ public record PastVerdicts(Shard shard, long loggedSince, LongUnaryOperator epoc
     IdHistory history = null;
     for (LoggedBody logged : log) {
       // Nothing is judged until a second body comes.
-      if (history == null && !logged.body().repeats(first)) {
+      boolean isOld = logged.arrival() <= otherRuleUpTo;
+      if (history == null && isOld && !logged.body().repeats(first)) {
         history = new IdHistory(handle, log);
       }
       verdicts.add(
-          history == null || !logged.body().mention().guarded()
+          history == null || !isOld || !logged.body().mention().guarded()
               ? Optional.of(Verdict.OPEN)
               : history.verdictOn(logged.body(), epochOf.applyAsLong(logged.arrival())));
     }
@@ -112,7 +121,7 @@ public record PastVerdicts(Shard shard, long loggedSince, LongUnaryOperator epoc
     }
 
     Optional<Verdict> verdictOn(RankedBody body, long epoch) {
-      boolean isListed = losers.isConflict(body);
+      boolean isListed = !isSalvaged && losers.isConflict(body);
       if (epoch > loggedSince && !changes.contains(epoch)) {
         return Optional.of(isListed ? Verdict.STRANGER : Verdict.LEFT_OUT);
       }
@@ -124,7 +133,9 @@ public record PastVerdicts(Shard shard, long loggedSince, LongUnaryOperator epoc
         boolean hasLost = isListed && !wasKept && body.rank() > 0;
         return Optional.of(hasLost ? Verdict.STRANGER : Verdict.CORRECTION);
       }
-      if (isListed != wasKept && (isListed || !mayHaveWonLater(body, epoch, isResolved))) {
+      if (!isSalvaged
+          && isListed != wasKept
+          && (isListed || !mayHaveWonLater(body, epoch, isResolved))) {
         return Optional.of(isListed ? Verdict.STRANGER : Verdict.CORRECTION);
       }
       return Optional.empty();

@@ -7,9 +7,7 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
 import coref.model.corrections.PartyComparison;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -29,9 +27,7 @@ import java.util.stream.IntStream;
  * @param isInexact whether {@link SentBody#epoch} only guesses at the order of arrival
  * @param gaplessUpTo a body with a higher {@link SentBody#epoch} may follow one that the log lacks.
  *     It is {@link Long#MAX_VALUE} if that lacks none
- * @param otherRuleUpTo an earlier version may have judged the bodies up to this {@link
- *     SentBody#epoch}
- * @param past what the surviving rows say of those
+ * @param past what the surviving rows say of the bodies that an earlier version has judged
  * @param list takes the ids whose winner depends on such a guess, gap or judgement
  */
 public record ResumedAdmission(
@@ -39,7 +35,6 @@ public record ResumedAdmission(
     LongFunction<Optional<Baseline>> baselines,
     LongPredicate isInexact,
     long gaplessUpTo,
-    long otherRuleUpTo,
     PastVerdicts past,
     LossList list) {
   private static final List<Table> BODIES =
@@ -71,7 +66,7 @@ public record ResumedAdmission(
     }
     byte[] first = baseline.map(it -> it.rows.apply(InferenceTables.MENTIONS, handle)).orElse(null);
     List<Optional<Verdict>> verdicts =
-        verdicts(handle, log, first == null && survivor != null ? survivor.row() : first);
+        past.of(handle, log, first == null && survivor != null ? survivor.row() : first);
     boolean isWhole = gaplessUpTo == Long.MAX_VALUE;
     boolean isRepeated =
         isWhole
@@ -144,14 +139,6 @@ public record ResumedAdmission(
         rows,
         new ShardLookup(rows, InferenceTables.of(0)),
         new Counters());
-  }
-
-  private List<Optional<Verdict>> verdicts(long handle, List<LoggedBody> log, byte[] first) {
-    List<LoggedBody> old = log.stream().filter(it -> it.arrival() <= otherRuleUpTo).toList();
-    List<Optional<Verdict>> verdicts =
-        new ArrayList<>(old.isEmpty() ? List.of() : past.of(handle, old, first));
-    verdicts.addAll(Collections.nCopies(log.size() - old.size(), Optional.of(Verdict.OPEN)));
-    return verdicts;
   }
 
   private RankedBody stored(long handle) {

@@ -14,8 +14,10 @@ import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,7 +51,7 @@ final class PastVerdictsTest {
               admit(sent, epoch > loggedSince, shard);
               served.add(servedBy(shard));
             }
-            new PastVerdicts(shard, loggedSince, epoch -> epoch)
+            new PastVerdicts(shard, EPOCHS, loggedSince, epoch -> epoch, /* isSalvaged= */ false)
                 .judge(
                     log.stream().filter(it -> it.epoch() <= time).toList(),
                     handle -> null,
@@ -67,6 +69,40 @@ final class PastVerdictsTest {
       }
     }
     assertThat(refused).isLessThanOrEqualTo(mostRefused);
+  }
+
+  @Test
+  void rowsAfterTheUpgradeNeedNoWitness() {
+    List<SentBody> log = List.of(row("Ada", 1, Verdict.OPEN), row("Eve", 2, Verdict.OPEN));
+    inShard(
+        empty -> {
+          assertThat(unknownIn(log, new PastVerdicts(empty, 1, 2, epoch -> epoch, false)))
+              .isEmpty();
+          assertThat(unknownIn(log, new PastVerdicts(empty, 2, 2, epoch -> epoch, false)))
+              .contains("x");
+        });
+  }
+
+  @Test
+  void aConflictThatASalvageMayHaveMadeProvesNothing() {
+    List<SentBody> log = List.of(row("Ada", 1, Verdict.OPEN), row("Eve", 2, Verdict.STRANGER));
+    inShard(
+        shard -> {
+          log.forEach(it -> admit(List.of(it), /* isLogged= */ false, shard));
+          assertThat(unknownIn(log, new PastVerdicts(shard, 2, 3, epoch -> epoch, false)))
+              .isEmpty();
+          assertThat(unknownIn(log, new PastVerdicts(shard, 2, 3, epoch -> epoch, true)))
+              .contains("x");
+        });
+  }
+
+  private static Optional<String> unknownIn(List<SentBody> log, PastVerdicts verdicts) {
+    return verdicts.judge(log, handle -> null, judged -> {});
+  }
+
+  private static SentBody row(String name, long epoch, Verdict verdict) {
+    Mention row = new Mention("x", null, Mention.Type.PERSON, name, Map.of(), null);
+    return new SentBody(epoch, RankedBody.rowOf(row.inLoad(epoch, /* isGuarded= */ true)), verdict);
   }
 
   private static SentBody anyRow(long epoch, long load, Random random) {
