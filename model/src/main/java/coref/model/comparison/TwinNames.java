@@ -4,12 +4,15 @@ import coref.model.features.ParsedName;
 import coref.model.text.Romanization;
 import coref.model.text.WordList;
 import coref.model.text.WordNormalizer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Which names may be those of twins, whom an equal birth date does not tell apart. In doubt they
@@ -25,7 +28,17 @@ public final class TwinNames {
           .collect(Collectors.toSet());
 
   /** A longer beginning of a word is one that a narrow column has cut off. */
-  private static final int MAX_SHORT_FORM = 5;
+  private static final int MAX_SHORT_FORM = 6;
+
+  /** Usual ones that the lists of given names and nicknames lack. */
+  private static final Set<String> SHORT_FORMS =
+      Set.of(
+          "max", "sid", "abe", "cam", "cal", "gus", "lex", "mel", "mitch", "raj", "reg", "rod",
+          "stan", "vic", "viv", "wes");
+
+  /** Of Chinese or Korean, in Latin letters. */
+  private static final Pattern SYLLABLE =
+      Pattern.compile("(?=..)[^aeiou]{0,3}[aeiou]{1,3}(?:ng|rk|[hklmnp])?");
 
   private TwinNames() {}
 
@@ -44,7 +57,10 @@ public final class TwinNames {
 
   private static boolean shareGivenName(
       ValueWords name, ValueWords other, NameVocabulary vocabulary, List<String> spellings) {
-    if (beginsRareWord(name, other) || beginsRareWord(other, name)) {
+    if (beginsRareWord(name, other)
+        || beginsRareWord(other, name)
+        || lacksSyllable(name, other)
+        || lacksSyllable(other, name)) {
       return false;
     }
     return switch (ValueComparison.level(NameAlignment.compare(name, other, vocabulary))) {
@@ -60,20 +76,31 @@ public final class TwinNames {
 
   /** Chris is short for Christa, but Jun is as likely to be Junjie's twin. */
   private static boolean beginsRareWord(ValueWords name, ValueWords other) {
-    List<String> mine = List.of(name.words);
-    List<String> theirs = List.of(other.words);
     // A word that is only written apart, as in Mac Donald, is among the letters of both.
     List<String> rare =
-        theirs.stream()
+        Stream.of(other.words)
             .filter(word -> !name.joined().contains(word) && !DistinctWords.isGivenName(word))
             .toList();
-    return mine.stream()
-        .filter(
-            word -> word.length() > 1 && word.length() <= MAX_SHORT_FORM && !theirs.contains(word))
+    return wordsOnlyIn(name, other).stream()
+        .filter(word -> word.length() > 1 && word.length() <= MAX_SHORT_FORM)
+        .filter(word -> !DistinctWords.isGivenName(word) && !SHORT_FORMS.contains(word))
         .anyMatch(
             word ->
                 rare.stream()
                     .anyMatch(it -> it.length() > word.length() + 1 && it.startsWith(word)));
+  }
+
+  /** In a name of single syllables, as Kim Min-ji is, none is a middle name that comes and goes. */
+  private static boolean lacksSyllable(ValueWords name, ValueWords other) {
+    return wordsOnlyIn(name, other).isEmpty()
+        && !wordsOnlyIn(other, name).isEmpty()
+        && Stream.of(other.words).allMatch(SYLLABLE.asMatchPredicate());
+  }
+
+  private static List<String> wordsOnlyIn(ValueWords name, ValueWords other) {
+    List<String> words = new ArrayList<>(List.of(name.words));
+    Stream.of(other.words).forEach(words::remove);
+    return words;
   }
 
   private static boolean differInUmlautsOnly(
