@@ -118,6 +118,6 @@ The same run gave the previous table again for the earlier rules. Single fields 
 
 | set | one field: held back | whole row: held back | random strangers that pass | neighbours that pass |
 | --- | --- | --- | --- | --- |
-| historical_50k | 3.01% of 107,405 | 25.82% of 45,355 | 0.13% of 50,494 | 12.85% of 23,048 |
+| historical_50k | 3.01% of 107,405 | 25.74% of 45,355 | 0.14% of 50,494 | 12.98% of 23,048 |
 
-So 85 more whole rows are held back, and 35 fewer strangers pass. No figure of the sets of companies moved, so only the tests show what the respelled values gain.
+So 46 more whole rows are held back, and 4 fewer strangers pass. While names of one word counted too, it was 85 and 35. No figure of the sets of companies moved, so only the tests show what the respelled values gain.

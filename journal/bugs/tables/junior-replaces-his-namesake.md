@@ -6,8 +6,8 @@
 
 **Cause.** A generation that only one name has counted as a spelling does. VAT numbers and dates of founding had to be equal in one reading.
 
-**Fix.** Such a generation counts as a new surname does. VAT numbers are compared by the model's rule for labels, and dates of founding as a search compares them. Other numbers keep their prefixes: 451287 and SC451287 are two companies.
+**Fix.** Such a generation counts as a new surname does, unless a name is one word: the first form of the fix held back "Patel SR" for "S R Patel". VAT numbers are compared by the model's rule for labels, and dates of founding as a search compares them. Other numbers keep their prefixes: 451287 and SC451287 are two companies.
 
 **Test.** `junior-replaces-his-namesake`, and `PartyComparisonTest`.
 
-**Cost.** A man who gains a "Jr" and moves at once needs his date of birth or an identifier. [The measured cost](../../strangers-under-one-id.md#a-generation-and-respelled-values) is 0.18 points on one set.
+**Cost.** A man who gains a "Jr" and moves at once needs his date of birth or an identifier. [The measured cost](../../strangers-under-one-id.md#a-generation-and-respelled-values) is 0.10 points on one set.

@@ -58,7 +58,9 @@ enum NameOverlap {
         person
             && (differ(one.qualifier(), other.qualifier()) || differ(one.gender(), other.gender()));
     // A "Jr" that only one has tells a son from his father as often as it corrects a name.
-    NameOverlap requalified = person ? FIRST_WORD : NEAR;
+    // In "Patel SR" it may be initials.
+    boolean haveGivenNames = person && Math.min(one.words().size(), other.words().size()) > 1;
+    NameOverlap requalified = haveGivenNames ? FIRST_WORD : NEAR;
     NameOverlap most =
         relatives
             ? LATER_WORD

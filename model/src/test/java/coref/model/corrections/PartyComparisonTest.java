@@ -74,6 +74,7 @@ final class PartyComparisonTest {
           COMPANY | Quill/street=1 A/founded=1971-04-09 | Nib/street=1 A/founded=April 1971
           COMPANY | Quill/crn=04471123/incorporation_date=1971 | Nib/crn=04471123/incorporation_date=1971-04-09
           PERSON  | John Smith/street=1 A             | John Smith Jr/street=1 A
+          PERSON  | S R Patel/street=1 A              | Patel SR/street=2 B
           PERSON  | John Smith/street=1 A/dob=1981-11-23 | John Smith Jr/street=2 B/dob=1981-11-23
           COMPANY | Quill/crn=04471123/street=1 A/phone=2467135 | Nib/crn=04471123/street=2 B/phone=9081726
           COMPANY | Quill/street=1 A/phone=2467135/email=a@q.org | Nib/street=1 A/phone=2467135/email=a@n.org
