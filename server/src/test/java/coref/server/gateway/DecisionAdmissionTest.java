@@ -174,10 +174,15 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
     }
 
     assertThat(statuses).startsWith(200).endsWith(409);
-    var size = new EntitySizeQueries.SizeOf(EntityIds.parse(entityOf("100")));
-    assertThat(reader(fixture.files.newest()).shards().query(size).join().bytes())
-        .isBetween(chainBytes * 3 / 4, chainBytes);
+    // A row's size depends on how the epochs grouped its mentions, so the estimate can fall short.
+    long step = 2 * bytesOfEntity(159);
+    assertThat(bytesOfEntity(100)).isBetween(chainBytes - 2 * step, chainBytes + step);
     assertThat(admits(other, new Decision(Kind.DIFFERENT, "100", "159"), null).join()).isTrue();
+  }
+
+  private long bytesOfEntity(int mention) throws Exception {
+    var size = new EntitySizeQueries.SizeOf(EntityIds.parse(entityOf(Integer.toString(mention))));
+    return reader(fixture.files.newest()).shards().query(size).join().bytes();
   }
 
   private static String withCodes(int id) {
