@@ -8,6 +8,8 @@
 
 **Fix.** A short number stays one beside a word of four letters or more, in any language, or beside a usual short label. A code with a word such as "last", "unknown" or "pending" is none at any length. A bank's code is told by the country in its middle. The model reads values as before.
 
+At first "unk" and "tba" counted anywhere in a code, and a second test found true LEIs and Italian tax codes with them. They now count only before a bare number. "Kiel HRB 4821" is whole too.
+
 **Test.** The case `labelled-digits-are-a-match`, and `IdentifyingValuesTest`.
 
 **Cost.** A true code such as `CUST-1042` scores 97 at most. Refusing all codes with under five digits was rejected, since `EMP-1042` and India's `AFZPK7190K` are whole.

@@ -6,7 +6,7 @@
 
 **Cause.** `DeclaredNames` knew thirteen exact keys, and only the semicolon.
 
-**Fix.** For search and screening, a key may have a number and the word "name", and there are more usual keys. Bars, line breaks and the quotes of a list such as `['A', 'B']` separate names too. Commas and slashes do not, since names have them.
+**Fix.** For search and screening, a key may have a number and the word "name", and there are more usual keys. Bars, line breaks and the quotes of a list such as `['A', 'B']` separate names too. What they divide is also kept whole, since a name may have a bar or be wrapped. Commas and slashes separate nothing, since names have them.
 
 At first `former_company_name` counted for people too, and a second test found them under their employers' names. Keys with "company" now count only for companies.
 

@@ -15,13 +15,16 @@ public final class IdentifyingValues {
   /** Words which say that the number is only a part, or stands in for one that is not known. */
   private static final Pattern DISCLAIMER =
       Pattern.compile(
-          "last|first|digit|ending|partial|mask|hidden|redact|withheld|unk|missing|pending|applied"
-              + "|none|null|^not[a-z]{3}|te?mp|tb[acd]|dummy|test|fake|sample|default|placeholder"
-              + "|invalid|^(?:l|ssn|tin)4\\d{4}$");
+          "last|first|digit|ending|partial|mask|hidden|redact|withheld|unknown|missing|pending|applied"
+              + "|none|null|^not[a-z]{3}|temp|dummy|test|fake|sample|default|placeholder"
+              + "|invalid|^(?:unk|tmp|tb[acd])\\d+$|^(?:l|ssn|tin)4\\d{4}$");
 
-  /** Up to three letters are a series, as in SC004821, unless they are a usual label or a mask. */
+  /**
+   * Up to three letters are a series, as in SC004821, unless they are a usual label or a mask. So
+   * is a German court with its register, as in Kiel HRB 4821.
+   */
   private static final String LABEL =
-      "(?:[a-z]{4,}|n[aor]?|n[bru][mor]|id|pid|ref|acc?t?|reg|crn|ssn?|sin|[enpt]in|tax|vat|dni|nhs|dl|n+|x+|z{2,})";
+      "(?:[a-z]{4,}(?<!hr[ab])|n[aor]?|n[bru][mor]|id|pid|ref|acc?t?|reg|crn|ssn?|sin|[enpt]in|tax|vat|dni|nhs|dl|n+|x+|z{2,})";
 
   /** A short number with a label before or after it, or both, as in "ultimos 4 digitos 4821". */
   private static final Pattern LABELLED_DIGITS =

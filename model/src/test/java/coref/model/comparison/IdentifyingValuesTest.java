@@ -73,6 +73,9 @@ final class IdentifyingValuesTest {
         "AFZPK7190K",
         "RSSMRA85T10A562S",
         "BOFAUS3N",
+        "TBARRT85T10A562S",
+        "549300UNK7TBD2Q8XR41",
+        "Amtsgericht Kiel HRB 4821",
         "NWBKGB22"
       })
   void anOrdinaryCodeDoes(String text) {

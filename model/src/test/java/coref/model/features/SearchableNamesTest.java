@@ -50,13 +50,13 @@ final class SearchableNamesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "alias, 2",
-    "alias_1, 2",
-    "Alias 12, 2",
-    "aliases.0, 2",
-    "aka_name_2, 2",
-    "alias_1_name, 2",
-    "alt_names, 2",
+    "alias, 3",
+    "alias_1, 3",
+    "Alias 12, 3",
+    "aliases.0, 3",
+    "aka_name_2, 3",
+    "alias_1_name, 3",
+    "alt_names, 3",
     "PreviousName_1.CompanyName, 0",
     "alias_1_type, 0",
     "alias_count, 0",
@@ -69,7 +69,7 @@ final class SearchableNamesTest {
     assertThat(
             DeclaredNames.written(
                 new Mention("a", null, Mention.Type.PERSON, "Al Bo", attrs, null)))
-        .isEqualTo(List.of("Ivo Kranzler", "Boris Quarrington").subList(0, names));
+        .isEqualTo(List.of("Ivo Kranzler", "Boris Quarrington", attrs.get(key)).subList(0, names));
   }
 
   @ParameterizedTest
