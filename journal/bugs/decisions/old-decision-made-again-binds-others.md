@@ -17,3 +17,13 @@
 **Test.** The case, and `EntityDecisionEndpointsTest.aRepeatIsRefusedOnceItCouldNotBindTheSameMentions`.
 
 **Cost.** A harmless repeat gets that 409 too, if its epoch is over 30 days old or from before a restore or a salvage. So no note can be added to such a decision. It can still be revoked.
+
+## A bug of the first fix
+
+**Found by** an independent test of it (`repeat-during-a-base-is-refused`). A decision that was made during a first load could not be repeated a minute later.
+
+**Cause.** The gateway asked whether clients can read the changes since that epoch. A repeat needs only the mentions' log, [which a first load writes](decision-during-a-base-binds-others.md).
+
+**Fix.** `Manifest.canBindMentionsOf` asks for that.
+
+**Cost.** The manifest does not say which version ran a first load, and 0.2.0 wrote no log in one. So for 30 days a decision from such a load can still bind other mentions, if it is made again while its revocation waits. That follows from the code, and was not run.

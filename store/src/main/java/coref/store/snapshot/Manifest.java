@@ -122,6 +122,18 @@ public record Manifest(
         || (earlier >= changeLog().since() && provenance.hasHistoryFrom(earlier));
   }
 
+  /**
+   * Whether a later epoch can find the members of that epoch's entities. It can across a first load
+   * too, which logs the mentions' moves, though not by entity.
+   */
+  public boolean canBindMentionsOf(long earlier) {
+    return knowsEntitiesOf(earlier)
+        || (provenance.changeLog() != null
+            && earlier >= changeLog().expired()
+            && (provenance.restore() == null || earlier >= provenance.restore().epoch())
+            && (provenance.salvage() == null || earlier >= provenance.salvage().epoch()));
+  }
+
   public Manifest with(Provenance other) {
     return new Manifest(epoch, publishedAt, cut, resolution, refitRequests, stacks, report, other);
   }

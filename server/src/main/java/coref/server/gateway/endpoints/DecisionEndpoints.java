@@ -231,7 +231,7 @@ public final class DecisionEndpoints implements AutoCloseable {
    */
   private static Optional<ProblemException> objectionToRepeat(
       Decision decision, Manifest snapshot) {
-    if (snapshot.knowsEntitiesOf(decision.epoch())) {
+    if (snapshot.canBindMentionsOf(decision.epoch())) {
       return Optional.empty();
     }
     String detail =
