@@ -65,6 +65,7 @@ Each was seen once, or read in the code.
 
 - A backup that overlaps a purge loses its hold on the log, so `restore --time` is refused until the next backup.
 - A follower that chains `to=T` and `from=T` may skip an epoch while its time is being recorded.
+- If every copy of a published stream that is held for the next backup is lost, the bookies count as refilling until that backup. No mention was missing.
 - In a salvage of six nodes, one retired id got another successor. Whether that was right was not checked.
 
 ## Accuracy

@@ -170,6 +170,11 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A member that took over a partition put an older barrier on it](connectors/kafka-standby-ages-the-barrier.md)
 - [A stranger without a revision passes for an outdated one (open)](connectors/kafka-stranger-passes-for-an-old-revision.md)
 - [A part that was run again yesterday stood for today's](connectors/late-part-of-yesterday-hides-a-file.md)
+- [A part of a finished base stood for files that were written again](connectors/ended-base-part-hides-a-file.md)
+- [The upgrade step for Kafka could skip a partition](connectors/kafka-upgrade-step-skips-a-partition.md)
+- [With `--wait`, a service that was down hid a bad address of a topic](connectors/kafka-wait-hides-a-bad-address.md)
+- [A killed part stood for a local file that was written again](connectors/killed-part-hides-a-rewritten-file.md)
+- [Python sent a rounded identifier within a filing](connectors/python-rounds-within-a-filing.md)
 
 ## Decisions
 
@@ -226,6 +231,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [At the heap's limit, the wrong decision gave way if one was on entities](decisions/newest-same-breaks-an-entity-kept-whole.md)
 - [An old decision on an entity that was revoked and made again bound other mentions](decisions/old-decision-made-again-binds-others.md)
 - [A mention that left a merged entity and came back counted as the other person's](decisions/returned-mention-loses-its-side.md)
+- [The test of a chain's limit failed once](decisions/chain-test-fails-now-and-then.md)
 
 ## Disks
 
@@ -636,6 +642,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A "Jr" at another address replaced his namesake, and respelled values held companies back](tables/junior-replaces-his-namesake.md)
 - [A quoted word in a header hid the header](tables/quoted-word-in-a-header.md)
 - [The repeated header of a frame with renamed columns became a person](tables/renamed-frame-makes-its-header-a-person.md)
+- [A frame dropped rows whose names looked like titles](tables/frame-drops-a-row-named-like-a-title.md)
+- [A holding company replaced its subsidiary](tables/holding-company-passes-for-a-typo.md)
+- [A value that ended with a quoted word in brackets was refused](tables/quoted-word-in-brackets.md)
 
 ## Upgrades
 
@@ -666,6 +675,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A replay judges an earlier version's corrections by today's rule](upgrades/replay-rejudges-old-corrections.md)
 - [An upgrade applied a strictness that a restore had undone](upgrades/lost-old-model-revives-an-undone-strictness.md)
 - [An upgrade took a merge for undone if its joined mention was erased](upgrades/upgrade-drops-sides-after-an-erasure.md)
+- [A restore was refused for rows that this version had judged](upgrades/restore-refuses-rows-of-this-version.md)
+- [A restore took a salvage's guesses for an earlier version's verdicts](upgrades/restore-trusts-a-salvages-verdicts.md)
 
 ## Users
 

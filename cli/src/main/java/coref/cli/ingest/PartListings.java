@@ -44,6 +44,9 @@ final class PartListings {
 
   private static final Pattern KEY = Pattern.compile("([ce]?)(\\d{1,9})\\.(\\d{1,9})\\.(.+)");
 
+  /** A share's checksum, the part that sends it, and when that part listed it. */
+  private static final Pattern UNDERTAKING = Pattern.compile("([^.]+\\.)(\\d{1,9})\\.(\\d{1,18})");
+
   private static final int SAMPLED_FILES = 5;
   private static final int SAMPLED_BYTES = 64 << 10;
 
@@ -86,6 +89,11 @@ final class PartListings {
   /** By part, a checksum of the versions of its files. */
   private final Map<Integer, Long> versions = new HashMap<>();
 
+  /** By part, when the newest of its local files was written. */
+  private final Map<Integer, Long> writtenAt = new HashMap<>();
+
+  private final long listedAt = System.currentTimeMillis();
+
   /** By part, the others that have undertaken to send its share, as this client has listed it. */
   private final SetMultimap<Integer, String> senders = HashMultimap.create();
 
@@ -107,13 +115,16 @@ final class PartListings {
       shares.merge(
           index, Hashes.of(file instanceof LocalFile ? name : version, file.size()), Long::sum);
       versions.merge(index, version, Long::sum);
+      if (file instanceof LocalFile local) {
+        writtenAt.merge(index, local.writtenAt(), Math::max);
+      }
     }
     read(client.note(KIND, keyOf(part.index), undertaking(part.index), /* replaces= */ true));
   }
 
   /** The value of a note that says that this client sends that part's share. */
   private String undertaking(int index) {
-    return checksumOf(index) + part.index;
+    return checksumOf(index) + part.index + "." + listedAt;
   }
 
   private String checksumOf(int index) {
@@ -160,8 +171,13 @@ final class PartListings {
       return;
     }
     if (!words.group(1).equals(END)) {
-      if (value.startsWith(checksumOf(index)) && !value.equals(undertaking(index))) {
-        senders.put(index, value.substring(checksumOf(index).length()));
+      Matcher noted = UNDERTAKING.matcher(value);
+      // That run may have been killed, so it stands for no file that was written since it began.
+      if (noted.matches()
+          && noted.group(1).equals(checksumOf(index))
+          && Integer.parseInt(noted.group(2)) != part.index
+          && Long.parseLong(noted.group(3)) >= writtenAt.getOrDefault(index, 0L)) {
+        senders.put(index, noted.group(2));
       }
     } else if (index == part.index) {
       senders.clear();
