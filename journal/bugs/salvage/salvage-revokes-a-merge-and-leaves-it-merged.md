@@ -4,5 +4,5 @@
 - **Showed:** The record's files of the epoch that applied a merge were lost. The salvage listed the decision as ended, but the two people stayed one entity in the settled snapshot, and revoking it again changed nothing.
 - **Cause:** As [for two mentions](salvage-leaves-a-stranger.md), the salvage rewrote the decision's state and regrouped nothing. The assignments came from the merged entity's row, and no binding was left to name it. Dropping the bindings of a decision whose revocation the salvage had entered regrouped nothing either.
 - **Fix:** `FreedEntitySearch` has the salvage's epoch sample the entities of every decision that ends in the repair. It finds them by the ids in the decision, or by the bindings that are dropped.
-- **Test:** The case. It also held with 300 and 200 mentions on the two sides. The second cause was only read.
+- **Test:** The case, and `salvage-leaves-half-a-merge` for dropped bindings. The first also held with 300 and 200 mentions on the two sides.
 - **Cost:** Three more stages in a salvage, which read the assignments only if such a decision has ended. The part that leaves gets a new id. The merge itself is still given up, and listed, though its mentions survive.

@@ -20,13 +20,12 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
  * The three stages that follow a loss, or revocations that were entered without an epoch. A
  * decision goes on with the mentions that it still binds. It is listed if it has lost any, and
- * revoked if it has lost all.
+ * revoked if it has lost all, or its state and one side.
  */
 final class BindingRepair {
   private BindingRepair() {}
@@ -34,6 +33,9 @@ final class BindingRepair {
   private static final class Count {
     long stored;
     long erased;
+
+    /** The ends that stored mentions have. */
+    final LongSet sides = new LongOpenHashSet(2);
   }
 
   /** Also deletes the bindings of the mentions that are gone. */
@@ -73,9 +75,13 @@ final class BindingRepair {
       exchange.forEach(
           MessageChannels.BINDING_REPORTS,
           (storeKey, in) -> {
-            Count count =
-                counts.computeIfAbsent(Bindings.decisionOf(in.fixed64()), absent -> new Count());
-            count.stored += in.varint();
+            long end = in.fixed64();
+            long stored = in.varint();
+            Count count = counts.computeIfAbsent(Bindings.decisionOf(end), absent -> new Count());
+            if (stored > 0) {
+              count.sides.add(end);
+            }
+            count.stored += stored;
             count.erased += in.varint();
           });
       LongList keys = new LongArrayList();
@@ -86,10 +92,10 @@ final class BindingRepair {
       for (long key : keys) {
         DecisionState state = new DecisionStore(shard).state(key);
         if (state.isActive()) {
-          Count count =
-              Objects.requireNonNullElseGet(counts.remove(state.decision().number()), Count::new);
+          long number = state.decision().number();
+          Count count = canGoOn(state, counts.get(number)) ? counts.remove(number) : new Count();
           shard.put(InferenceTables.DECISION_STATES, key, judge(state, count, lost).toRow());
-          new BindingQueue(shard).add(state.decision().number());
+          new BindingQueue(shard).add(number);
           if (count.stored == 0) {
             for (String entity : state.decision().entities()) {
               exchange.send(MessageChannels.BOUND_MENTIONS, EntityIds.parse(entity));
@@ -104,6 +110,13 @@ final class BindingRepair {
             .send(MessageChannels.BINDING_REPORTS, shard.sharding().firstKey(other))
             .longs(ended);
       }
+    }
+
+    /** One that has lost both its state and a whole side could never be in force again. */
+    private static boolean canGoOn(DecisionState state, Count count) {
+      return count != null
+          && (state.extent().mentions() > 0
+              || count.sides.size() == (state.decision().keepsWhole() ? 1 : 2));
     }
 
     private static DecisionState judge(DecisionState state, Count count, LossList lost) {
