@@ -518,6 +518,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A salvage across a gap in the log served old revisions, and listed none](salvage/salvage-across-a-gap-hides-a-lost-revision.md)
 - [A salvage with a whole log changed the conflicts](salvage/salvage-changes-conflicts.md)
 - [A merge of entities that a salvage had revoked still held two strangers](salvage/salvage-revokes-a-merge-and-leaves-it-merged.md)
+- [A salvage left a merge contradicted by nothing](salvage/salvage-leaves-half-a-merge.md)
 
 ## Security
 

@@ -6,7 +6,7 @@
 
 **Cause.** [The fix for renamed columns](renamed-frame-makes-its-header-a-person.md) skipped a row on a guess, and looked for digits only in its id.
 
-**Fix.** A guess refuses the frame, and never skips. It needs a known title, and no digit in any cell.
+**Fix.** A guess refuses the frame, and never skips. It needs a known title, no digit in the id, and none in a text but for a numbered title. At first any digit ruled a header out, so one with "Address 1" became a person again (`frame-header-with-a-digit-becomes-a-person`).
 
 **Test.** `frame-drops-a-row-named-like-a-title`, and `test_frame_keys.py`.
 
