@@ -57,7 +57,7 @@ The record said whom an absorbed id named, but not whom the surviving id named. 
 2. The id's home counts them by entity and number.
 3. One order serves live and retired ids: most mentions of the oldest merge, then of the next, then the largest part. Nothing asks why an entity has come apart.
 4. When the last joined mention leaves a live id for another entity, the merges are undone and the notes are deleted. An erasure does not end them, since later mentions of the other person may be left.
-5. A mention that leaves keeps its notes until then, unless the id is retired or the absent outweigh the rest, and [returns as what it was](bugs/decisions/returned-mention-loses-its-side.md).
+5. A mention that a `different` removes keeps its notes until then, unless the id is retired or the absent outweigh the rest, and [returns as what it was](bugs/decisions/returned-mention-loses-its-side.md).
 
 The merge is recognised by its effect, so it makes no difference which kind of decision caused it, or how long that had been contradicted. To keep an entity whole joins nothing, and leaves no note.
 

@@ -67,7 +67,9 @@ def ids_note_whom_they_named(history: History) -> Iterator[Violation]:
         if not then or not now:
             continue
         published, kept = frozenset().union(*before.values()), frozenset().union(*after.values())
-        bound, perhaps_bound = _under_same(history, stream.epoch, kept)
+        bound, perhaps_bound = _under("same", history, stream.epoch, kept)
+        fenced, perhaps_fenced = _under("different", history, stream.epoch, kept)
+        now_in = {mention: entity for entity, members in after.items() for mention in members}
         for entity, members in before.items():
             has = after.get(entity, members & kept)
             noted = kept if entity in after else has
@@ -75,8 +77,12 @@ def ids_note_whom_they_named(history: History) -> Iterator[Violation]:
             merged = dict.fromkeys(members & has, max(own.values(), default=0) + 1) | own
             joined = then.joined[entity] & noted
             arrived = (has - members) & published
-            if _outweigh(own.keys() - has, own):
-                own, merged = ({it: sides[it] for it in sides.keys() & has} for sides in (own, merged))
+            # The absent keep their notes unless they outweigh the rest, or one that no "different" removed joins them.
+            absent, left = own.keys() - has, (own.keys() | joined) & (members - has)
+            strayed, perhaps_strayed = ({now_in[it] for it in left - under} for under in (perhaps_fenced, fenced))
+            ended = absent if _outweigh(absent, own) else {it for it in absent if now_in[it] in strayed}
+            ended |= {it for it in absent if now_in[it] in perhaps_strayed and it not in now.own[entity]}
+            own, merged = ({it: sides[it] for it in sides.keys() - ended} for sides in (own, merged))
             allowed = [merged] if arrived & perhaps_bound else []
             if not arrived & bound:
                 allowed.append({} if joined & members and not joined & has else own)
@@ -111,14 +117,14 @@ def _ever_under_same(history: History) -> set[str]:
     return mentions
 
 
-def _under_same(history: History, epoch: int, every: frozenset[str]) -> tuple[set[str], set[str]]:
+def _under(kind: str, history: History, epoch: int, every: frozenset[str]) -> tuple[set[str], set[str]]:
     """The mentions that surely are, and those that may be. The record lacks the decisions that faults make."""
     made = {it["body"]["id"]: it["binding"]["bound"] for it in history.entity_rulings if _is_made(it)}
     lines = _lines(history, "decisions", epoch)
     surely: set[str] = set()
     perhaps = set(every if lines is None else ())
     for decision in map(json.loads, lines or ()):
-        if decision["kind"] == "same" and decision["status"] != "revoked":
+        if decision["kind"] == kind and decision["status"] != "revoked":
             mentions = decision["mentions"] or made.get(decision["id"], ())
             surely.update(mentions if decision["in_force"] else ())
             perhaps.update(mentions or every)

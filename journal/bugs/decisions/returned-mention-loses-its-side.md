@@ -30,4 +30,11 @@ So it can reach them when the notes end: when the merges are undone, or the id i
 
 **Test.** That case, and `RetiredIdsTest.absentMentionsThatOutweighTheRestLoseTheirSide`.
 
-**Cost.** A stray that returns while it is in the minority is on the id's own side, as if it had never left. If the rest of that side is then erased, the id goes with it.
+## A second one
+
+**Found by** an independent test of that fix (`minority-stray-takes-the-id`). A corrected stray did not outweigh the rest, and kept its note. It was merged in by mistake, the rest of the own side was erased or corrected, and the revocation gave it the id: 10 of 10.
+
+**Fix.** Only a mention that leaves under a `different` keeps its notes. One that a correction or the search takes out is somebody else by the evidence, and loses them, as before the first fix.
+
+**Cost.** A mention whose correction is itself corrected does not return to its side.
+One that was set apart, and stays away after the `different` is revoked, keeps its note. If it is merged in later and the rest of the own side then goes, the id goes with it. That follows from the code, and was not run.

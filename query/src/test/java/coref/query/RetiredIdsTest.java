@@ -217,6 +217,7 @@ final class RetiredIdsTest {
     List.of("b1", "b2").forEach(id -> put(id, entity(1)));
     corpus.publish();
     corpus.constrain("b1", false);
+    corpus.setApart("a1");
     put("a1", entity(3));
     corpus.publish();
   }

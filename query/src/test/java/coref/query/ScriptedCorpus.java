@@ -97,6 +97,13 @@ public final class ScriptedCorpus implements AutoCloseable {
     writes.add(new Write(InferenceTables.CONSTRAINTS, ShardLookup.keyOf(id), row));
   }
 
+  /** Puts the mention under a "different", until it is {@linkplain #constrain constrained} anew. */
+  void setApart(String id) {
+    long[] ends = {ConstraintFactor.end(Hashes.of(id), /* same= */ false, /* first= */ true)};
+    byte[] row = new ByteWriter().longs(ends).toBytes();
+    writes.add(new Write(InferenceTables.CONSTRAINTS, ShardLookup.keyOf(id), row));
+  }
+
   void redirect(long retired, long successor) {
     writes.add(
         new Write(

@@ -21,7 +21,10 @@ import coref.model.factors.ConstraintFactor;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -30,8 +33,9 @@ import java.util.stream.Stream;
  *
  * <p>An id survives such a merge in each epoch in which a mention under a "same" comes to it from
  * another id. The notes end when the last mention that the merges brought leaves again. Those of
- * absent mentions last for their return, but end early if they outweigh the rest, or the id is
- * retired. An instance of this class decides that at the id's home. See journal/retired-ids.md.
+ * absent mentions last if a "different" has removed them, but end early if they outweigh the rest,
+ * or the id is retired. An instance of this class decides that at the id's home. See
+ * journal/retired-ids.md.
  */
 public final class MergeSides {
   /** A counter: the entities for which {@link #note} has to run. */
@@ -46,27 +50,50 @@ public final class MergeSides {
   private final Shard shard;
   private final Exchange exchange;
   private final LongSet merged = new LongOpenHashSet();
+  private final Set<Departure> strayed = new HashSet<>();
   private long requests;
 
-  /** Reads what {@link #reportArrival} has sent to this shard's ids. */
+  /** Reads what {@link #reportArrival} and {@link #reportStray} have sent to this shard's ids. */
   MergeSides(Shard shard, Exchange exchange) {
     this.shard = shard;
     this.exchange = exchange;
-    exchange.forEach(MessageChannels.BOUND_MENTIONS, (id, in) -> merged.add(id));
+    exchange.forEach(
+        MessageChannels.BOUND_MENTIONS,
+        (id, in) -> {
+          long to = in.signed();
+          if (to == id) {
+            merged.add(id);
+          } else {
+            strayed.add(new Departure(id, to));
+          }
+        });
   }
 
   /** Whether a "same" of either kind binds the mention. */
   static boolean isUnderSame(Shard shard, long handle) {
-    long[] ends = MentionConstraints.current(shard, handle);
-    return ends.length > 0
-        && Stream.of(ConstraintFactor.pairEnds(ends), ConstraintFactor.bindingsIn(ends))
-            .flatMapToLong(Arrays::stream)
-            .anyMatch(Bindings::isOfSame);
+    return endsOf(shard, handle).anyMatch(Bindings::isOfSame);
   }
 
-  /** Tells an id that such a mention has come to it. */
+  static boolean isUnderDifferent(Shard shard, long handle) {
+    return endsOf(shard, handle).anyMatch(end -> !Bindings.isOfSame(end));
+  }
+
+  private static LongStream endsOf(Shard shard, long handle) {
+    long[] ends = MentionConstraints.current(shard, handle);
+    return ends.length == 0
+        ? LongStream.empty()
+        : Stream.of(ConstraintFactor.pairEnds(ends), ConstraintFactor.bindingsIn(ends))
+            .flatMapToLong(Arrays::stream);
+  }
+
+  /** Tells an id that a mention under a "same" has come to it. */
   static void reportArrival(long id, Exchange exchange) {
-    exchange.send(MessageChannels.BOUND_MENTIONS, id);
+    exchange.send(MessageChannels.BOUND_MENTIONS, id).signed(id);
+  }
+
+  /** Tells an id that a mention with a side has left, and that no "different" made it. */
+  static void reportStray(Departure move, Exchange exchange) {
+    exchange.send(MessageChannels.BOUND_MENTIONS, move.from()).signed(move.to());
   }
 
   /** A smaller sample is part of a larger one, so an id's later merges add few notes. */
@@ -95,6 +122,10 @@ public final class MergeSides {
     // Or else a merge with the absent ones would give them the id when it is undone.
     if (SideCounts.OWN_SIDE_FIRST.compare(sidesOf(absent), present) < 0) {
       end(id, absent);
+    } else {
+      end(
+          id,
+          absent.stream().filter(it -> strayed.contains(new Departure(id, it.entity()))).toList());
     }
   }
 

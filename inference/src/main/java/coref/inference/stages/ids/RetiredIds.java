@@ -15,9 +15,11 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -144,6 +146,7 @@ public final class RetiredIds {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       IdShareUpdates updates = new IdShareUpdates(exchange);
       LongSet merged = new LongOpenHashSet();
+      Set<Departure> strayed = new HashSet<>();
       Map<Departure, IdShare> shares = new LinkedHashMap<>();
       Departure.forEach(
           new ShardLookup(shard, InferenceTables.of(generation)),
@@ -153,6 +156,11 @@ public final class RetiredIds {
             updates.count(history, move.to(), 1);
             if (move.to() != EntityIds.NONE) {
               shares.merge(move, IdShare.ofMention(move.from(), history, move.to()), IdShare::plus);
+              if (history.hasSide(move.from())
+                  && !MergeSides.isUnderDifferent(shard, handle)
+                  && strayed.add(move)) {
+                MergeSides.reportStray(move, exchange);
+              }
               if (!merged.contains(move.to()) && MergeSides.isUnderSame(shard, handle)) {
                 merged.add(move.to());
                 MergeSides.reportArrival(move.to(), exchange);
