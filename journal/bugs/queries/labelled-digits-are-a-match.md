@@ -13,3 +13,5 @@ At first "unk" and "tba" counted anywhere in a code, and a second test found tru
 **Test.** The case `labelled-digits-are-a-match`, and `IdentifyingValuesTest`.
 
 **Cost.** A true code such as `CUST-1042` scores 97 at most. Refusing all codes with under five digits was rejected, since `EMP-1042` and India's `AFZPK7190K` are whole.
+
+Two forms were left, and [fixed later](labelled-end-of-a-code-is-a-match.md): `NI 4821` and `ID4821A`.

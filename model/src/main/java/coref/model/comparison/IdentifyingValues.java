@@ -19,12 +19,19 @@ public final class IdentifyingValues {
               + "|none|null|^not[a-z]{3}|temp|dummy|test|fake|sample|default|placeholder"
               + "|invalid|^(?:unk|tmp|tb[acd])\\d+$|^(?:l|ssn|tin)4\\d{4}$");
 
+  /** Up to three letters are a series, as in SC004821, unless they are a usual label or a mask. */
+  private static final String SHORT_LABEL =
+      "n[aor]?|n[bru][mor]|id|pid|ref|acc?t?|reg|crn|ssn?|sin|[enpt]in|tax|vat|dni|nhs|dl|n+|x+|z{2,}";
+
+  /** A German court with its register, as in Kiel HRB 4821, is a series too. */
+  private static final String LABEL = "(?:[a-z]{4,}(?<!hr[ab])|" + SHORT_LABEL + ")";
+
   /**
-   * Up to three letters are a series, as in SC004821, unless they are a usual label or a mask. So
-   * is a German court with its register, as in Kiel HRB 4821.
+   * The end of a code, with or without its check letter. Whole codes are longer: NI004821 is a
+   * company in Northern Ireland, and AFZPK7190K a taxpayer in India.
    */
-  private static final String LABEL =
-      "(?:[a-z]{4,}(?<!hr[ab])|n[aor]?|n[bru][mor]|id|pid|ref|acc?t?|reg|crn|ssn?|sin|[enpt]in|tax|vat|dni|nhs|dl|n+|x+|z{2,})";
+  private static final Pattern LABELLED_END =
+      Pattern.compile("(?:ni|nino|" + SHORT_LABEL + ")\\d{1,4}[a-z]?");
 
   /** A short number with a label before or after it, or both, as in "ultimos 4 digitos 4821". */
   private static final Pattern LABELLED_DIGITS =
@@ -61,6 +68,7 @@ public final class IdentifyingValues {
     if (IdentifierParser.isMasked(code)
         || LAST_DIGITS.matcher(code).matches()
         || DISCLAIMER.matcher(code).find()
+        || LABELLED_END.matcher(code).matches()
         || (LABELLED_DIGITS.matcher(code).matches() && !BANK_CODE.matcher(code).matches())
         || code.chars().distinct().count() == 1) {
       return false;
