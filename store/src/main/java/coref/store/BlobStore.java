@@ -161,6 +161,11 @@ public interface BlobStore {
         .allMatch(isAmong(list().stream()));
   }
 
+  /** The same for a blob that is no segment. */
+  default boolean has(long id) throws IOException {
+    return list().stream().anyMatch(it -> it.id() == id);
+  }
+
   /** The whole of a blob that fits in memory. */
   default byte[] read(long id) throws IOException {
     Path folder = Files.createTempDirectory("coref-blob");

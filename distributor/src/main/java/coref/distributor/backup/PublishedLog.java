@@ -81,23 +81,36 @@ public record PublishedLog(
       List<LogEntry> read = read(piece, order, found.apply(piece.stream()));
       streams.putAll(ReplayedLog.store(read, environment, next));
     }
-    long gapless = lastGaplessEpoch(epoch, cuts, found);
+    RangeSet<Long> untrimmed = backups.heldBeyond(epoch);
+    untrimmed.add(Range.atLeast(hold.epoch()));
+    long gapless = lastGaplessEpoch(epoch, cuts, untrimmed, found);
     return new Stored(
         new Cut(streams),
         gapless == published.epoch() ? Long.MAX_VALUE : ArrivalOrder.endOf(gapless));
   }
 
-  /** The last epoch up to which every entry since the given one was found. */
+  /**
+   * The last epoch up to which every entry since the given one was found.
+   *
+   * @param untrimmed the epochs during which the log was held. At other times a stream may have
+   *     been trimmed between two known cuts, and the later one does not show it
+   */
   private long lastGaplessEpoch(
-      long since, NavigableMap<Long, Cut> cuts, LongFunction<RangeSet<Long>> found) {
+      long since,
+      NavigableMap<Long, Cut> cuts,
+      RangeSet<Long> untrimmed,
+      LongFunction<RangeSet<Long>> found) {
     Long last = cuts.floorKey(since);
     if (last == null) {
       return since;
     }
     for (long epoch : cuts.subMap(last, false, published.epoch(), true).keySet()) {
-      if (!LogPiece.between(0, cuts.get(last), cuts.get(epoch)).stream()
-          .allMatch(
-              it -> found.apply(it.stream()).encloses(Range.closedOpen(it.first(), it.end())))) {
+      boolean showsAllStreams = epoch == last + 1 || untrimmed.encloses(Range.closed(last, epoch));
+      if (!showsAllStreams
+          || !LogPiece.between(0, cuts.get(last), cuts.get(epoch)).stream()
+              .allMatch(
+                  it ->
+                      found.apply(it.stream()).encloses(Range.closedOpen(it.first(), it.end())))) {
         break;
       }
       last = epoch;

@@ -151,6 +151,14 @@ public final class ReplicaBlobStore implements BlobStore {
     return true;
   }
 
+  /** One that may still be a ledger counts as present. */
+  @Override
+  public boolean has(long id) throws IOException {
+    ReplicaPlan plan = store.plan();
+    return !store.stillLedgers(Set.of(id)).isEmpty()
+        || store.client().hasAll(List.of(id), plan.homeOf(id), plan);
+  }
+
   @Override
   public List<ListedBlob> list() throws IOException {
     // Ledgers come first here, since a migration registers a blob before it deletes the ledger.

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Collectors;
 
 /** One process's connections to the nodes' folders, and how it finds a file among them. */
 final class ReplicaClient {
@@ -134,13 +133,17 @@ final class ReplicaClient {
 
   /** False if a file of the stack is on no node that answers, and most of its owners do. */
   boolean hasAll(List<Segment> stack, ReplicaPlan plan) throws IOException {
-    if (stack.isEmpty()) {
-      return true;
-    }
-    Set<Long> missing =
-        stack.stream().map(Segment::blob).collect(Collectors.toCollection(HashSet::new));
-    var answers =
-        askWhoHolds(List.copyOf(missing), plan.owners().get(plan.shardOf(stack.get(0).firstKey())));
+    return stack.isEmpty()
+        || hasAll(
+            stack.stream().map(Segment::blob).toList(),
+            plan.shardOf(stack.get(0).firstKey()),
+            plan);
+  }
+
+  /** The same for any files of that shard. */
+  boolean hasAll(List<Long> blobs, int shard, ReplicaPlan plan) throws IOException {
+    Set<Long> missing = new HashSet<>(blobs);
+    var answers = askWhoHolds(List.copyOf(missing), plan.owners().get(shard));
     answers.values().forEach(missing::removeAll);
     if (missing.isEmpty() || 2 * answers.size() < REPLICATION_FACTOR) {
       return true;
