@@ -6,6 +6,8 @@ from corefcheck.record import Version
 from .test_analysis import AnalysisTest
 from .valid_record import A_REVISED
 
+SIDES = "a\te1@joined\nb\te1@1\nc\te1@1\n"
+
 
 class Shown(AnalysisTest):
     """Entity e1 has a, once Ana of Lyon and now Ana Ruiz of Leeds, and b, Anna of Leeds."""
@@ -64,6 +66,33 @@ class Ids(AnalysisTest):
         self.assertFalse(list(inheritance.ids_note_whom_they_named(self.record.history())))
         self.record.stream("former ids 6", "former_ids", 6, "a\te1@joined\n")
         self.noticed_by(inheritance.ids_note_whom_they_named)
+
+    def misnotes(self, before, after, notes):
+        """Entity e1 had b and c before a merge brought a. The notes are those of the later epoch."""
+        for epoch, entities, lines in [(5, before, SIDES), (6, after, notes)]:
+            assignments = "".join(f"{mention}\t{entity}\n" for mention, entity in zip("abc", entities.split()))
+            self.record.stream(f"assignments {epoch}", "assignments", epoch, assignments)
+            self.record.stream(f"former ids {epoch}", "former_ids", epoch, lines)
+        return list(inheritance.ids_note_whom_they_named(self.record.history()))
+
+    def test_a_mention_keeps_its_side_while_it_is_away(self):
+        for before in ("e1 e1 e1", "e1 e7 e1"):
+            self.assertFalse(self.misnotes(before, "e1 e7 e1", SIDES))
+            self.assertTrue(self.misnotes(before, "e1 e7 e1", "a\te1@joined\nc\te1@1\n"))
+
+    def test_a_return_is_no_further_merge(self):
+        self.assertFalse(self.misnotes("e1 e7 e1", "e1 e1 e1", "a\te1@joined\nb\te7,e1@1\nc\te1@1\n"))
+        self.assertTrue(self.misnotes("e1 e7 e1", "e1 e1 e1", "a\te1@joined,e1@2\nb\te7,e1@1\nc\te1@1\n"))
+
+    def test_the_side_of_an_absent_mention_ends_with_the_merge(self):
+        self.assertFalse(self.misnotes("e1 e7 e1", "e8 e7 e1", ""))
+        self.assertTrue(self.misnotes("e1 e7 e1", "e8 e7 e1", "b\te1@1\n"))
+
+    def test_an_absent_mention_does_not_draw_the_id(self):
+        self.record.stream("former ids 5", "former_ids", 5, SIDES)
+        self.record.stream("assignments 5", "assignments", 5, "a\te1\nb\te7\nc\te1\n")
+        self.record.stream("assignments 6", "assignments", 6, "a\te1\nb\te1\nc\te8\n")
+        self.noticed_by(inheritance.the_largest_part_inherits_the_id)
 
     def test_a_retired_id_that_is_used_again(self):
         change = {"epoch": 2, "kind": "merged", "entity": "e2", "into": [{"entity": "e1", "mentions": 1}]}

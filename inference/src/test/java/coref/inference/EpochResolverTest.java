@@ -51,6 +51,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -181,18 +182,27 @@ final class EpochResolverTest {
         .hasSizeGreaterThanOrEqualTo(2);
   }
 
+  /** Two of three would hide a trial that misses now and then, so these leave no excuse. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void theTrialOfAFixedPopulationCallsForARefit(long fixedSeed) {
+    RefitTrial trial = trial(fixedSeed, EpochResolverTest::withSerialNumbers);
+    assertThat(trial.isWorthRescoring()).as("regret %f", trial.regret()).isTrue();
+  }
+
   private List<RefitTrial> trialsOfThreePopulations(UnaryOperator<List<Mention>> change) {
-    List<RefitTrial> trials = new ArrayList<>();
-    for (long own : new long[] {seed, random.nextLong(), random.nextLong()}) {
-      TestPopulation population = new TestPopulation(own);
-      TrainingSample sample = new TrainingSample(1);
-      population.mentions("first", 6000, 80_000).forEach(sample::offer);
-      Model old = ModelFitter.fit(sample);
-      change.apply(population.mentions("later", 2500, 80_000)).forEach(sample::offer);
-      trials.add(
-          RefitTrial.of(old, new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample))));
-    }
-    return trials;
+    return LongStream.of(seed, random.nextLong(), random.nextLong())
+        .mapToObj(own -> trial(own, change))
+        .toList();
+  }
+
+  private static RefitTrial trial(long seed, UnaryOperator<List<Mention>> change) {
+    TestPopulation population = new TestPopulation(seed);
+    TrainingSample sample = new TrainingSample(1);
+    population.mentions("first", 6000, 80_000).forEach(sample::offer);
+    Model old = ModelFitter.fit(sample);
+    change.apply(population.mentions("later", 2500, 80_000)).forEach(sample::offer);
+    return RefitTrial.of(old, new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample)));
   }
 
   /** As from a source that numbers its filings where others identify people. Its layout is old. */
