@@ -68,7 +68,7 @@ class Ids(AnalysisTest):
         self.noticed_by(inheritance.ids_note_whom_they_named)
 
     def misnotes(self, before, after, notes):
-        """Entity e1 had b and c before a merge brought a. The notes are those of the later epoch."""
+        """Entity e1 had b and c before a merge brought a. Without a third entity, c is erased."""
         for epoch, entities, lines in [(5, before, SIDES), (6, after, notes)]:
             assignments = "".join(f"{mention}\t{entity}\n" for mention, entity in zip("abc", entities.split()))
             self.record.stream(f"assignments {epoch}", "assignments", epoch, assignments)
@@ -80,9 +80,13 @@ class Ids(AnalysisTest):
             self.assertFalse(self.misnotes(before, "e1 e7 e1", SIDES))
             self.assertTrue(self.misnotes(before, "e1 e7 e1", "a\te1@joined\nc\te1@1\n"))
 
-    def test_a_return_is_no_further_merge(self):
+    def test_a_mention_returns_to_its_side(self):
         self.assertFalse(self.misnotes("e1 e7 e1", "e1 e1 e1", "a\te1@joined\nb\te7,e1@1\nc\te1@1\n"))
-        self.assertTrue(self.misnotes("e1 e7 e1", "e1 e1 e1", "a\te1@joined,e1@2\nb\te7,e1@1\nc\te1@1\n"))
+        self.assertTrue(self.misnotes("e1 e7 e1", "e1 e1 e1", "a\te1@joined\nb\te7,e1@joined\nc\te1@1\n"))
+
+    def test_absent_mentions_that_outweigh_the_rest_lose_their_side(self):
+        self.assertFalse(self.misnotes("e1 e7 e1", "e1 e7", "a\te1@joined\n"))
+        self.assertTrue(self.misnotes("e1 e7 e1", "e1 e7", "a\te1@joined\nb\te1@1\n"))
 
     def test_the_side_of_an_absent_mention_ends_with_the_merge(self):
         self.assertFalse(self.misnotes("e1 e7 e1", "e8 e7 e1", ""))
