@@ -3,16 +3,30 @@
 import json
 import os
 import subprocess
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
-from harness import SEED, Service, chance, coref, log, ndjson, person, read_mentions, require, wait_for
+from harness import (
+    SEED,
+    Service,
+    chance,
+    coref,
+    log,
+    ndjson,
+    parse_assignment,
+    person,
+    read_mentions,
+    require,
+    wait_for,
+)
 from upkeep import call, catch_up, decide, erase, export, path_of, status_of
 
 FIRST = "f378582"  # It has no erasure and no idle search.
 FORMATS = {FIRST: "1.0.0", "3a1c9726": "4.4.28", "66293c16": "5.5.31", "33ad79b8": "6.7.32"}
+WITHOUT_LOG_OF_CHANGES = (FIRST, "3a1c9726", "66293c16")
 MENTIONS = int(os.environ.get("MENTIONS", 12_000))
 
 Checks = Iterator[tuple[str, object]]
@@ -87,6 +101,23 @@ def successors(service: Service, entities: set[str]) -> dict[str, object]:
     return found
 
 
+def heirs_of(service: Service, newest: int) -> dict[str, set[str]]:
+    """For each retired id, the entities with most of the mentions that it last named. It reads every epoch."""
+    last_named: dict[str, list[str]] = {}
+    for epoch in range(1, newest + 1):
+        reply = service.request(f"/v1/snapshots/{epoch}/assignments")
+        require(reply.status == 200, f"the old version's epoch {epoch} gave {reply.status}")
+        assignment, members = parse_assignment(reply.body), defaultdict(list)
+        for mention, entity in assignment.items():
+            members[entity].append(mention)
+        last_named |= members
+    heirs = {}
+    for retired in last_named.keys() - members.keys():
+        if shares := Counter(assignment[it] for it in last_named[retired] if it in assignment):
+            heirs[retired] = {entity for entity, count in shares.items() if count == max(shares.values())}
+    return heirs
+
+
 @dataclass(frozen=True)
 class History:
     """What the service of an earlier release has answered."""
@@ -96,11 +127,14 @@ class History:
     successors: dict[str, object]  # Of every entity id that it has ever served.
     listings: dict[str, object]  # By path.
     erased: list[str]
+    heirs: dict[str, set[str]]  # As heirs_of gives them. Empty if the release has no log of changes.
     redirects: dict[str, str] = field(default_factory=dict)  # The successors that have to replace the export's.
 
-    def with_redirect(self, retired: str, successor: str) -> "History":
-        changed = {retired: successor}
-        return replace(self, successors=self.successors | changed, redirects=self.redirects | changed)
+    def after_upgrade(self, service: Service) -> "History":
+        """The log of changes lets retired ids follow their mentions. The service may only choose among equal heirs."""
+        chosen = successors(service, set(self.heirs))
+        changed = {it: str(chosen[it]) if chosen[it] in heirs else min(heirs) for it, heirs in self.heirs.items()}
+        return replace(self, successors=self.successors | changed, redirects=changed)
 
     def expected_lines(self) -> dict[str, set[bytes]]:
         lines = lines_of(self.export)
@@ -138,7 +172,8 @@ def make_history(old: str, commit: str, service: Service, folder: Path) -> Histo
     log(f"{commit} has {len(assignment):,} mentions and {len(served):,} entity ids, {retired} of them retired")
     require(retired and {None, 429, 503}.isdisjoint(served.values()), "the old version's ids could not be recorded")
     paths = ["/v1/decisions", "/v1/conflicts", f"/v1/changes?from={epoch - 2}&to={epoch}&limit=1000"]
-    return History(folder / "export", assignment, served, {it: listing(service, it) for it in paths}, erased)
+    heirs = {} if commit in WITHOUT_LOG_OF_CHANGES else heirs_of(service, epoch)
+    return History(folder / "export", assignment, served, {it: listing(service, it) for it in paths}, erased, heirs)
 
 
 def listing(service: Service, path: str) -> object:
@@ -182,6 +217,7 @@ def check_next_day(service: Service, history: History, out: Path) -> Checks:
 
 def check_upgrade(service: Service, history: History, folder: Path) -> Checks:
     yield "the mention that only the log held", wait_for(lambda: status_of(service, "late") == 200, 300)
+    history = history.after_upgrade(service)
     yield from check_export(service, history, folder / "upgraded")
     yield "upgraded: the retired entity ids", has_retired_ids(service, history)
     for path, old in history.listings.items():
