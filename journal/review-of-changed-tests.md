@@ -83,3 +83,26 @@ The rest gained assertions, or followed a move of code. The checker's new rule h
 | `RestorePlanTest` | It now requires a refusal for a time beyond missing cuts, since a replay needs each mention's epoch. As exact |
 | `RestoredAccessTest` | It showed a known limit, and allows 100 bytes for 20,000. It no longer goes through the abort; `aborted-restore-leaves-its-trail` does |
 | `AdmitMentionsStageTest`, `BackupUpgradeTest`, `ClusterStorageTest` | Additions, and a count that other tests share |
+
+## Changed since `22baf44c`
+
+The last commit reviewed is `LAST`.
+
+| test | was the old one wrong? | verdict |
+|-|-|-|
+| `backup-of-each-release`, `releases.py` | Yes: an upgrade lets a retired id follow its mentions | **Still wrong.** It excepted only the id of its revoked merge, and failed in 2 of 9 histories. In the one examined, the search had moved a retired id's only mention, and the upgrade rightly followed. Now the old service's epochs say where every retired id has to lead. That is stricter, and holds with that seed, 5 |
+| `earlier-backup-forgets-its-tuning` | Yes: the manual says to export with the version that runs | The same assertions. It holds |
+| `salvage-moves-an-unlisted-mention` | Yes: the list has a new kind of line | As strict: `moved` counts only with the right id, and `SalvageTest` forbids a needless one. It may no longer fail now and then |
+| `leave_free` | Yes: it emptied the disk for a moment | It leaves the same room. LEAVE |
+| `EpochResolverTest`, a refit's trial | Yes: it demanded a refit of every population | **Looser.** A trial that misses one in five passed 90% of the runs, for 80%. Now two fixed populations must call for a refit too. Their regrets are 0.109 and 0.073 in each run, where 0.03 is enough |
+| `BackupSalvageTest.loseShard` | Yes: it could spare the newest epoch | Stricter |
+| `random-histories`, the sides | Yes: an absent mention now keeps its side | As exact. It held for 80 steps on seeds 3 and 4, with three restores |
+| The checker's `inheritance.py` | Yes, likewise | As exact, but nothing tested its new rules. Five unit tests do now, of which three fail with an earlier form of the checker. It has met no cluster in this review |
+| `DecisionAdmissionTest`, a chain at the heap | Yes: it took an estimate for a bound | The row may be 4% over the limit, and only 7% under it, for 25%. Left. It passed four runs |
+| `RuleVersionTest` | | Its checksum changed while the model's format stayed 36, which no release has had |
+| `SearchableNamesTest`, `SearchNameTest`, `MainJobTest`, `ClusterStorageTest` | A term or a format changed | As exact |
+
+The rest gained assertions, or followed a move of code.
+
+EXPECTED
+`kafka-outgrows-its-notes-of-strangers` took any exit with 1 for its bug. It now requires the message on conflicts.
