@@ -1,5 +1,7 @@
 """The checks of entity ids, and of what entities show, can fail."""
 
+import json
+
 from corefcheck.analysis import answers, inheritance, shown, successors
 from corefcheck.record import Version
 
@@ -7,6 +9,7 @@ from .test_analysis import AnalysisTest
 from .valid_record import A_REVISED
 
 SIDES = "a\te1@joined\nb\te1@1\nc\te1@1\n"
+SIDES_WITHOUT_B = "a\te1@joined\nc\te1@1\n"
 
 
 class Shown(AnalysisTest):
@@ -75,10 +78,17 @@ class Ids(AnalysisTest):
             self.record.stream(f"former ids {epoch}", "former_ids", epoch, lines)
         return list(inheritance.ids_note_whom_they_named(self.record.history()))
 
-    def test_a_mention_keeps_its_side_while_it_is_away(self):
+    def test_a_mention_that_a_decision_removes_keeps_its_side(self):
+        apart = {"id": "d1", "kind": "different", "status": "held", "in_force": True, "mentions": ["b", "c"]}
+        self.record.stream("decisions 6", "decisions", 6, json.dumps(apart) + "\n")
         for before in ("e1 e1 e1", "e1 e7 e1"):
             self.assertFalse(self.misnotes(before, "e1 e7 e1", SIDES))
-            self.assertTrue(self.misnotes(before, "e1 e7 e1", "a\te1@joined\nc\te1@1\n"))
+            self.assertTrue(self.misnotes(before, "e1 e7 e1", SIDES_WITHOUT_B))
+
+    def test_a_mention_that_strays_loses_its_side(self):
+        self.record.stream("decisions 6", "decisions", 6, "")
+        self.assertFalse(self.misnotes("e1 e1 e1", "e1 e7 e1", SIDES_WITHOUT_B))
+        self.assertTrue(self.misnotes("e1 e1 e1", "e1 e7 e1", SIDES))
 
     def test_a_mention_returns_to_its_side(self):
         self.assertFalse(self.misnotes("e1 e7 e1", "e1 e1 e1", "a\te1@joined\nb\te7,e1@1\nc\te1@1\n"))
