@@ -175,6 +175,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [With `--wait`, a service that was down hid a bad address of a topic](connectors/kafka-wait-hides-a-bad-address.md)
 - [A killed part stood for a local file that was written again](connectors/killed-part-hides-a-rewritten-file.md)
 - [Python sent a rounded identifier within a filing](connectors/python-rounds-within-a-filing.md)
+- [A part of a load under another source stood for today's](connectors/part-with-another-source-hides-files.md)
+- [Python sent a rounded identifier that was in a list](connectors/python-rounds-within-a-list.md)
 
 ## Decisions
 
@@ -397,6 +399,9 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A twin was a match if the leading family name was a given name too](queries/twin-named-thomas-is-a-match.md)
 - [A twin passed for an umlaut that is written out](queries/twin-passes-for-an-umlaut.md)
 - [Changes since a time skipped an epoch whose time could not be recorded](queries/unrecorded-time-skips-an-epoch.md)
+- [The labelled end of a code passed for a code of a series](queries/labelled-end-of-a-code-is-a-match.md)
+- [A twin whose name is a nickname of the other's is a match](queries/twin-passes-for-a-nickname.md)
+- [Lists of aliases used up the room of later names](queries/whole-alias-lists-crowd-out-names.md)
 
 ## Refits
 
@@ -519,6 +524,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [A salvage with a whole log changed the conflicts](salvage/salvage-changes-conflicts.md)
 - [A merge of entities that a salvage had revoked still held two strangers](salvage/salvage-revokes-a-merge-and-leaves-it-merged.md)
 - [A salvage left a merge contradicted by nothing](salvage/salvage-leaves-half-a-merge.md)
+- [After a repair, the model of a retained epoch answered 503 for good](salvage/repaired-model-stays-unreadable.md)
+- [A salvage took a trimmed log for a whole one](salvage/salvage-misses-a-trimmed-gap.md)
 
 ## Security
 

@@ -140,8 +140,9 @@ def _require_unrounded(fields: Mapping[str, Any]) -> None:
     """Raises for an identifier that may have been rounded, in a mention or in those of a filing."""
     attrs, mentions = fields.get("attrs"), fields.get("mentions")
     for name, value in [*fields.items(), *(attrs.items() if isinstance(attrs, Mapping) else [])]:
-        if isinstance(value, float) and not str(name).startswith("_"):
-            cells.text(value)
+        for item in value if isinstance(value, list | tuple | set) else [value]:
+            if isinstance(item, float) and not str(name).startswith("_"):
+                cells.text(item)
     for mention in mentions if isinstance(mentions, list | tuple) else []:
         if isinstance(mention, Mapping):
             _require_unrounded(mention)

@@ -1,5 +1,7 @@
 package coref.cli.ingest;
 
+import static java.util.stream.Collectors.joining;
+
 import coref.batch.options.InputOptions;
 import coref.batch.output.LocalPaths;
 import coref.batch.tables.NamedFile;
@@ -77,7 +79,8 @@ final class FileIngest {
       }
     }
 
-    files.addAll(part == null ? all : part.choose(all, options.base, client));
+    files.addAll(
+        part == null ? all : part.choose(all, options.base, inputOptionsAsTyped(), client));
     if (files.size() < all.size()) {
       command
           .getErr()
@@ -87,6 +90,12 @@ final class FileIngest {
     if (!files.isEmpty()) {
       input.check(List.copyOf(all), files);
     }
+  }
+
+  private String inputOptionsAsTyped() {
+    return command.getCommandSpec().mixins().get("input").options().stream()
+        .map(option -> option.originalStringValues().toString())
+        .collect(joining());
   }
 
   /** Those of its files that are on this machine. */

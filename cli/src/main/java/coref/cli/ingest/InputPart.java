@@ -56,13 +56,14 @@ final class InputPart {
   /**
    * This client's files. In a base, it also takes the shares of the parts that name other files.
    */
-  List<InputFile> choose(Collection<InputFile> all, boolean base, CorefClient client)
+  List<InputFile> choose(
+      Collection<InputFile> all, boolean base, String options, CorefClient client)
       throws IOException, InterruptedException {
     all.forEach(file -> requireUnambiguous(file, base));
     Set<Integer> shares = new HashSet<>(Set.of(index));
     List<InputFile> divided = all.stream().filter(InputFile::inFolder).toList();
     if (count > 1 && !divided.isEmpty()) {
-      PartListings others = new PartListings(client, this, divided);
+      PartListings others = new PartListings(client, this, divided, options);
       if (base) {
         shares.addAll(others.awaitOthers());
       } else {

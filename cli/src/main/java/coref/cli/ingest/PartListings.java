@@ -86,7 +86,7 @@ final class PartListings {
   /** By part, a checksum of the names, sizes and ETags of its files. */
   private final Map<Integer, Long> shares = new HashMap<>();
 
-  /** By part, a checksum of the versions of its files. */
+  /** By part, a checksum of the versions of its files, and of the options that read them. */
   private final Map<Integer, Long> versions = new HashMap<>();
 
   /** By part, when the newest of its local files was written. */
@@ -101,8 +101,10 @@ final class PartListings {
 
   private final long begun = System.nanoTime();
 
-  /** Tells the other parts that this one has listed these files. */
-  PartListings(CorefClient client, InputPart part, List<InputFile> files)
+  /**
+   * Tells the other parts that this one has listed these files, to read them with these options.
+   */
+  PartListings(CorefClient client, InputPart part, List<InputFile> files, String options)
       throws IOException, InterruptedException {
     this.client = client;
     this.part = part;
@@ -114,7 +116,7 @@ final class PartListings {
       // Copies of a local folder differ in their times, but an object's ETag is the same for all.
       shares.merge(
           index, Hashes.of(file instanceof LocalFile ? name : version, file.size()), Long::sum);
-      versions.merge(index, version, Long::sum);
+      versions.merge(index, Hashes.of(version, Hashes.of(options)), Long::sum);
       if (file instanceof LocalFile local) {
         writtenAt.merge(index, local.writtenAt(), Math::max);
       }
