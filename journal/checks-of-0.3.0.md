@@ -65,6 +65,13 @@ Each was seen once, or read in the code.
 
 - A backup that overlaps a purge loses its hold on the log, so `restore --time` is refused until the next backup.
 - A follower that chains `to=T` and `from=T` may skip an epoch while its time is being recorded.
+- A decision on entities from a first load under 0.2.0 may bind other mentions, if it is made again within 30 days while its revocation waits.
+- On a single node, a salvage may miss a gap if a file of the held log is lost together with every cut that named it.
+- An older epoch whose model is present, but corrupt in every copy, may answer 503 until it expires.
+- A killed `--part` stands for a later load of the same files under another source, or of a file that was put in place with an older time.
+- `Passport 4821A`, `TMP-48213-A` and `48213 (TBC)` count as whole identifiers in reconciliation. "Søren Højgaard" is no longer an automatic match for "Soeren Hoejgaard".
+- Aliases that only commas or slashes separate are found as similar names, at 84.
+- The malformed value `"Pipes (12"), Fittings Ltd"`, in a row that is one cell short, shifts a CSV's columns without an error. Python refuses a NaN within a filing's mention.
 - If every copy of a published stream that is held for the next backup is lost, the bookies count as refilling until that backup. No mention was missing.
 - In a salvage of six nodes, one retired id got another successor. Whether that was right was not checked.
 

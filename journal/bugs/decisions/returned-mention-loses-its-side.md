@@ -37,4 +37,4 @@ So it can reach them when the notes end: when the merges are undone, or the id i
 **Fix.** Only a mention that leaves under a `different` keeps its notes. One that a correction or the search takes out is somebody else by the evidence, and loses them, as before the first fix.
 
 **Cost.** A mention whose correction is itself corrected does not return to its side.
-One that was set apart, and stays away after the `different` is revoked, keeps its note. If it is merged in later and the rest of the own side then goes, the id goes with it. That follows from the code, and was not run.
+One that was set apart, and stays away after the `different` is revoked, keeps its note. If it is merged in later and the rest of the own side then goes, the id goes with it. That is still open: `removed-stray-takes-the-id` shows it for 5 of 5 ids, and holds at `14073e33`. We kept the fix, since the first bug took only a revoked removal, and this one takes a removal, a correction, a mistaken merge and an erasure. To end an absent mention's note when it is corrected was not tried.
