@@ -34,11 +34,13 @@ public final class TwinNames {
   private static final Set<String> SHORT_FORMS =
       Set.of(
           "max", "sid", "abe", "cam", "cal", "gus", "lex", "mel", "mitch", "raj", "reg", "rod",
-          "stan", "vic", "viv", "wes");
+          "stan", "vic", "viv", "wes", "gwen", "des", "jed", "venkat", "bart", "brad", "cliff",
+          "clint", "curt", "doug", "herm", "jeb", "josh", "marv", "milt", "mort", "norm", "russ",
+          "seb", "trev", "val", "vern", "wilf", "zeb");
 
   /** Of Chinese or Korean, in Latin letters. */
   private static final Pattern SYLLABLE =
-      Pattern.compile("(?=..)[^aeiou]{0,3}[aeiou]{1,3}(?:ng|rk|[hklmnp])?");
+      Pattern.compile("a|(?=..)[^aeiou]{0,3}[aeiou]{1,3}(?:ng|rk|hn|[hklmnpr])?");
 
   private TwinNames() {}
 
@@ -92,9 +94,24 @@ public final class TwinNames {
 
   /** In a name of single syllables, as Kim Min-ji is, none is a middle name that comes and goes. */
   private static boolean lacksSyllable(ValueWords name, ValueWords other) {
-    return wordsOnlyIn(name, other).isEmpty()
-        && !wordsOnlyIn(other, name).isEmpty()
-        && Stream.of(other.words).allMatch(SYLLABLE.asMatchPredicate());
+    List<String> mine = wordsOnlyIn(name, other);
+    List<String> theirs = wordsOnlyIn(other, name);
+    if (mine.isEmpty()) {
+      return !theirs.isEmpty() && Stream.of(other.words).allMatch(TwinNames::isSyllable);
+    }
+    // Two may be written as one word, of which the first is a nickname too: Ma Benhua.
+    return mine.size() == 1
+        && theirs.size() == 1
+        && theirs.get(0).startsWith(mine.get(0))
+        && !DistinctWords.isGivenName(theirs.get(0))
+        && isSyllable(theirs.get(0).substring(mine.get(0).length()))
+        && Stream.of(name.words).allMatch(TwinNames::isSyllable);
+  }
+
+  /** Mark and Joan only have the shape of one. Juan is the one usual name that is Chinese too. */
+  private static boolean isSyllable(String word) {
+    boolean usualName = DistinctWords.isMansName(word) || DistinctWords.isWomansName(word);
+    return SYLLABLE.matcher(word).matches() && (!usualName || word.equals("juan"));
   }
 
   private static List<String> wordsOnlyIn(ValueWords name, ValueWords other) {
