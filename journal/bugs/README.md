@@ -402,6 +402,7 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [The labelled end of a code passed for a code of a series](queries/labelled-end-of-a-code-is-a-match.md)
 - [A twin whose name is a nickname of the other's is a match](queries/twin-passes-for-a-nickname.md)
 - [Lists of aliases used up the room of later names](queries/whole-alias-lists-crowd-out-names.md)
+- [Short English names passed for syllables, and some syllables did not](queries/middle-name-passes-for-a-syllable.md)
 
 ## Refits
 
