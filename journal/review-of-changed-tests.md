@@ -86,7 +86,7 @@ The rest gained assertions, or followed a move of code. The checker's new rule h
 
 ## Changed since `22baf44c`
 
-The last commit reviewed is `20bc5046`.
+The last commit reviewed is `c0f0c932`.
 
 | test | was the old one wrong? | verdict |
 |-|-|-|
@@ -96,7 +96,7 @@ The last commit reviewed is `20bc5046`.
 | `leave_free` | Yes: it emptied the disk for a moment | It leaves the same room. `new-distributor-and-full-nodes` still fails with `26e3fa91`, by 12 shards, and holds today. It also held once with `14073e33`, so only `DistributorTermTest` guards a term's first placement |
 | `EpochResolverTest`, a refit's trial | Yes: it demanded a refit of every population | **Looser.** A trial that misses one in five passed 90% of the runs, for 80%. Now two fixed populations must call for a refit too. Their regrets are 0.109 and 0.073 in each run, where 0.03 is enough |
 | `BackupSalvageTest.loseShard` | Yes: it could spare the newest epoch | Stricter |
-| `random-histories`, the sides | Yes: an absent mention now keeps its side | As exact. As of `96110caf`, it held for 80 steps on seeds 3 and 4, with three restores |
+| `random-histories`, the sides | Yes: an absent mention now keeps its side | As exact. As of `96110caf`, it held for 80 steps on seeds 3 and 4, with three restores. With the last rule it held for 50 steps, without a restore |
 | The checker's `inheritance.py` | Yes, likewise | As exact, except that a mention which leaves may keep or lose its side where the decisions are not known. Nothing tested its new rules. Six unit tests do now, of which four fail with an earlier form of the checker. It has met no cluster in this review |
 | `DecisionAdmissionTest`, a chain at the heap | Yes: it took an estimate for a bound | The row may be 4% over the limit, and only 7% under it, for 25%. Left. It passed four runs |
 | `RetiredIdsTest` | Yes: only a `different` keeps a side now | The same assertions |
@@ -105,5 +105,5 @@ The last commit reviewed is `20bc5046`.
 
 The rest gained assertions, or followed a move of code.
 
-Each of the 11 cases that `cases/ci.txt` expects to fail did so with its figure, and the controls of the three new ones held. Of the two that may fail, `mentions-exhaust-the-workers` held, and `cold-start-under-overload` was not run.
+Each of the 13 cases that `cases/ci.txt` expects to fail did so with its figure, and the controls held for the two on Kafka and for the early clone. Of the two that may fail, `mentions-exhaust-the-workers` held, and `cold-start-under-overload` was not run.
 `kafka-outgrows-its-notes-of-strangers` took any exit with 1 for its bug. It now requires the message on conflicts.
