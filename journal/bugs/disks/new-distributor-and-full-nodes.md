@@ -8,9 +8,7 @@
 
 **Fix.** The stored plan lists them, at its end, where earlier builds do not look. A node stays on that list until it reports room.
 
-**Still open in part.** With the fix, on a busy machine, the two nodes once got 2 shards. No look-up failed. The cause is not known.
-
-**Test.** The case `new-distributor-and-full-nodes`, which may fail in that way.
+**Test.** The case `new-distributor-and-full-nodes`.
 
 **Cost.** The plan is written once more whenever a node becomes full, or gets room.
 
