@@ -211,7 +211,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Names and layout; libraries in place of our own parser and caches](names-and-layout.md)
 - [The order of the modules; four libraries weighed; large classes split](the-order-of-the-modules.md)
 - [Tests side by side](tests-side-by-side.md)
-- [What the fixes before 0.2.0 cost](what-the-fixes-cost.md)
+- [What the fixes cost](what-the-fixes-cost.md)
 - [An epoch that one can read: maintenance tasks, passes, and the refit as a table](readable-epoch.md)
 - [Planted bugs and mutation testing](mutation-testing.md)
 - [An outside check of the promises](an-outside-check.md)

@@ -70,6 +70,7 @@ Each was seen once, or read in the code.
 - An older epoch whose model is present, but corrupt in every copy, may answer 503 until it expires.
 - A killed `--part` stands for a later load of the same files under another source, or of a file that was put in place with an older time.
 - `Passport 4821A`, `TMP-48213-A` and `48213 (TBC)` count as whole identifiers in reconciliation. "Søren Højgaard" is no longer an automatic match for "Soeren Hoejgaard".
+- An unlisted short form of a rare name is no automatic match, nor is Jim King for Jim Lee King.
 - Aliases that only commas or slashes separate are found as similar names, at 84.
 - The malformed value `"Pipes (12"), Fittings Ltd"`, in a row that is one cell short, shifts a CSV's columns without an error. Python refuses a NaN within a filing's mention.
 - If every copy of a published stream that is held for the next backup is lost, the bookies count as refilling until that backup. No mention was missing.

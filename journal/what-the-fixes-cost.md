@@ -1,4 +1,31 @@
-# What the fixes between `3a1c9726` and `66293c16` cost
+# What the fixes cost
+
+## Between `33ad79b8` and release 0.3.0
+
+`33ad79b8` and `15cb66c4` ran in turn, three times each, on an idle VM of 32 AMD EPYC cores:
+`coref bench --nodes 5 --cores 4 --memory 6144 --mentions 200000 --days 4 --day-mentions 6000 --seed 1819 --no-verify`. Nothing was tuned.
+
+| median (range) | before | after |
+| --- | --- | --- |
+| the base, seconds | 23.9 (21.7 to 25.4) | 23.8 (23.6 to 25.9) |
+| four days, seconds | 7.4 (7.0 to 7.4) | 7.6 (7.6 to 7.7) |
+| their stages | 94 | 100 |
+| seconds in those | 2.60 (2.57 to 2.67) | 2.88 (2.87 to 2.98) |
+| bytes sent for each new mention | 2,160 | 2,227 |
+| queries meanwhile, p50 in ms | 2.7 (2.7 to 3.1) | 2.9 (2.6 to 3.2) |
+| the same, p99 | 12.8 (12.1 to 14.2) | 12.4 (11.4 to 14.2) |
+| CPU of the whole run, seconds | 731 (716 to 739) | 749 (732 to 800) |
+| B-cubed precision, recall | .9756, .9655 | .9758, .9654 |
+
+The stages take about a tenth longer. These days are small, so a large one may pay that tenth in full. The run has no decisions, backups or faults, so it does not show what their fixes cost.
+An earlier comparison, with `14073e33` on a busier host, gave 7.5 s (7.4 to 7.7) and 8.5 s (8.1 to 9.8) for the days, and 30% more in stages.
+
+On the 33 sets of `bench/accuracy DATA --held-out`, no B-cubed F1 fell by more than .001. On ofac_sanctions, pairwise F1 fell from .563 to .533, pairwise precision from .657 to .561, and the worst false merge grew from 107 of 123 to 159 of 181.
+That set's search [ends in one of two states](bugs/decisions/merge-draws-a-stranger.md), and it now seems to reach the worse one more often.
+
+Two rows of the table that was stored for 0.2.0 were older than `33ad79b8`, which gives today's figures for both. B-cubed and pairwise F1 had been .869 and .874 on generated_news, and are .848 and .665. On aminer_long_text they had been .894 and .968, and are .945 and .978. We did not look for the commit.
+
+## Between `3a1c9726` and `66293c16`
 
 `3a1c9726` and `5464ad84` ran in turn, three times each, on an idle VM of 32 AMD EPYC cores: `coref serve --threads 2 --idle-search off`, and `coref ingest --wait` for each file of
 `coref generate --mentions 200000 --days 6 --day-mentions 6000 --seed 1819`.
