@@ -11,17 +11,23 @@ An independent test recorded what clients sent to local clusters under load and 
 | `be462d46` | 1 | 17 | 57,040 | none | none |
 | `7a15e1ea` | 1 | 17 | 50,268 | none | P242 was flagged; see below |
 | `26e3fa91` | 5 | 92 | 173,485 | none | [an id after a partial merge](bugs/decisions/partial-merge-retires-an-id-to-a-stranger.md), and [the status of a replayed merge](bugs/restores/replayed-decision-forgets-its-extent.md) |
-| `7737bb6e` | 1 | 13 | 20,037 | none | P37 was flagged; see below |
+| `7737bb6e` | 1 | 13 | 20,037 | none | none, by a later judge of P37 |
+| `14073e33` | 8 | 125 | 288,620 | [who revoked a decision](bugs/restores/restored-export-forgets-who-revoked.md), in a restored export | P37, [a mention that returns](bugs/decisions/returned-mention-loses-its-side.md); P34, [an epoch before a repair](bugs/salvage/repaired-epoch-stays-unreadable.md) |
+| `15cb66c4` | 1 | 17 | 35,093 | none | P37; see below |
 
 The second check did not judge growth, zones, salvages, upgrades, Kafka, S3, Python, loads without `shared_ids`, or the order in which `same` decisions give way.
 
-The last three judged no growth, zones, salvages, upgrades or connectors. Their judge of P242 goes by the epochs that clients saw. By `published_at`, as before, it failed 3 of 25 times, because a time now names an epoch only once that could be read.
+Those at `17924c01`, `be462d46` and `7a15e1ea` judged no growth, zones, salvages, upgrades or connectors. Their judge of P242 goes by the epochs that clients saw. By `published_at`, as before, it failed 3 of 25 times, because a time now names an epoch only once that could be read.
 
 At `7a15e1ea` that judge flagged 32 of 33 times, which was first taken for a bug. But the machine's wall clock had jumped ahead by 19 s and by 16 s, which the judge does not allow for, and four of the times lay in the future. By the snapshots' own dates, 29 answers are exact and four name the epoch before. Two of those fell during a publish, and two within the first jump.
 
-At `7737bb6e`, four live ids and one retired id went with a smaller part. The judge knows only the rule of the largest part, and [an id's own side](retired-ids.md#an-id-that-survives-a-merge) now comes first. Whether that explains these five has not been checked.
+At `7737bb6e`, four live ids and one retired id went with a smaller part. The judge knows only the rule of the largest part, and [an id's own side](retired-ids.md#an-id-that-survives-a-merge) now comes first. A judge of the new rule found all five right.
 
 Two earlier runs there read almost no epoch whole, since the recorder did not pass `export_format`. Each flagged one restored audit trail. In the first, that was the export's, and the missing entry had been made after the export. The second was not examined.
+
+At `15cb66c4`, all 183,631 placements of an id followed the manual, but 121 of 13,251 comparisons of the notes in `former_ids` did not. Two of the four causes can send an id to the wrong person: [an unrelated `different`](bugs/decisions/unrelated-different-keeps-a-strays-side.md), and [a tied mention](bugs/decisions/tied-mention-loses-its-side.md).
+The other two have no case. A mention that is removed in the epoch of a merge gets no note of it, and a note survives when a noted mention joins it from a third entity.
+The last two checks judged no salvages, upgrades, base loads, connectors, pages, overload or times.
 
 ## Checks that are laxer than they should be
 
@@ -59,11 +65,17 @@ With `SEED=33`, at `26e3fa91`, 246 of 250 held in all themes but accuracy, promi
 
 At `b6dd6aed`, 22 of 24 cases on upgrades held. `earlier-backup-forgets-its-tuning` exported with the wrong version's command, and `backup-of-each-release` expected a retired id to keep its wrong successor. Both hold since their checks were changed.
 
+With `SEED=44`, at `14073e33`, 201 of 203 held in the themes accuracy, backups, clusters, commands, decisions, disks, epochs, erasure, refits, security, spark, users and voters; `many-tokens` was left out.
+`spark-in-cluster-mode` lacked a Spark, and `spoiled-identifier` [stopped in its set-up](bugs/accuracy/spoiled-identifier.md#why-seed-3-is-not-judged), as it does at `33ad79b8`. `random-histories` held on the seeds 1 to 20.
+
+At `15cb66c4`, the data of all four earlier formats opened whole in `serve` and on a cluster, and so did the backups of `33ad79b8` and `47aac347`.
+
 ## Leads that have no case
 
 Each was seen once, or read in the code.
 
 - A backup that overlaps a purge loses its hold on the log, so `restore --time` is refused until the next backup.
+- Two filings that are removed by two decisions on pairs may lose their side, as tied ones do. That was seen in 4 of 5, in a case that was not sound.
 - A follower that chains `to=T` and `from=T` may skip an epoch while its time is being recorded.
 - A decision on entities from a first load under 0.2.0 may bind other mentions, if it is made again within 30 days while its revocation waits.
 - On a single node, a salvage may miss a gap if a file of the held log is lost together with every cut that named it.

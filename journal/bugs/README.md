@@ -234,6 +234,8 @@ The folders have the themes of [the cases](../../cases/README.md). The bugs that
 - [An old decision on an entity that was revoked and made again bound other mentions](decisions/old-decision-made-again-binds-others.md)
 - [A mention that left a merged entity and came back counted as the other person's](decisions/returned-mention-loses-its-side.md)
 - [The test of a chain's limit failed once](decisions/chain-test-fails-now-and-then.md)
+- [Mentions that a `same` takes along lose their side (open)](decisions/tied-mention-loses-its-side.md)
+- [Any `different` lets a stray keep its side (open)](decisions/unrelated-different-keeps-a-strays-side.md)
 
 ## Disks
 
