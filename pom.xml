@@ -14,25 +14,25 @@
 
   <!-- A module may depend only on those above it: ArchitectureTest says so. -->
   <modules>
-    <module>dataflow</module>
-    <module>model</module>
-    <module>inference</module>
-    <module>spark</module>
-    <module>store</module>
-    <module>query</module>
-    <module>distributor</module>
-    <module>config</module>
-    <module>rpc</module>
-    <module>client</module>
-    <module>server</module>
-    <module>coordination</module>
-    <module>replication</module>
-    <module>workers</module>
-    <module>node</module>
-    <module>batch</module>
-    <module>feeds</module>
-    <module>tools</module>
-    <module>cli</module>
+    <module>core/dataflow</module>
+    <module>core/model</module>
+    <module>core/inference</module>
+    <module>apps/spark</module>
+    <module>storage/store</module>
+    <module>service/query</module>
+    <module>service/distributor</module>
+    <module>cluster/config</module>
+    <module>cluster/rpc</module>
+    <module>clients/java</module>
+    <module>service/server</module>
+    <module>cluster/coordination</module>
+    <module>cluster/replication</module>
+    <module>cluster/workers</module>
+    <module>cluster/node</module>
+    <module>apps/batch</module>
+    <module>apps/feeds</module>
+    <module>apps/tools</module>
+    <module>apps/cli</module>
   </modules>
 
   <properties>

@@ -1,7 +1,7 @@
 # The checks of release 0.1.0
 
-An [independent checker](../checker/README.md), written apart from the product, records what clients send and get
-back while faults strike, and judges the record against [each promise](../checker/PROMISES.md).
+An [independent checker](../tests/checker/README.md), written apart from the product, records what clients send and get
+back while faults strike, and judges the record against [each promise](../tests/checker/PROMISES.md).
 
 [The next release's checks](checks-of-0.2.0.md) have a file of their own.
 
@@ -408,7 +408,7 @@ Every node was its own processes, network and disk, and `--inspect-every` was on
   A write waits for three disks, but a read of the trail gives whatever a majority has (`ClusterAccessStore.readAudit`). It repeated in a script without load, and not when the disks were kept (one try each). There a follower's cursor also skipped a later, confirmed entry.
 
 **With the known issues of that commit, 34 promises were broken.** The runs do not bring about the circumstances of those issues. "Held" says only that these four runs did not break a promise,
-and "not tried" speaks of them alone: earlier checks, [the cases](../cases/README.md) and the modules' tests cover many of those.
+and "not tried" speaks of them alone: earlier checks, [the cases](../tests/cases/README.md) and the modules' tests cover many of those.
 
 | verdict | promises |
 | --- | --- |
@@ -585,7 +585,7 @@ Where a salvage has lost the feed of changes too, retired ids still answer 404, 
 | F | Tables: every numbered row is looked up, and Arrow's durations are refused; the journal lists the bugs; what the fixes cost |
 | G | Salvage: an assignment that no entity confirms is listed, or given up if its entity denies it |
 
-- **"Held" says only that these runs did not break it,** and many promises were tried only during the fixes, on older code. Most kinds ran once. "Not tried" speaks of the checker: [the cases](../cases/README.md) and the modules' tests cover many of those.
+- **"Held" says only that these runs did not break it,** and many promises were tried only during the fixes, on older code. Most kinds ran once. "Not tried" speaks of the checker: [the cases](../tests/cases/README.md) and the modules' tests cover many of those.
 - **Seed 7101's break of P86 [is mended](bugs/salvage/salvage-moves-survivors.md) in G, and that seed was not run again.** The salvages of 2902 and 2905 were much smaller than those that had failed, and do not test that fix.
   The checker did not yet read the list's new `maybe-moved` lines.
 - Seeds 2902 and 2905 were cut down to their salvages for lack of time, and seed 2907 (`huge-entity`) did not run.

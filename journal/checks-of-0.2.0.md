@@ -1,6 +1,6 @@
 # The checks of release 0.2.0
 
-[The checker](../checker/README.md) ran on 8 January 2027, apart from the work on the product. [The earlier checks](checks-of-0.1.0.md) have a file of their own.
+[The checker](../tests/checker/README.md) ran on 8 January 2027, apart from the work on the product. [The earlier checks](checks-of-0.1.0.md) have a file of their own.
 Every node had its own processes, network and disk. Each run was confined to 8 of 32 shared cores. A verdict speaks of its commit alone.
 
 ## The runs

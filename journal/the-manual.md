@@ -13,4 +13,4 @@
 
 That left about 200 KB in 25 pages.
 
-**How it was checked.** Each row of [the promises](../checker/PROMISES.md) was looked up in the new pages. The first draft had dropped about a dozen of them, or a part of one, such as that erased bytes are gone by the deadline without any request. They seemed too obvious to state. The commands that need no other system were run. A test now follows every link, in the checkout and in the archive, and checks that each page which a message names exists.
+**How it was checked.** Each row of [the promises](../tests/checker/PROMISES.md) was looked up in the new pages. The first draft had dropped about a dozen of them, or a part of one, such as that erased bytes are gone by the deadline without any request. They seemed too obvious to state. The commands that need no other system were run. A test now follows every link, in the checkout and in the archive, and checks that each page which a message names exists.

@@ -5,6 +5,7 @@
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
     <version>${revision}</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>coref-spark</artifactId>
   <description>The stages as ordinary Spark jobs, for Spark 3.5 and 4.</description>

@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
  * Measures confidence, suggestions, strictness and learning on fully labelled sets, for
  * docs/analysts.md. The truth stands in for the analyst.
  *
- * <pre>java -cp 'cli/target/jars/*' bench/confidence/Measure.java SET...</pre>
+ * <pre>java -cp 'apps/cli/target/jars/*' bench/confidence/Measure.java SET...</pre>
  */
 public final class Measure {
   private static final double[] BANDS = {0, 0.7, 0.9, 0.99, 1};

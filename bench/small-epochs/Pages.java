@@ -10,7 +10,7 @@ import java.util.Random;
 
 /**
  * Compares whole manifests with pages, on made-up stacks of 120 entries of which each epoch replaces
- * three. Run it with {@code java -cp 'cli/target/jars/*' bench/small-epochs/Pages.java SHARDS SEED}.
+ * three. Run it with {@code java -cp 'apps/cli/target/jars/*' bench/small-epochs/Pages.java SHARDS SEED}.
  */
 public final class Pages {
   private static final int ENTRIES = 120;

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
  * What a load loses by keeping the model of its first epoch, made for so many times that epoch. It
  * resolves some whole clans, and all entities that three days join or split.
  *
- * <pre>java -cp 'cli/target/jars/*' bench/vast/Ahead.java EPOCHS TIMES...</pre>
+ * <pre>java -cp 'apps/cli/target/jars/*' bench/vast/Ahead.java EPOCHS TIMES...</pre>
  */
 public final class Ahead {
   private static final long EPOCH = 1_600_000;

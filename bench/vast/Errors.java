@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
  * Says what keeps a true entity's pieces apart, and what holds a false merge together, as shares of
  * the B-cubed recall and precision. Examples go to standard error.
  *
- * <pre>java -cp 'cli/target/jars/*' bench/vast/Errors.java FOLDER MODEL</pre>
+ * <pre>java -cp 'apps/cli/target/jars/*' bench/vast/Errors.java FOLDER MODEL</pre>
  */
 public final class Errors {
   private static final double EXAMPLES_PER_MENTION = 0.001;

@@ -23,7 +23,7 @@ import java.util.List;
  * the base in 15 epochs as a service does: its first model is made for 12 of them, and it ends in a
  * refit.
  *
- * <pre>java -cp 'cli/target/jars/*' bench/vast/FirstModel.java MENTIONS SEED CASE...</pre>
+ * <pre>java -cp 'apps/cli/target/jars/*' bench/vast/FirstModel.java MENTIONS SEED CASE...</pre>
  */
 public final class FirstModel {
   private static final int DAYS = 3;

@@ -5,6 +5,7 @@
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
     <version>${revision}</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>coref-client</artifactId>
   <description>The Java client of the HTTP API.</description>

@@ -46,7 +46,7 @@ class JarsHook(BuildHookInterface[WheelBuilderConfig]):
             ("spark", "hadoop-client-*", "hadoop"),
         ):
             (self.staging / folder).mkdir(exist_ok=True)
-            for jar in (checkout / module / "target/jars").glob(f"{pattern}.jar"):
+            for jar in (checkout / "apps" / module / "target/jars").glob(f"{pattern}.jar"):
                 if not jar.name.startswith(CLUSTER_LIBRARIES) and not (self.staging / jar.name).exists():
                     copy_uncompressed(jar, self.staging / folder / jar.name)
         build_data["force_include"][str(self.staging)] = "coref/jars"

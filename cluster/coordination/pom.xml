@@ -5,6 +5,7 @@
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
     <version>${revision}</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>coref-coordination</artifactId>
   <description>ZooKeeper, the cluster's members, and the placement of shards and processes.</description>

@@ -5,6 +5,7 @@
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
     <version>${revision}</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>coref-replication</artifactId>
   <description>The cluster's storage: the ingest log in BookKeeper, and segments in the replica store.</description>

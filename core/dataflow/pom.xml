@@ -5,6 +5,7 @@
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
     <version>${revision}</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>coref-dataflow</artifactId>
   <description>Stages, shards, tables and messages, and their encoding as bytes.</description>

@@ -5,6 +5,7 @@
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
     <version>${revision}</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>coref-inference</artifactId>
   <description>The search: moves, sub-entities, super-entities, and the stages of an epoch.</description>

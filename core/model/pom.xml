@@ -5,6 +5,7 @@
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
     <version>${revision}</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>coref-model</artifactId>
   <description>Mentions, features, factors and fitting.</description>

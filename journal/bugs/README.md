@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that was mended after [the review of `3a1c9726`](review-of-3a1c9726.md): how it showed, its cause, the fix, its test, and what it cost.
-The folders have the themes of [the cases](../../cases/README.md). The bugs that remain are the README's [known issues](../../README.md#known-issues).
+The folders have the themes of [the cases](../../tests/cases/README.md). The bugs that remain are the README's [known issues](../../README.md#known-issues).
 
 ## Accuracy
 

@@ -1,7 +1,7 @@
 # The bugs of `3a1c9726`
 
 A review of that commit found these. Each row says what went wrong there, worst first within its heading, and the bold ones were mended first.
-The names are those of [cases](../../cases/README.md). [The entries](README.md) say how each was mended, and [the limits](../../docs/limits.md) which of them remain.
+The names are those of [cases](../../tests/cases/README.md). [The entries](README.md) say how each was mended, and [the limits](../../docs/limits.md) which of them remain.
 
 ## Loss: acknowledged data, and backups
 

@@ -5,6 +5,7 @@
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
     <version>${revision}</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>coref-store</artifactId>
   <description>The ingest log, segments and snapshots, and their storage on local files.</description>

@@ -11,7 +11,7 @@ from unittest.mock import patch
 from pyarrow import fs
 from running import ENVIRONMENT, ROOT, eventually, free_port, is_listening
 
-WEED = ROOT / "acceptance/target/seaweedfs/bin/weed"
+WEED = ROOT / "tests/acceptance/target/seaweedfs/bin/weed"
 
 
 @contextmanager

@@ -1,6 +1,6 @@
 """Takes the pictures in docs/pictures, on five nodes that hold docs/officers.csv. Needs pngquant.
 
-.venv/bin/python acceptance/screenshots.py
+.venv/bin/python tests/acceptance/screenshots.py
 """
 
 import json

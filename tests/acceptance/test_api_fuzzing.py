@@ -29,7 +29,7 @@ SETTINGS = settings(
 CHECKS = [checks.status_code_conformance, checks.content_type_conformance, checks.response_schema_conformance]
 KNOWN = [Mention(f"m{i}", "company" if i == 0 else "person", f"Ann {'Lee' if i % 2 else 'Day'}") for i in range(8)]
 
-schema = schemathesis.openapi.from_path(ROOT / "server/src/main/resources/openapi.json")
+schema = schemathesis.openapi.from_path(ROOT / "service/server/src/main/resources/openapi.json")
 schema.config.generation.update(modes=list(GenerationMode))
 
 

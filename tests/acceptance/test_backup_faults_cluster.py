@@ -7,7 +7,7 @@ from object_store import WEED, object_store
 from random_backups import check_backups
 
 
-@pytest.mark.skipif(not WEED.exists(), reason="acceptance/install needs micromamba to install SeaweedFS")
+@pytest.mark.skipif(not WEED.exists(), reason="tests/acceptance/install needs micromamba to install SeaweedFS")
 def test_a_random_history_is_restored_or_refused(tmp_path: Path) -> None:
     (tmp_path / "s3").mkdir()
     with object_store(tmp_path / "s3") as store:

@@ -145,7 +145,7 @@ def is_ready(host: str) -> bool:
 def install(requirement: object, folder: Path) -> Path:
     """Returns the `bin` of a new virtual environment that has the requirement."""
     run(sys.executable, "-m", "venv", "venv", folder=folder, environment=dict(os.environ))
-    pinned = ROOT / "acceptance/requirements.txt"
+    pinned = ROOT / "tests/acceptance/requirements.txt"
     run("venv/bin/pip", "install", "--constraint", pinned, requirement, folder=folder, environment=dict(os.environ))
     return folder / "venv/bin"
 

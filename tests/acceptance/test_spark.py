@@ -143,7 +143,7 @@ def holders_of_shuffle(spark: Spark, shuffle: int) -> list[int]:
 def test_the_jar_runs_under_spark_submit_and_writes_a_folder_of_parquet(
     spark: Spark, inputs: Path, tmp_path: Path
 ) -> None:
-    jar = ROOT / "batch/target/coref-spark.jar"
+    jar = ROOT / "apps/batch/target/coref-spark.jar"
     command = [spark.home / "bin/spark-submit", "--master", spark.master, jar, f"file:{inputs}/in/*", *JOB]
     environment = os.environ | SMALL_JVMS | {"SPARK_HOME": str(spark.home)}
     outputs = ["--out", f"{tmp_path}/out.parquet/", "--report", f"{tmp_path}/report.json"]

@@ -21,7 +21,7 @@ LOG_TAIL_CHARS = 12_000
 
 def build() -> None:
     """`./coref` builds the jars. The second build only adds the tests' classes, and leaves those alone."""
-    with subprocess.Popen(["testrunner/install"], cwd=ROOT) as install:
+    with subprocess.Popen(["tests/runner/install"], cwd=ROOT) as install:
         subprocess.run(["./coref", "--version"], cwd=ROOT, check=True)
         class_path = ["dependency:build-classpath", "-Dmdep.outputFile=target/test-classpath"]
         # The first `coref node` makes the class-data archive, which no test should have to wait for.

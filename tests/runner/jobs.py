@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+ROOT = Path(__file__).resolve().parents[2]
 CLUSTER_CORES = 3
 
 # Each method of these classes starts a cluster of its own, so they are divided into this many jobs.
@@ -37,7 +37,7 @@ class Job:
 def java_jobs() -> Iterator[Job]:
     """One for each slow class, and one for the other classes of each package."""
     packages: dict[tuple[Path, str], list[str]] = defaultdict(list)
-    for module in sorted(pom.parent for pom in ROOT.glob("*/pom.xml")):
+    for module in sorted(pom.parent for pom in ROOT.glob("*/*/pom.xml")):
         sources = module / "src/test/java"
         for file in sorted(sources.rglob("*Test.java")):
             name = ".".join(file.relative_to(sources).with_suffix("").parts)
@@ -76,21 +76,21 @@ def _junit(module: Path, selection: list[str]) -> list[str]:
 
 
 def acceptance_jobs() -> Iterator[Job]:
-    folder = ROOT / "acceptance"
+    folder = ROOT / "tests/acceptance"
     for file in sorted(folder.glob("test_*.py")):
         command = [str(ROOT / ".venv/bin/pytest"), file.name]
         yield Job(f"acceptance/{file.name}", command, folder, cores=2, online=file.name in ONLINE)
 
 
 def case_jobs() -> Iterator[Job]:
-    for line in (ROOT / "cases/ci.txt").read_text(encoding="utf-8").splitlines():
+    for line in (ROOT / "tests/cases/ci.txt").read_text(encoding="utf-8").splitlines():
         if line and not line.startswith("#"):
             name = line.split()[0]
-            (script,) = ROOT.glob(f"cases/*/{name}")
+            (script,) = ROOT.glob(f"tests/cases/*/{name}")
             cores = CLUSTER_CORES if "cluster" in script.read_text(encoding="utf-8").lower() else 1
-            yield Job(f"cases/{name}", ["cases/test", name], cores=cores, online=name in ONLINE)
+            yield Job(f"cases/{name}", ["tests/cases/test", name], cores=cores, online=name in ONLINE)
 
 
 def other_jobs() -> Iterator[Job]:
-    yield Job("checker", ["checker/test"], cores=2 * CLUSTER_CORES)
-    yield Job("lint", ["testrunner/lint"], cores=2, online=True)
+    yield Job("checker", ["tests/checker/test"], cores=2 * CLUSTER_CORES)
+    yield Job("lint", ["tests/runner/lint"], cores=2, online=True)

@@ -10,4 +10,4 @@
 
 **Cost.** A decision is also refused if the entity has only grown by over 1,000 mentions since it was seen.
 
-**Test.** [`busy-entity-hides-a-split`](../../../cases/decisions/busy-entity-hides-a-split).
+**Test.** [`busy-entity-hides-a-split`](../../../tests/cases/decisions/busy-entity-hides-a-split).

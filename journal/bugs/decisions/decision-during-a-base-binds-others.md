@@ -8,6 +8,6 @@
 
 **Fix.** Every epoch after the first writes that log. A base still skips the log by entity, so clients cannot ask for its changes, as before.
 
-**Test.** [`decision-during-a-base-binds-others`](../../../cases/decisions/decision-during-a-base-binds-others).
+**Test.** [`decision-during-a-base-binds-others`](../../../tests/cases/decisions/decision-during-a-base-binds-others).
 
 **Cost.** Six bytes for each mention of a base, kept for 30 days, and one more scan of each pass's changes.

@@ -10,4 +10,4 @@
 
 **Cost.** One more read of an entity's log, if the two epochs differ.
 
-**Test.** [`merge-binds-a-passing-stranger`](../../../cases/decisions/merge-binds-a-passing-stranger).
+**Test.** [`merge-binds-a-passing-stranger`](../../../tests/cases/decisions/merge-binds-a-passing-stranger).

@@ -10,6 +10,6 @@
 
 We tried three conflicts first. That took B-cubed F1 on ofac_sanctions from .866 to .864, and pairwise F1 from .535 to .528, since listed people have many aliases.
 
-**Test.** [`merged-strangers-draw-each-other`](../../../cases/decisions/merged-strangers-draw-each-other). It holds on eight seeds, with groups of 12 to 27.
+**Test.** [`merged-strangers-draw-each-other`](../../../tests/cases/decisions/merged-strangers-draw-each-other). It holds on eight seeds, with groups of 12 to 27.
 
 **Cost.** On ofac_sanctions, B-cubed F1 fell from .866 to .865, and pairwise F1 from .535 to .533. In such an entity, a misspelled mention joins less readily.

@@ -5,7 +5,7 @@
   <artifactId>kafka-for-tests</artifactId>
   <version>1</version>
   <packaging>pom</packaging>
-  <description>The broker that test_kafka.py starts. acceptance/install fetches it.</description>
+  <description>The broker that test_kafka.py starts. tests/acceptance/install fetches it.</description>
 
   <dependencies>
     <dependency>

@@ -5,7 +5,7 @@
   <artifactId>openrefine-for-tests</artifactId>
   <version>1</version>
   <packaging>pom</packaging>
-  <description>The reconciliation client that test_openrefine.py runs. acceptance/install fetches it.</description>
+  <description>The reconciliation client that test_openrefine.py runs. tests/acceptance/install fetches it.</description>
 
   <dependencies>
     <dependency>

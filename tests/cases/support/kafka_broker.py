@@ -1,6 +1,6 @@
 """A real Kafka broker on loopback, for the cases about feeds.
 
-It needs what acceptance/install fetches: the broker's jars, and confluent-kafka in .venv.
+It needs what tests/acceptance/install fetches: the broker's jars, and confluent-kafka in .venv.
 """
 
 import contextlib
@@ -18,7 +18,7 @@ try:
     from confluent_kafka.admin import AdminClient, NewTopic
 except ImportError:
     if Path(sys.prefix).resolve() == Path(".venv").resolve() or not Path(".venv/bin/python").exists():
-        sys.exit("This case needs confluent-kafka; run acceptance/install.")
+        sys.exit("This case needs confluent-kafka; run tests/acceptance/install.")
     os.execv(".venv/bin/python", [".venv/bin/python", *sys.argv])
 
 JAVA = [
@@ -27,7 +27,7 @@ JAVA = [
     "-XX:TieredStopAtLevel=1",
     "-XX:+UseSerialGC",
     "-cp",
-    "acceptance/kafka/target/dependency/*",
+    "tests/acceptance/kafka/target/dependency/*",
 ]
 
 
@@ -85,7 +85,7 @@ def broker(folder, *settings):
     properties.write_text("\n".join([*lines, *settings]))
     storage = ["kafka.tools.StorageTool", "format", "-t", "Y29yZWYtdGVzdC1rYWZrYQ", "-c", properties]
     formatted = subprocess.run([*JAVA, *storage], capture_output=True, text=True)
-    harness.require(formatted.returncode == 0, f"Kafka is missing; run acceptance/install: {formatted.stderr[-200:]}")
+    harness.require(formatted.returncode == 0, f"Kafka is missing; run tests/acceptance/install: {formatted.stderr[-200:]}")
     process = subprocess.Popen([*JAVA, "kafka.Kafka", properties], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
     def listens():

@@ -2,7 +2,7 @@
 
 After each merge, the absorbed person has got two more mentions. To make the archive again:
 
-    PYTHONPATH=cases/support python3 cases/support/old_merges.py PATH/TO/0.2.0/coref
+    PYTHONPATH=tests/cases/support python3 tests/cases/support/old_merges.py PATH/TO/0.2.0/coref
 """
 
 import sys

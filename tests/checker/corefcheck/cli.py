@@ -22,7 +22,7 @@ from .record import Record
 from .testbed import sandbox
 from .testbed.cluster import BACKLOG, MEMORY_MB
 
-ROOT = Path(__file__).resolve().parents[2]
+ROOT = Path(__file__).resolve().parents[3]
 AT_SIZE = (
     "--nodes 5 --base 1000000 --hot-name 0.02 --backlog 25000 --mentions 200 --queries 100 --loads 2"
     " --stream-every 3600 --export-every 3600 --timeout 900 --jobs 8"
@@ -156,7 +156,7 @@ def _local(arguments):
     if arguments.faults:
         plan = catalogue.shuffled(plan, arguments.faults, random.Random(arguments.seed))
     if sandbox.INSIDE not in os.environ:
-        print("checker/check", shlex.join(sys.argv[1:]), flush=True)  # A seed repeats a run only with its options.
+        print("tests/checker/check", shlex.join(sys.argv[1:]), flush=True)  # A seed repeats a run only with its options.
         # The first use builds, and that may need the network.
         for coref in filter(None, [arguments.coref, arguments.old_coref]):
             subprocess.run([coref, "--version"], check=True, stdout=subprocess.DEVNULL)

@@ -22,7 +22,7 @@ FAULTS_THAT_SHOW_IT = {
 def is_caught(promise, folder):
     """Whether a run on the patched tree reports this very promise as broken."""
     tree, run = folder / f"{promise}-tree", folder / promise
-    shutil.copytree(CHECKER.parent, tree, ignore=shutil.ignore_patterns(".git", "target", ".venv"))
+    shutil.copytree(CHECKER.parents[1], tree, ignore=shutil.ignore_patterns(".git", "target", ".venv"))
     try:
         subprocess.run(
             ["patch", "-p1", "--quiet", "--input", CHECKER / "planted" / f"{promise}.patch"], cwd=tree, check=True

@@ -70,7 +70,7 @@ final class ArchitectureTest {
   })
   void aModuleUsesOnlyWhatIsAboveIt(String module, String allowed) throws IOException {
     List<String> used = new ArrayList<>();
-    try (Stream<Path> files = Files.walk(Path.of("..", module, "src", "main", "java"))) {
+    try (Stream<Path> files = Files.walk(sourcesOf(module))) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         USE.matcher(Files.readString(file))
             .results()
@@ -78,6 +78,14 @@ final class ArchitectureTest {
       }
     }
     assertThat(used.stream().distinct()).isNotEmpty().isSubsetOf(allowed.split(" "));
+  }
+
+  private static Path sourcesOf(String module) {
+    return Stream.of("core", "storage", "service", "cluster", "apps", "clients")
+        .map(group -> Path.of("../..", group, module.replace("client", "java"), "src/main/java"))
+        .filter(Files::isDirectory)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** The clusters of this module's tests run on its class path. */
@@ -186,7 +194,7 @@ final class ArchitectureTest {
               assertThat(classes).as(name).isLessThanOrEqualTo(MAX_CLASSES_PER_PACKAGE);
               // The name of LedgerFolders is stored in clusters, so it cannot follow its module.
               String module = name.split("\\.", -1)[1].replace("cluster", "replication");
-              Path folder = Path.of("..", module, "src", "main", "java", name.replace('.', '/'));
+              Path folder = sourcesOf(module).resolve(name.replace('.', '/'));
               assertThat(folder.resolve("package-info.java")).exists();
             });
   }

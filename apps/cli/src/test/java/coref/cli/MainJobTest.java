@@ -266,7 +266,7 @@ class MainJobTest {
       }
     }
     assertThat(metrics).contains("coref_cluster_writable_bookies 4.0\n");
-    String rules = Files.readString(Path.of("../deploy/prometheus-alerts.yml"));
+    String rules = Files.readString(Path.of("../../deploy/prometheus-alerts.yml"));
     assertThat(metrics)
         .contains(
             Pattern.compile("coref_\\w+")

@@ -18,9 +18,9 @@ class ReleaseVersionTest {
     try (InputStream api = getClass().getResourceAsStream("/openapi.json")) {
       assertThat(new ObjectMapper().readTree(api).at("/info/version").asText()).isEqualTo(release);
     }
-    assertThat(Files.readAllLines(Path.of("../clients/python/pyproject.toml")))
+    assertThat(Files.readAllLines(Path.of("../../clients/python/pyproject.toml")))
         .contains("version = \"" + release + "\"");
-    assertThat(Files.readAllLines(Path.of("../CHANGELOG.md")))
+    assertThat(Files.readAllLines(Path.of("../../CHANGELOG.md")))
         .filteredOn(line -> line.startsWith("## "))
         .startsWith("## " + release);
   }

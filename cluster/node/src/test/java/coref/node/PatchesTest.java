@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 class PatchesTest {
   private static final List<String> MODULES =
       List.of("rpc", "coordination", "replication", "workers", "node");
-  private static final Path LIST = Path.of("../docs/patches.md");
+  private static final Path LIST = Path.of("../../docs/patches.md");
   private static final Pattern IMPORT =
       Pattern.compile("import org\\.apache\\.(?:zookeeper|bookkeeper)\\.[\\w.]*\\.(\\w+);");
 

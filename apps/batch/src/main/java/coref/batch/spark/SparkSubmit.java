@@ -32,7 +32,7 @@ public final class SparkSubmit {
       throw new BadInputException(
           DEPLOY_MODE + " has to be client, or nobody here would learn how the job ended");
     }
-    Path jar = Path.of(System.getProperty("coref.sparkJar", "batch/target/coref-spark.jar"));
+    Path jar = Path.of(System.getProperty("coref.sparkJar", "apps/batch/target/coref-spark.jar"));
     if (!Files.isRegularFile(jar)) {
       throw new IOException(jar + " is missing; build it with mvn package");
     }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
-/** The job itself is tested on real clusters, in acceptance/test_spark.py. */
+/** The job itself is tested on real clusters, in tests/acceptance/test_spark.py. */
 final class SparkConnectionTest {
   @Test
   void onlySupportedVersionsAreAccepted() throws IOException {

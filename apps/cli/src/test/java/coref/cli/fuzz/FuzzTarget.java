@@ -6,7 +6,7 @@ import java.util.Map;
 
 /** Something that reads bytes which we do not control. */
 interface FuzzTarget {
-  /** By the names that {@code cli/fuzz} takes. */
+  /** By the names that {@code apps/cli/fuzz} takes. */
   Map<String, FuzzTarget> ALL =
       Map.of(
           "ndjson", new NdjsonFuzzTarget(),

@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** What Jazzer calls. The script {@code cli/fuzz} starts it. */
+/** What Jazzer calls. The script {@code apps/cli/fuzz} starts it. */
 public final class Fuzzer {
   private static FuzzTarget target;
 
