@@ -364,6 +364,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [An address found another address](queries/address-finds-another-address.md)
 - [A dismissed suggestion could still be merged](queries/answered-suggestion-is-merged.md)
 - [Changes since a time can skip an epoch](queries/changes-since-a-time-skip-an-epoch.md)
+- [A follower that chained times skipped an epoch](queries/chained-times-skip-an-epoch.md)
+- [A watchlist missed a correction](queries/watchlist-misses-a-correction.md)
 - [An identifier masked with dots made a match](queries/dotted-mask-is-a-match.md)
 - [A legal form in front lowered a name's score](queries/legal-form-first-is-missed.md)
 - [A long phone number in a list was cut](queries/long-phone-in-a-list-is-cut.md)

@@ -18,9 +18,9 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
- * Where to look in the {@link MentionLog} for what an entity gained and lost. It lies at the
- * entity's home. An entry has only prefixes of the two keys, so a reader has to check what it
- * finds.
+ * Where to look in the {@link MentionLog} for the mentions that joined or left an entity, or were
+ * revised in it. It lies at the entity's home. An entry has only prefixes of the two keys, so a
+ * reader has to check what it finds.
  *
  * <pre>
  * row   = entry*
@@ -44,7 +44,8 @@ public final class EntityLog {
   private EntityLog() {}
 
   /**
-   * The prefixes of the handles of the mentions that joined or left an entity.
+   * The prefixes of the handles of the mentions that joined or left an entity, or were revised in
+   * it.
    *
    * @param truncated whether there are others
    */

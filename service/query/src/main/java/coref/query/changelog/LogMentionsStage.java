@@ -34,8 +34,10 @@ public record LogMentionsStage(int generation, long epoch, boolean onlyPass, boo
           if (was != now || replaced) {
             new MentionLog.Entry(handle, epoch, was, replaced).writeTo(log.entryFor(handle));
           }
-          if (was != now && byEntity) {
+          if (byEntity && was != now) {
             entities.send(was, handle);
+          }
+          if (byEntity && (was != now || replaced)) {
             entities.send(now, handle);
           }
           if (replaced) {

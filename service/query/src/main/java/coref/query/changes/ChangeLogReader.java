@@ -53,11 +53,21 @@ public record ChangeLogReader(Manifest snapshot, ShardClient client) {
             });
   }
 
+  /** The end of a range of changes that a time stands for. */
+  public enum Bound {
+    FROM,
+    TO
+  }
+
   /** The epoch that was the newest at that time or, if that is not known, the oldest that is. */
-  public CompletableFuture<EpochSummary> nearest(Instant time, Publication publication) {
-    // Until its time is recorded, the epoch before it is the safe answer: that skips no change.
+  public CompletableFuture<EpochSummary> nearest(
+      Instant time, Bound bound, Publication publication) {
+    // Until the snapshot's time is recorded, each bound takes the guess that widens the range. So a
+    // range that ends at a time reaches at least to where a later one from that time begins.
     long readableBy =
-        publication.of(snapshot.epoch(), snapshot.publishedAt()).orElse(Long.MAX_VALUE);
+        publication
+            .of(snapshot.epoch(), snapshot.publishedAt())
+            .orElse(bound == Bound.FROM ? Long.MAX_VALUE : snapshot.publishedAt());
     EpochSummary newest = EpochSummary.of(snapshot, readableBy);
     long micros = 1_000_000 * time.getEpochSecond() + time.getNano() / 1000;
     return newest.hadBegunBy(micros)

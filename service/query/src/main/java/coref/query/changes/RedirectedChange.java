@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import coref.query.changes.Watchlist.Change;
 import coref.query.changes.Watchlist.Logged;
 import coref.query.index.EntityPreview;
-import coref.query.shard.ChangeLogQueries.Move;
 import coref.query.shard.ChangeLogQueries.MoveOfMention;
 import java.util.List;
 import java.util.Optional;
@@ -32,18 +31,17 @@ record RedirectedChange(Watchlist watchlist, int most) {
     return members(Watchlist.idOf(heir) == before ? heir : Optional.empty())
         .thenCombine(
             members(now),
-            (old, present) -> {
-              List<Move> gained =
-                  present.moves().stream().filter(it -> it.was() != before).toList();
-              List<Move> lost =
-                  Stream.concat(left.moves().stream(), old.moves().stream())
-                      .filter(it -> it.was() == before && (now.isEmpty() || it.entity() != after))
-                      .toList();
-              boolean truncated = left.truncated() || old.truncated() || present.truncated();
-              return gained.isEmpty() && lost.isEmpty() && !truncated
-                  ? Optional.empty()
-                  : Optional.of(new Change(id, now.orElse(null), gained, lost, truncated));
-            });
+            (old, present) ->
+                Change.of(
+                    id,
+                    now,
+                    Stream.of(left, old, present)
+                        .flatMap(it -> it.moves().stream())
+                        .distinct()
+                        .toList(),
+                    it -> it.was() == before,
+                    it -> now.isPresent() && it.entity() == after,
+                    left.truncated() || old.truncated() || present.truncated()));
   }
 
   /** The entity's mentions, each with where it was at the first epoch. */

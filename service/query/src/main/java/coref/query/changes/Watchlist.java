@@ -19,12 +19,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Finds what given entities have gained and lost since an epoch. An entity that nothing happened to
- * costs one read, at its home. For the others, the mentions' own shards say what came of it.
+ * Finds what given entities have gained, lost and had revised since an epoch. An entity that
+ * nothing happened to costs one read, at its home. For the others, the mentions' own shards say
+ * what came of it.
  */
 public record Watchlist(SnapshotReader reader, long from) {
   public static final int MAX_ENTITIES = 1000;
@@ -40,10 +42,37 @@ public record Watchlist(SnapshotReader reader, long from) {
    *
    * @param id as it was asked for
    * @param now what the id leads to now, or null if all of that was erased
-   * @param truncated whether more mentions came or went than were looked at
+   * @param revised the mentions that it had then and has now, with another body
+   * @param truncated whether more mentions changed than were looked at
    */
   public record Change(
-      long id, EntityPreview now, List<Move> gained, List<Move> lost, boolean truncated) {}
+      long id,
+      EntityPreview now,
+      List<Move> gained,
+      List<Move> lost,
+      List<Move> revised,
+      boolean truncated) {
+    /**
+     * Empty if nothing differs.
+     *
+     * @param had whether a mention was in the entity at the first epoch
+     * @param has whether it is now
+     */
+    static Optional<Change> of(
+        long id,
+        Optional<EntityPreview> now,
+        List<Move> moves,
+        Predicate<Move> had,
+        Predicate<Move> has,
+        boolean truncated) {
+      List<Move> gained = moves.stream().filter(has.and(had.negate())).toList();
+      List<Move> lost = moves.stream().filter(had.and(has.negate())).toList();
+      List<Move> revised = moves.stream().filter(had.and(has).and(Move::revised)).toList();
+      return gained.isEmpty() && lost.isEmpty() && revised.isEmpty() && !truncated
+          ? Optional.empty()
+          : Optional.of(new Change(id, now.orElse(null), gained, lost, revised, truncated));
+    }
+  }
 
   /**
    * What a watchlist came to, in its order.
@@ -59,18 +88,15 @@ public record Watchlist(SnapshotReader reader, long from) {
    */
   private record Origin(long id, Activity.Answer activity, boolean redirected) {}
 
-  /** The mentions that joined or left an entity. */
+  /** The mentions that joined or left an entity, or were revised in it. */
   record Logged(long entity, List<Move> moves, boolean truncated) {
     boolean isEmpty() {
       return moves.isEmpty() && !truncated;
     }
 
     Optional<Change> asChange(long id, Optional<EntityPreview> now) {
-      List<Move> gained = moves.stream().filter(move -> move.entity() == entity).toList();
-      List<Move> lost = moves.stream().filter(move -> move.was() == entity).toList();
-      return isEmpty()
-          ? Optional.empty()
-          : Optional.of(new Change(id, now.orElse(null), gained, lost, truncated));
+      return Change.of(
+          id, now, moves, it -> it.was() == entity, it -> it.entity() == entity, truncated);
     }
   }
 
@@ -256,8 +282,14 @@ public record Watchlist(SnapshotReader reader, long from) {
 
   private static Change allGained(Sample sample, List<String> mentions) {
     long entity = EntityIds.parse(sample.entity.id());
-    List<Move> gained = mentions.stream().map(it -> new Move(it, EntityIds.NONE, entity)).toList();
+    List<Move> gained =
+        mentions.stream().map(it -> new Move(it, EntityIds.NONE, entity, false)).toList();
     return new Change(
-        sample.id, sample.entity, gained, List.of(), gained.size() < sample.entity.size());
+        sample.id,
+        sample.entity,
+        gained,
+        List.of(),
+        List.of(),
+        gained.size() < sample.entity.size());
   }
 }

@@ -131,10 +131,23 @@ public final class ChangeLogQueries {
     }
   }
 
-  /** A mention's entities in two snapshots. Either may be {@link EntityIds#NONE}. */
-  public record Move(String mention, long was, long entity) {}
+  /**
+   * A mention's entities in two snapshots. Either may be {@link EntityIds#NONE}.
+   *
+   * @param revised whether both have the mention, and its body was replaced in between
+   */
+  public record Move(String mention, long was, long entity, boolean revised) {
+    private static void write(NetChange change, ShardLookup shard, ByteWriter out) {
+      out.string(shard.idAt(change.handle())).fixed64(change.was()).fixed64(change.entity());
+      out.varint(change.was() != EntityIds.NONE && change.hasNewBody() ? 1 : 0);
+    }
 
-  /** The mentions under one of the {@link EntityLog}'s prefixes that joined or left the entity. */
+    private static Move readFrom(ByteReader in) {
+      return new Move(in.string(), in.fixed64(), in.fixed64(), in.count() == 1);
+    }
+  }
+
+  /** The mentions under one of the {@link EntityLog}'s prefixes that have changed the entity. */
   public record Moves(long entity, int prefix, NetChanges.Span span)
       implements ShardQuery<List<Move>> {
     @Override
@@ -162,9 +175,8 @@ public final class ChangeLogQueries {
           .iterator()
           .forEachRemaining(
               change -> {
-                if ((change.was() == entity) != (change.entity() == entity)) {
-                  out.varint(1).string(shard.idAt(change.handle()));
-                  out.fixed64(change.was()).fixed64(change.entity());
+                if (change.was() == entity || change.entity() == entity) {
+                  Move.write(change, shard, out.varint(1));
                 }
               });
       out.varint(0);
@@ -174,7 +186,7 @@ public final class ChangeLogQueries {
     public List<Move> readAnswer(ByteReader in) {
       List<Move> moves = new ArrayList<>();
       while (in.count() == 1) {
-        moves.add(new Move(in.string(), in.fixed64(), in.fixed64()));
+        moves.add(Move.readFrom(in));
       }
       return moves;
     }
@@ -201,13 +213,13 @@ public final class ChangeLogQueries {
       long entity = shard.assignment(key).entity();
       Iterator<NetChange> change =
           NetChanges.of(shard, new KeyRange(key, key), KeyRange.ALL, span, 1).iterator();
-      out.string(shard.idAt(key));
-      out.fixed64(change.hasNext() ? change.next().was() : entity).fixed64(entity);
+      Move.write(
+          change.hasNext() ? change.next() : new NetChange(key, entity, entity, false), shard, out);
     }
 
     @Override
     public Move readAnswer(ByteReader in) {
-      return new Move(in.string(), in.fixed64(), in.fixed64());
+      return Move.readFrom(in);
     }
   }
 

@@ -13,6 +13,8 @@ import coref.client.backup.RestoreClient;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
+import coref.store.changelog.Publication;
+import coref.store.snapshot.DistributorProgress;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -61,7 +63,7 @@ final class MentionChangesTest {
   void everyAnswerAgreesWithTheSnapshotsOfARandomHistory() throws Exception {
     for (int day = 1; day <= 4; day++) {
       String revised = mention(20 + random.nextInt(sent - 20), day);
-      service.resolve(newMentions(30) + revised);
+      service.resolve(newMentions(30) + revised + mention(5 + day, day));
       decide(day % 2 == 0 ? "same" : "different", 10 + day / 2, 19 - day);
       service.client().erase("m" + day, null);
       service.client().erase("m" + (sent - 1), null);
@@ -170,6 +172,26 @@ final class MentionChangesTest {
   }
 
   @Test
+  void aRangeUpToATimeReachesTheNextFromThatTimeWhileTheTimeIsStillBeingRecorded()
+      throws Exception {
+    DistributorProgress progress = service.files.pointer().progress();
+    long newest = service.resolve(newMentions(2));
+    await(() -> progress.publication().epoch() == newest);
+    Publication recorded = progress.publication();
+    String time = Instant.ofEpochMilli(recorded.readableBy() + 1).toString();
+
+    progress.record(Publication.NONE);
+    String end = service.get("/v1/changes/mentions?from=1&to=" + time).header("Coref-Epoch");
+    JsonNode feed = service.get("/v1/changes?from=1&to=" + time).json();
+    assertThat(fromOf(time)).isEqualTo(newest - 1);
+    progress.record(recorded);
+
+    assertThat(fromOf(time)).isEqualTo(newest);
+    assertThat(Long.parseLong(end)).isEqualTo(newest);
+    assertThat(feed.path("to").asLong()).isEqualTo(newest);
+  }
+
+  @Test
   void aRestoredServiceRefusesWhatItCannotPromise() throws Exception {
     service.resolve(newMentions(5));
     ExportContents export = ExportContents.from(service.client(), folder);
@@ -230,16 +252,22 @@ final class MentionChangesTest {
     for (String entity : watched) {
       Set<String> then = members(from, entity);
       Set<String> now = members(to, entity);
-      if (!then.equals(now)) {
+      Set<String> revised =
+          Sets.filter(
+              Sets.intersection(then, now),
+              id -> !snapshots.get(from).get(id).equals(snapshots.get(to).get(id)));
+      if (!then.equals(now) || !revised.isEmpty()) {
         expected.put(
             entity,
-            JSON.valueToTree(List.of(Sets.difference(now, then), Sets.difference(then, now))));
+            JSON.valueToTree(
+                List.of(Sets.difference(now, then), Sets.difference(then, now), revised)));
       }
     }
     Map<String, JsonNode> named = new TreeMap<>();
     for (JsonNode it : answer.get("entities")) {
       named.put(
-          it.path("id").asText(), JSON.createArrayNode().add(it.get("gained")).add(it.get("lost")));
+          it.path("id").asText(),
+          JSON.valueToTree(List.of(it.get("gained"), it.get("lost"), it.get("revised"))));
     }
     assertThat(named).as("from %d", from).isEqualTo(expected);
     assertThat(answer.get("unknown")).isEmpty();

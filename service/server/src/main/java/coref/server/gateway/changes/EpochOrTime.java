@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.mentions.BadInputException;
 import coref.query.changes.ChangeLogReader;
+import coref.query.changes.ChangeLogReader.Bound;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;
@@ -57,13 +58,13 @@ record EpochOrTime(long epoch, Instant time) {
     return time != null && other.time != null && !time.isAfter(other.time);
   }
 
-  CompletableFuture<Long> epochIn(ChangeLogReader log, SnapshotSelector epochs) {
+  CompletableFuture<Long> epochIn(ChangeLogReader log, Bound bound, SnapshotSelector epochs) {
     if (time == null) {
       return completedFuture(epoch);
     }
     return epochs
         .publication()
-        .thenCompose(publication -> log.nearest(time, publication))
+        .thenCompose(publication -> log.nearest(time, bound, publication))
         .thenApply(
             nearest -> {
               Instant published = nearest.time();

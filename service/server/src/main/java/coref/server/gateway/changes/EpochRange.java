@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import coref.model.mentions.BadInputException;
 import coref.query.changes.ChangeLogReader;
+import coref.query.changes.ChangeLogReader.Bound;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ProblemException;
 import coref.store.changelog.ChangeLogState;
@@ -29,9 +30,9 @@ record EpochRange(long from, long to) {
     requireHistory(log.snapshot(), history, from.time() == null ? from.epoch() : Long.MAX_VALUE);
     // An epoch's own date names it, although the moments after that may still name the one before.
     boolean ordered = from.isEarlierTimeThan(to);
-    return from.epochIn(log, epochs)
+    return from.epochIn(log, Bound.FROM, epochs)
         .thenCombine(
-            to.epochIn(log, epochs),
+            to.epochIn(log, Bound.TO, epochs),
             (first, last) -> new EpochRange(first, ordered ? Math.max(first, last) : last))
         .thenApply(range -> range.checked(log.snapshot()));
   }

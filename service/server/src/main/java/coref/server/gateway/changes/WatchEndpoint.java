@@ -28,7 +28,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** What the entities of a client's list have gained and lost. The list is not stored. */
+/**
+ * What the entities of a client's list have gained, lost and had revised. The list is not stored.
+ */
 public record WatchEndpoint(
     SnapshotSelector epochs, RequestBodyReceiver uploads, QueryEndpoints queries) {
   private static final int MAX_BYTES = 64 << 10;
@@ -132,16 +134,20 @@ public record WatchEndpoint(
       json.writeStringField("now", now == null ? null : now.id());
       json.writeStringField("name", now == null ? null : now.name());
       json.writeNumberField("size", now == null ? 0 : now.size());
-      json.writeObjectField(
-          "gained", change.gained().stream().map(Move::mention).sorted().toList());
+      json.writeObjectField("gained", idsOf(change.gained()));
       writeShares("gained_from", change.gained().stream().map(Move::was), json);
-      json.writeObjectField("lost", change.lost().stream().map(Move::mention).sorted().toList());
+      json.writeObjectField("lost", idsOf(change.lost()));
       writeShares("lost_to", change.lost().stream().map(Move::entity), json);
+      json.writeObjectField("revised", idsOf(change.revised()));
       json.writeBooleanField("truncated", change.truncated());
       json.writeEndObject();
     }
     json.writeEndArray();
     json.writeObjectField("unknown", result.unknown().stream().map(EntityIds::format).toList());
+  }
+
+  private static List<String> idsOf(List<Move> moves) {
+    return moves.stream().map(Move::mention).sorted().toList();
   }
 
   /** The largest first. New and erased mentions are in none. */

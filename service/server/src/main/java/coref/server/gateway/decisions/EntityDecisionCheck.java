@@ -99,8 +99,8 @@ public record EntityDecisionCheck(
     if (changes.stream().anyMatch(Watchlist.Change::truncated)) {
       return refusal(
           409,
-          "Entity %s has gained or lost over %d mentions since you saw it. Look at it again."
-              .formatted(id, EntityLog.MAX_MENTIONS));
+          "Over %d mentions of entity %s have come, gone or been revised since you saw it. Look at it again."
+              .formatted(EntityLog.MAX_MENTIONS, id));
     }
     if (sizeThen == 0) {
       return noEntity(id, epoch);
