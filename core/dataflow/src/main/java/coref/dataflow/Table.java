@@ -5,10 +5,11 @@ import java.io.Serializable;
 /**
  * A sorted map from non-negative keys to rows of bytes, divided among the shards by key.
  *
- * @param id what files call it: below 32 for the tables of inference, 32 to 63 for the store's
+ * @param id what files call it. Its range decides which files hold the table: see {@code
+ *     TableFamily}
  */
 public record Table(int id, String name, Kind kind) implements Serializable {
-  public static final int MAX_TABLES = 64;
+  public static final int MAX_TABLES = 256;
 
   /** Keys that differ only in this many of their lowest bits form a group. */
   public static final int GROUP_BITS = 25;

@@ -45,6 +45,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -416,6 +417,28 @@ final class ShardTest {
           unmerged,
           shard -> LongStream.range(0, 2000).forEach(k -> shard.put(table, freshKey(), row(100))));
     }
+  }
+
+  @Test
+  void tablesBeyondTheFirstWordAreStoredInTheirFamiliesAndClearedOneByOne() throws IOException {
+    List<Table> tables =
+        IntStream.of(64, 127, 128, 160, 222, 223)
+            .mapToObj(id -> new Table(id, "table " + id, Table.Kind.PACKED))
+            .toList();
+    long key = freshKey();
+    byte[] row = row(100);
+    epoch(1, limits(1, 1 << 20), shard -> tables.forEach(table -> shard.put(table, key, row)));
+    assertThat(manifest.segments().get(SHARD))
+        .extracting(Segment::family)
+        .containsExactlyInAnyOrder(TableFamily.values());
+
+    epoch(1, limits(1, 1 << 20), shard -> List.of(1, 5).forEach(i -> shard.clear(tables.get(i))));
+    epoch(
+        1,
+        limits(1, 1 << 20),
+        shard ->
+            assertThat(tables.stream().map(table -> shard.get(table, key)))
+                .containsExactly(row, null, row, row, row, null));
   }
 
   @Test

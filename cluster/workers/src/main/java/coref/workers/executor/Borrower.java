@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import coref.dataflow.Stage;
+import coref.dataflow.TableSet;
 import coref.rpc.RpcMethod;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.View;
@@ -40,7 +41,7 @@ final class Borrower {
   private final AtomicBoolean hasForecast = new AtomicBoolean();
 
   /** Those that this node's own tasks have read. It asks for the writes to no others. */
-  private volatile long tables;
+  private volatile TableSet tables = TableSet.NONE;
 
   // Guarded by this.
   private ResidentShard running;
@@ -101,13 +102,8 @@ final class Borrower {
       return completedFuture(null);
     }
     byte[] request =
-        peers
-            .view()
-            .message(0)
-            .varint(number)
-            .varint(peers.self())
-            .varint(nanos)
-            .fixed64(tables)
+        tables
+            .writeTo(peers.view().message(0).varint(number).varint(peers.self()).varint(nanos))
             .toBytes();
     return peers
         .call(lender, RpcMethod.BORROW, request)

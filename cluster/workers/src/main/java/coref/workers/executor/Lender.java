@@ -1,5 +1,6 @@
 package coref.workers.executor;
 
+import coref.dataflow.TableSet;
 import coref.rpc.Scheduler;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
@@ -173,7 +174,7 @@ final class Lender {
    * @param borrowerNanos what each of its own tasks took
    * @param tables those that they read
    */
-  Optional<Loan> lend(int borrowerStage, int borrower, long borrowerNanos, long tables) {
+  Optional<Loan> lend(int borrowerStage, int borrower, long borrowerNanos, TableSet tables) {
     long nanosLeft = nanosLeft();
     long affordableBytes = (long) (nanosLeft / MIN_SPEEDUP - borrowerNanos) / NANOS_PER_BYTE;
     long maxBytes = Math.min(affordableBytes, Loan.maxBytes(machine));

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.base.Suppliers;
 import coref.dataflow.Stage;
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
@@ -213,7 +214,7 @@ final class Participant {
           Outcome answer = new Outcome();
           if (current != null) {
             current
-                .lend(in.count(), in.count(), in.varint(), in.fixed64())
+                .lend(in.count(), in.count(), in.varint(), TableSet.read(in))
                 .ifPresent(task -> answer.loan = task.toBytes());
           }
           return answer;

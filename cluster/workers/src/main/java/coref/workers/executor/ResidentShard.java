@@ -3,13 +3,12 @@ package coref.workers.executor;
 import com.google.common.collect.Lists;
 import coref.dataflow.Packet;
 import coref.dataflow.Stage;
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteWriter;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
 import coref.workers.protocol.Mail;
 import coref.workers.protocol.Outcome;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -45,7 +44,7 @@ final class ResidentShard {
 
   // Guarded by this.
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
-  private final LongList tablesOfWrites = new LongArrayList();
+  private final List<TableSet> tablesOfWrites = new ArrayList<>();
   private int nextStage;
   private volatile int lastMailedStage = -1;
   private boolean closed;
@@ -183,7 +182,7 @@ final class ResidentShard {
   }
 
   private void addWrites(byte[] bytes) {
-    long tables = new StageWrites(bytes).tables();
+    TableSet tables = new StageWrites(bytes).tables();
     writes.add(bytes);
     synchronized (this) {
       tablesOfWrites.add(tables);
@@ -228,10 +227,10 @@ final class ResidentShard {
    * All that another holder needs to run a stage that reads only these tables. Nothing if it has
    * begun, or if that is more than so many bytes.
    */
-  synchronized Optional<Loan> copyTask(int stage, long tables, long maxBytes) {
+  synchronized Optional<Loan> copyTask(int stage, TableSet tables, long maxBytes) {
     int[] needed =
         IntStream.range(0, tablesOfWrites.size())
-            .filter(place -> (tablesOfWrites.getLong(place) & tables) != 0)
+            .filter(place -> tablesOfWrites.get(place).intersects(tables))
             .toArray();
     if (stage < nextStage
         || closed
@@ -254,12 +253,12 @@ final class ResidentShard {
    *
    * @param tables those whose writes it was lent. If it reads any other, its result is worthless
    */
-  Loan runBorrowed(Loan task, Stage stage, long tables, long maxBytes) {
+  Loan runBorrowed(Loan task, Stage stage, TableSet tables, long maxBytes) {
     task.writes().forEach(this::addWrites);
     task.mail().forEach(chunk -> receive(task.stage(), chunk, 0, chunk.length));
     long bytesBefore = writes.bytes();
     Outcome outcome = run(task.stage(), stage, chunks -> {});
-    if ((outcome.tablesRead & ~tables) != 0
+    if (!tables.containsAll(outcome.tablesRead)
         || writes.bytes() - bytesBefore + sent.bytes() > maxBytes) {
       return task.refusal();
     }

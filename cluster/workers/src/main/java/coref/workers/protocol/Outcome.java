@@ -1,6 +1,7 @@
 package coref.workers.protocol;
 
 import coref.dataflow.Counters;
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.workers.stragglers.TaskTimes;
@@ -31,8 +32,8 @@ public final class Outcome {
   /** In the answer to a borrower, the task that it is lent, if any. */
   public byte[] loan = new byte[0];
 
-  /** One bit for each table that the tasks have read. It is not sent to other nodes. */
-  public long tablesRead;
+  /** The tables that the tasks have read. It is not sent to other nodes. */
+  public TableSet tablesRead = TableSet.NONE;
 
   /** What the tasks have written. It is not sent either. */
   public long bytesWritten;
@@ -97,7 +98,7 @@ public final class Outcome {
     relays.or(other.relays);
     digest += other.digest;
     bytesWritten += other.bytesWritten;
-    tablesRead |= other.tablesRead;
+    tablesRead = tablesRead.union(other.tablesRead);
     bytesSent += other.bytesSent;
     bytesReceived += other.bytesReceived;
     taskNanos += other.taskNanos;

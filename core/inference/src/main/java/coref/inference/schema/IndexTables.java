@@ -5,8 +5,8 @@ import coref.dataflow.Table.Kind;
 import java.util.List;
 
 /**
- * The tables of the query index, whose ids are 32 to 63. The module {@code query} writes and reads
- * them. They are declared beside {@link InferenceTables} because all tables share one range of ids.
+ * The tables of the query index. The module {@code query} writes and reads them. They are declared
+ * beside {@link InferenceTables} because all tables share one range of ids.
  */
 public final class IndexTables {
   /** The counts of those attribute terms of an entity for which its profile has no room. */

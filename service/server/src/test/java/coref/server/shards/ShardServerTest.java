@@ -2,6 +2,7 @@ package coref.server.shards;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.TableSet;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Manifest;
@@ -85,7 +86,13 @@ class ShardServerTest {
 
   private Segment segment() throws IOException {
     return folder
-        .write(1, 0, TableFamily.RECORD, 0, Long.MAX_VALUE, writer -> writer.clear(1))
+        .write(
+            1,
+            0,
+            TableFamily.RECORD,
+            0,
+            Long.MAX_VALUE,
+            writer -> writer.clear(TableSet.NONE.with(0)))
         .orElseThrow();
   }
 }

@@ -1,6 +1,7 @@
 package coref.store.compaction;
 
 import coref.dataflow.Sharding;
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.Hashes;
 import coref.store.ThreadPools;
 import coref.store.lsm.LayerStack;
@@ -205,7 +206,7 @@ public final class Compactor {
     this.shard = shard;
     this.whole = KeySlice.of(sharding, shard);
     this.seededRandom =
-        ((Hashes.of(shard, family.tables()) + epoch * GOLDEN_RATIO) >>> 11) * 0x1p-53;
+        ((Hashes.of(shard, family.ordinal()) + epoch * GOLDEN_RATIO) >>> 11) * 0x1p-53;
   }
 
   /**
@@ -216,15 +217,16 @@ public final class Compactor {
   public Result add(List<Segment> segments, List<Layer> layers, List<Layer> writes) {
     List<Layer> own = writes.stream().map(layer -> FamilyLayer.of(layer, family)).toList();
     folder.preparedMerges().onWriting(epoch);
-    long cleared = own.stream().mapToLong(Layer::cleared).reduce(0, (a, b) -> a | b);
+    TableSet cleared = own.stream().map(Layer::cleared).reduce(TableSet.NONE, TableSet::union);
     List<Integer> places = new ArrayList<>();
     // A layer that stays may hold patches, which need what lies beneath them.
-    long keptAbove = 0;
+    TableSet keptAbove = TableSet.NONE;
     for (int i = segments.size() - 1; i >= 0; i--) {
-      long tables = layers.get(i).tablesChanged();
-      if (segments.get(i).family() == family && (tables & (~cleared | keptAbove)) != 0) {
+      TableSet tables = layers.get(i).tablesChanged();
+      if (segments.get(i).family() == family
+          && (!cleared.containsAll(tables) || keptAbove.intersects(tables))) {
         places.add(0, i);
-        keptAbove |= tables;
+        keptAbove = keptAbove.union(tables);
       }
     }
     return compact(

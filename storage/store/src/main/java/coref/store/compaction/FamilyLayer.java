@@ -1,6 +1,7 @@
 package coref.store.compaction;
 
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerRow;
 import coref.store.segment.RowCursor;
@@ -8,11 +9,11 @@ import coref.store.snapshot.TableFamily;
 import java.util.List;
 
 /** What one stage's writes say of one family's tables. */
-record FamilyLayer(Layer writes, List<Table> tables, long cleared) implements Layer {
+record FamilyLayer(Layer writes, List<Table> tables, TableSet cleared) implements Layer {
   static Layer of(Layer writes, TableFamily family) {
     List<Table> tables =
         writes.tables().stream().filter(table -> TableFamily.of(table.id()) == family).toList();
-    return new FamilyLayer(writes, tables, writes.cleared() & family.tables());
+    return new FamilyLayer(writes, tables, writes.cleared().intersection(family.tables()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package coref.store.compaction;
 
 import coref.dataflow.RowReader;
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
@@ -244,7 +245,7 @@ public final class SurvivingRows implements AutoCloseable {
     return new View(
         damaged,
         then.tables(),
-        0,
+        TableSet.NONE,
         (id, first, last) -> {
           Table table = then.tables().stream().filter(it -> it.id() == id).findAny().orElse(null);
           return table == null
@@ -278,7 +279,7 @@ public final class SurvivingRows implements AutoCloseable {
   }
 
   /** Other rows, for the keys of a layer. It is made to be scanned. */
-  private record View(Layer bounds, List<Table> tables, long cleared, Cursors cursors)
+  private record View(Layer bounds, List<Table> tables, TableSet cleared, Cursors cursors)
       implements Layer {
     @Override
     public LayerRow get(int table, long key) {

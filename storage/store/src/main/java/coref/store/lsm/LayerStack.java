@@ -2,6 +2,7 @@ package coref.store.lsm;
 
 import coref.dataflow.RowReader;
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.HashedKey;
 import coref.store.segment.LargeRowReader;
@@ -77,20 +78,19 @@ public final class LayerStack implements RowReader {
   }
 
   private Layer[][] columns(Table table) {
-    long bit = 1L << table.id();
     List<Layer> relevant =
         layers.stream()
             .filter(
                 layer ->
                     layer.tables().stream().anyMatch(held -> held.id() == table.id())
-                        || (layer.cleared() & bit) != 0)
+                        || layer.cleared().contains(table.id()))
             .toList();
     Layer[][] byStretch = new Layer[intervals.length][];
     for (int stretch = 0; stretch < intervals.length; stretch++) {
       List<Layer> column = new ArrayList<>();
       for (Layer layer : relevant) {
         if (layer.firstKey() <= intervals[stretch] && intervals[stretch] <= layer.lastKey()) {
-          if ((layer.cleared() & bit) != 0) {
+          if (layer.cleared().contains(table.id())) {
             column.clear();
           }
           column.add(0, layer);
@@ -280,15 +280,17 @@ public final class LayerStack implements RowReader {
       SegmentWriter writer, long first, long last, List<Layer> beneath, boolean makesPatches)
       throws IOException {
     boolean bottom = beneath.isEmpty();
-    long cleared = 0;
+    TableSet cleared = TableSet.NONE;
     for (Layer layer : layers) {
-      cleared |= layer.firstKey() <= first && last <= layer.lastKey() ? layer.cleared() : 0;
+      if (layer.firstKey() <= first && last <= layer.lastKey()) {
+        cleared = cleared.union(layer.cleared());
+      }
     }
-    writer.clear(bottom ? 0 : cleared);
+    writer.clear(bottom ? TableSet.NONE : cleared);
     LayerStack older = new LayerStack(beneath);
     for (Table table : tables) {
       if (table.kind() != Table.Kind.SCRATCH) {
-        boolean hidesOlder = !bottom && (cleared & 1L << table.id()) == 0;
+        boolean hidesOlder = !bottom && !cleared.contains(table.id());
         RowCursor rows = cursor(table, first, last, hidesOlder);
         boolean patched = makesPatches && hidesOlder && isPatched(table);
         writer.write(table, patched ? new PatchingCursor(rows, older.reader(table)) : rows);

@@ -1,6 +1,7 @@
 package coref.store.lsm;
 
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.HashedKey;
@@ -23,7 +24,7 @@ record StoredLayer(LocalSegment copy, long firstKey, long lastKey) implements La
   }
 
   @Override
-  public long cleared() {
+  public TableSet cleared() {
     return copy.reader().cleared();
   }
 

@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import java.util.ArrayList;
@@ -57,7 +58,8 @@ final class CutContents {
   /** Adds each header that follows the one before and fits its index. */
   private Optional<Landmarks> readFrom(int at, List<TableHeader> headers) {
     ByteReader in = new ByteReader(tail).seek(at);
-    long cleared = in.fixed64();
+    // Files without a salt are older than the tables beyond the first word.
+    TableSet cleared = TableSet.ofWord(in.fixed64());
     int count = in.count();
     for (long start = SegmentReader.HEADER_BYTES; headers.size() < count; ) {
       Optional<TableHeader> header = headerOf(start, in);
@@ -77,14 +79,14 @@ final class CutContents {
     // Otherwise it is damaged, and nobody knows where.
     boolean isCut =
         differs < 0 || IntStream.range(differs, 4).allMatch(i -> tail[in.position() + i] == 0);
-    return isCut ? Optional.of(new Landmarks(cleared, headers, 0)) : Optional.empty();
+    return isCut ? Optional.of(new Landmarks(cleared, headers, TableSet.NONE)) : Optional.empty();
   }
 
-  private static Optional<Landmarks> allButLast(long cleared, List<TableHeader> headers) {
+  private static Optional<Landmarks> allButLast(TableSet cleared, List<TableHeader> headers) {
     List<TableHeader> sound = headers.subList(0, Math.max(0, headers.size() - 1));
     return sound.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Landmarks(cleared, sound, ~Landmarks.bitsOf(sound)));
+        : Optional.of(new Landmarks(cleared, sound, TableSet.ALL.minus(Landmarks.tablesOf(sound))));
   }
 
   private Optional<TableHeader> headerOf(long start, ByteReader in) {

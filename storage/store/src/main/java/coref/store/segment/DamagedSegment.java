@@ -1,6 +1,7 @@
 package coref.store.segment;
 
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.store.segment.SegmentBytes.Salt;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,11 +64,10 @@ public final class DamagedSegment implements Layer, AutoCloseable {
           !isSalted && marks.headers().isEmpty() ? CutContents.find(file).orElse(marks) : marks;
       reader = new SegmentReader(file, found);
       isIdentified = isSalted || marks.fileLength().equals(OptionalLong.of(file.length()));
-      for (int table = 0; table < Table.MAX_TABLES; table++) {
-        if ((found.unknown() & 1L << table) != 0) {
-          holes.put(table, new TreeMap<>(Map.of(firstKey, lastKey)));
-        }
-      }
+      found
+          .unknown()
+          .ids()
+          .forEach(table -> holes.put(table, new TreeMap<>(Map.of(firstKey, lastKey))));
     }
     tables()
         .forEach(
@@ -214,7 +214,7 @@ public final class DamagedSegment implements Layer, AutoCloseable {
   }
 
   @Override
-  public long cleared() {
+  public TableSet cleared() {
     return reader.cleared();
   }
 

@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.store.segment.SegmentBytes.Salt;
@@ -25,10 +26,11 @@ import java.util.function.BiConsumer;
  *
  * @param headers a table that was opened and not closed has no index, and reaches to the next
  *     landmark
- * @param unknown one bit for each table that the segment may have had besides
+ * @param unknown the tables that the segment may have had besides
  * @param fileLength that of the file as it was written, if no landmark is lost that tells of it
  */
-record Landmarks(long cleared, List<TableHeader> headers, long unknown, OptionalLong fileLength) {
+record Landmarks(
+    TableSet cleared, List<TableHeader> headers, TableSet unknown, OptionalLong fileLength) {
   /** "landmar", and a byte that no UTF-8 has. So no id or note in a row can pass for one. */
   private static final long MAGIC = 0xFF72_616D_646E_616CL;
 
@@ -36,14 +38,17 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown, Optional
   private static final int MAX_BYTES = 1 << 20;
   private static final int SCAN_BYTES = 64 << 10;
 
-  Landmarks(long cleared, List<TableHeader> headers, long unknown) {
+  Landmarks(TableSet cleared, List<TableHeader> headers, TableSet unknown) {
     this(cleared, headers, unknown, OptionalLong.empty());
   }
 
   static void write(
-      ChecksummedOutput out, long cleared, List<TableHeader> finished, Optional<TableHeader> header)
+      ChecksummedOutput out,
+      TableSet cleared,
+      List<TableHeader> finished,
+      Optional<TableHeader> header)
       throws IOException {
-    ByteWriter body = new ByteWriter().fixed64(cleared).fixed64(bitsOf(finished));
+    ByteWriter body = tablesOf(finished).writeTo(cleared.writeTo(new ByteWriter()));
     header.ifPresent(it -> it.writeTo(body));
     byte[] bytes = body.toBytes();
     int checksum = checksum(bytes, out.position(), out.salt());
@@ -54,23 +59,23 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown, Optional
   /** Reads the whole file, and gives the start and the end of each landmark to {@code sound}. */
   static Landmarks find(SegmentBytes file, BiConsumer<Long, Long> sound) {
     Map<Integer, TableHeader> headers = new LinkedHashMap<>();
-    long cleared = 0;
-    long possible = -1;
-    long closed = 0;
+    TableSet cleared = TableSet.NONE;
+    TableSet possible = TableSet.ALL;
+    TableSet closed = TableSet.NONE;
     OptionalLong fileLength = OptionalLong.empty();
     for (long at = next(file, 0); at < file.length(); at = next(file, at + 1)) {
       ByteReader in = bodyAt(file, at);
       if (in == null) {
         continue;
       }
-      cleared = in.fixed64();
-      long finished = in.fixed64();
+      cleared = TableSet.read(in);
+      TableSet finished = TableSet.read(in);
       TableHeader header = in.hasMore() ? TableHeader.readFrom(in, SegmentWriter.VERSION) : null;
       long end = at + FRAME_BYTES + in.position();
       sound.accept(at, end);
       if (header == null) {
         possible = finished;
-        if (closed == finished) {
+        if (closed.equals(finished)) {
           byte[] contents = SegmentWriter.contents(cleared, List.copyOf(headers.values()));
           fileLength = OptionalLong.of(end + contents.length + SegmentReader.FOOTER_BYTES);
         }
@@ -81,14 +86,14 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown, Optional
         headers.put(header.table().id(), header.withoutIndex(end, next(file, end)));
       } else if (opened != null) {
         headers.put(header.table().id(), header.withDictionary(opened.dictionary()));
-        closed |= opened.beginsLike(header) ? 1L << header.table().id() : 0;
+        closed = opened.beginsLike(header) ? closed.with(header.table().id()) : closed;
       } else if (!header.table().kind().isText()) {
         headers.put(header.table().id(), header);
-        closed |= 1L << header.table().id();
+        closed = closed.with(header.table().id());
       }
     }
     List<TableHeader> found = List.copyOf(headers.values());
-    return new Landmarks(cleared, found, possible & ~bitsOf(found), fileLength);
+    return new Landmarks(cleared, found, possible.minus(tablesOf(found)), fileLength);
   }
 
   /** Where the next magic number begins, or else the end of the file. */
@@ -124,7 +129,7 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown, Optional
     return RowBlock.crc(body, 0, body.length) ^ (int) offset ^ Salt.mask(salt, offset);
   }
 
-  static long bitsOf(List<TableHeader> headers) {
-    return headers.stream().mapToLong(it -> 1L << it.table().id()).reduce(0, (a, b) -> a | b);
+  static TableSet tablesOf(List<TableHeader> headers) {
+    return TableSet.ofIds(headers.stream().mapToInt(it -> it.table().id()));
   }
 }

@@ -1,6 +1,7 @@
 package coref.store.segment;
 
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.ChunkReader;
 import java.util.List;
 import java.util.Optional;
@@ -31,14 +32,12 @@ public interface Layer {
   /** The tables that have rows or tombstones here. */
   List<Table> tables();
 
-  /** One bit for each table whose rows in older layers are all deleted. */
-  long cleared();
+  /** The tables whose rows in older layers are all deleted. */
+  TableSet cleared();
 
-  /** One bit for each table that it has rows of, or clears. */
-  default long tablesChanged() {
-    return tables().stream()
-        .mapToLong(table -> 1L << table.id())
-        .reduce(cleared(), (a, b) -> a | b);
+  /** The tables that it has rows of, or clears. */
+  default TableSet tablesChanged() {
+    return TableSet.of(tables()).union(cleared());
   }
 
   /** Null if this layer does not mention the key. */

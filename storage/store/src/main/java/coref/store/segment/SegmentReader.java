@@ -2,6 +2,7 @@ package coref.store.segment;
 
 import com.github.luben.zstd.ZstdException;
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.SegmentBytes.Salt;
@@ -23,7 +24,7 @@ public final class SegmentReader implements Layer {
   static final int FOOTER_BYTES = 8;
   static final int HEADER_BYTES = 12;
 
-  private final long cleared;
+  private final TableSet cleared;
   private final List<Table> tables;
   private final TableReader[] readers = new TableReader[Table.MAX_TABLES];
 
@@ -35,7 +36,7 @@ public final class SegmentReader implements Layer {
     ByteReader contents = new ByteReader(contents(bytes, version));
     List<Table> found = new ArrayList<>();
     try {
-      cleared = contents.fixed64();
+      cleared = TableSet.read(contents);
       for (int left = contents.count(); left > 0; left--) {
         TableHeader header = TableHeader.readFrom(contents, version);
         found.add(header.table());
@@ -108,7 +109,7 @@ public final class SegmentReader implements Layer {
   }
 
   @Override
-  public long cleared() {
+  public TableSet cleared() {
     return cleared;
   }
 

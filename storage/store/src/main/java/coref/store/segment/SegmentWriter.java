@@ -1,6 +1,7 @@
 package coref.store.segment;
 
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteWriter;
 import coref.store.segment.SegmentBytes.Salt;
 import java.io.IOException;
@@ -35,7 +36,7 @@ public final class SegmentWriter {
   private final boolean compressText;
   private final List<TableHeader> headers = new ArrayList<>();
   private final Map<Integer, byte[]> borrowed = new HashMap<>();
-  private long cleared;
+  private TableSet cleared = TableSet.NONE;
   private boolean hasLandmarks;
 
   /** Without a salt. Text is not worth compressing in a segment that lives for one epoch only. */
@@ -94,14 +95,14 @@ public final class SegmentWriter {
     }
   }
 
-  /** Hides the older layers' rows of these tables: one bit for each. Call it first. */
-  public void clear(long tables) {
-    cleared |= tables;
+  /** Hides the older layers' rows of these tables. Call it first. */
+  public void clear(TableSet tables) {
+    cleared = cleared.union(tables);
   }
 
   /** Whether the segment changes nothing so far. */
   public boolean isEmpty() {
-    return headers.isEmpty() && cleared == 0;
+    return headers.isEmpty() && cleared.isEmpty();
   }
 
   /** Ends the segment, and returns the checksum of all its bytes. The stream stays open. */
@@ -114,8 +115,8 @@ public final class SegmentWriter {
     return out.finish();
   }
 
-  static byte[] contents(long cleared, List<TableHeader> headers) {
-    ByteWriter contents = new ByteWriter().fixed64(cleared).varint(headers.size());
+  static byte[] contents(TableSet cleared, List<TableHeader> headers) {
+    ByteWriter contents = cleared.writeTo(new ByteWriter()).varint(headers.size());
     headers.forEach(header -> header.writeTo(contents));
     return contents.toBytes();
   }

@@ -1,14 +1,24 @@
 package coref.store.snapshot;
 
-import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Tables that share files. Those that are outdated together are kept together, so that they are
  * deleted as whole files, and clearing out one family never rewrites another.
+ *
+ * <p>Files name tables by their ids alone, so the id decides the family:
+ *
+ * <pre>
+ *   0 to  63  mixed, and all taken
+ *  64 to 127  the record
+ * 128 to 159  generation 0
+ * 160 to 191  generation 1
+ * 192 to 223  the directory
+ * 224 to 255  scratch tables, which reach no file
+ * </pre>
  */
 public enum TableFamily {
   /**
@@ -26,15 +36,24 @@ public enum TableFamily {
   DIRECTORY;
 
   private static final int FIRST_OF_DIRECTORY = 32;
-  private static final long FURTHER_OF_RECORD =
-      Stream.concat(IndexTables.OF_THE_PAST.stream(), InferenceTables.FURTHER_OF_RECORD.stream())
-          .mapToLong(table -> 1L << table.id())
-          .sum();
+  private static final int FIRST_IN_RANGES = 64;
+  private static final int IDS_PER_RANGE = 32;
+  private static final List<TableFamily> RANGES =
+      List.of(RECORD, RECORD, GENERATION_0, GENERATION_1, DIRECTORY, RECORD);
+  private static final TableSet FURTHER_OF_RECORD =
+      TableSet.of(IndexTables.OF_THE_PAST).union(TableSet.of(InferenceTables.FURTHER_OF_RECORD));
   private static final List<TableFamily> ALL = List.of(values());
+  private static final List<TableSet> TABLES =
+      ALL.stream()
+          .map(family -> TableSet.ofIds(TableSet.ALL.ids().filter(id -> of(id) == family)))
+          .toList();
 
   /** The family of the table with this id. */
   public static TableFamily of(int table) {
-    if (table >= FIRST_OF_DIRECTORY && (FURTHER_OF_RECORD >>> table & 1) == 0) {
+    if (table >= FIRST_IN_RANGES) {
+      return RANGES.get((table - FIRST_IN_RANGES) / IDS_PER_RANGE);
+    }
+    if (table >= FIRST_OF_DIRECTORY && !FURTHER_OF_RECORD.contains(table)) {
       return DIRECTORY;
     }
     return isOfGeneration(table, 0)
@@ -54,13 +73,8 @@ public enum TableFamily {
     return this == GENERATION_0 || this == GENERATION_1;
   }
 
-  /** One bit for each of its tables. */
-  public long tables() {
-    long tables = 0;
-    for (int table = 0; table < Table.MAX_TABLES; table++) {
-      tables |= of(table) == this ? 1L << table : 0;
-    }
-    return tables;
+  public TableSet tables() {
+    return TABLES.get(ordinal());
   }
 
   /** What manifests call it. */

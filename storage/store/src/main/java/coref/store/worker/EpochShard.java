@@ -4,6 +4,7 @@ import coref.dataflow.MemoryBudget;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.store.lsm.LayerStack;
 import coref.store.segment.Layer;
 import coref.store.segment.MergedCursor;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
@@ -34,8 +36,8 @@ final class EpochShard implements Shard {
   private final MemTable[] patches = new MemTable[Table.MAX_TABLES];
 
   private final LayerStack.PointReader[] readers = new LayerStack.PointReader[Table.MAX_TABLES];
-  private long cleared;
-  private long tablesRead;
+  private final BitSet tablesRead = new BitSet(Table.MAX_TABLES);
+  private TableSet cleared = TableSet.NONE;
 
   EpochShard(
       ShardTask task, List<Layer> published, List<StageWrites> earlier, MemoryBudget budget) {
@@ -71,13 +73,13 @@ final class EpochShard implements Shard {
 
   /** The writes of the epoch's earlier stages, oldest first. */
   List<Layer> earlierWrites() {
-    tablesRead = -1;
+    tablesRead.set(0, Table.MAX_TABLES);
     return written;
   }
 
   /** Takes all of the epoch's writes, oldest first. The stage may read and write no more. */
   List<Layer> takeWritten() {
-    tablesRead = -1;
+    tablesRead.set(0, Table.MAX_TABLES);
     StageWrites own = pack();
     return own.isEmpty()
         ? written
@@ -87,7 +89,7 @@ final class EpochShard implements Shard {
   @Override
   public byte[] get(Table table, long key) {
     stopIfInterrupted();
-    tablesRead |= 1L << table.id();
+    tablesRead.set(table.id());
     MemTable buffer = buffers[table.id()];
     byte[] row = buffer == null ? null : buffer.get(key);
     if (row != null) {
@@ -105,7 +107,7 @@ final class EpochShard implements Shard {
 
   @Override
   public void scan(Table table, long first, long last, Visitor visitor) {
-    tablesRead |= 1L << table.id();
+    tablesRead.set(table.id());
     List<RowCursor> cursors = new ArrayList<>();
     if (buffers[table.id()] != null) {
       cursors.add(buffers[table.id()].cursor(first, last));
@@ -142,7 +144,7 @@ final class EpochShard implements Shard {
 
   /** The reader mostly still has the old row, so this reads no file. */
   private void addPatch(Table table, long key, byte[] row) {
-    tablesRead |= 1L << table.id();
+    tablesRead.set(table.id());
     byte[] patch = readerOf(table).patchFor(key, row);
     if (patch != null) {
       add(patches, table, key, patch);
@@ -170,7 +172,7 @@ final class EpochShard implements Shard {
   public void clear(Table table) {
     buffers[table.id()] = null;
     patches[table.id()] = null;
-    cleared |= 1L << table.id();
+    cleared = cleared.with(table.id());
   }
 
   /** An interrupt is how a task is told that its duplicate has won, or that the service ends. */
@@ -181,17 +183,17 @@ final class EpochShard implements Shard {
   }
 
   private boolean isCleared(Table table) {
-    return (cleared & (1L << table.id())) != 0;
+    return cleared.contains(table.id());
   }
 
-  /** One bit for each table whose earlier writes the stage may have seen. */
-  long tablesRead() {
-    return tablesRead;
+  /** The tables whose earlier writes the stage may have seen. */
+  TableSet tablesRead() {
+    return TableSet.ofIds(tablesRead.stream());
   }
 
   /** Ends the stage. Each table's rows are let go as soon as they are packed. */
   StageWrites pack() {
-    if (cleared == 0 && Arrays.stream(buffers).allMatch(Objects::isNull)) {
+    if (cleared.isEmpty() && Arrays.stream(buffers).allMatch(Objects::isNull)) {
       return StageWrites.NONE;
     }
     try {
@@ -220,7 +222,7 @@ final class EpochShard implements Shard {
 
   private void writeRows(SegmentWriter writer) throws IOException {
     writer.clear(cleared);
-    cleared = 0;
+    cleared = TableSet.NONE;
     for (int id = 0; id < buffers.length; id++) {
       if (buffers[id] != null) {
         writer.write(buffers[id].table(), buffers[id].all(/* withTombstones= */ true));

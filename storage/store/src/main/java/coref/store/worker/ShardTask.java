@@ -6,6 +6,7 @@ import coref.dataflow.MemoryBudget;
 import coref.dataflow.Packet;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
+import coref.dataflow.TableSet;
 import coref.store.lsm.ShardView;
 import coref.store.segment.Layer;
 import coref.store.snapshot.Segment;
@@ -25,10 +26,14 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
   /**
    * What the stage wrote, sent and counted, and how long that took.
    *
-   * @param tablesRead one bit for each table that this may depend on
+   * @param tablesRead the tables that this may depend on
    */
   public record Result(
-      StageWrites writes, List<Packet> packets, Counters counters, long nanos, long tablesRead) {}
+      StageWrites writes,
+      List<Packet> packets,
+      Counters counters,
+      long nanos,
+      TableSet tablesRead) {}
 
   /**
    * Runs the stage on this thread.

@@ -1,6 +1,7 @@
 package coref.store.worker;
 
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerRow;
 import coref.store.segment.RowCursor;
@@ -19,7 +20,7 @@ record StageLayer(Layer rows, Layer patches, boolean showsPatches) implements La
   }
 
   @Override
-  public long cleared() {
+  public TableSet cleared() {
     return rows.cleared();
   }
 

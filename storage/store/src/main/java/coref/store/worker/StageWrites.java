@@ -1,5 +1,6 @@
 package coref.store.worker;
 
+import coref.dataflow.TableSet;
 import coref.store.lsm.SegmentCache.SegmentContents;
 import coref.store.segment.Layer;
 import coref.store.segment.SegmentBytes;
@@ -39,9 +40,9 @@ public record StageWrites(byte[] bytes) implements Serializable {
     return bytes.length == 0;
   }
 
-  /** One bit for each table that it changes. */
-  public long tables() {
-    return isEmpty() ? 0 : layer().tablesChanged();
+  /** The tables that it changes. */
+  public TableSet tables() {
+    return isEmpty() ? TableSet.NONE : layer().tablesChanged();
   }
 
   /** It must not be empty. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.dataflow.Sharding;
 import coref.dataflow.Table;
+import coref.dataflow.TableSet;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.SegmentCache;
@@ -149,7 +150,7 @@ class SurvivingRowRewriterTest {
       Segment cut =
           segment(
               writer -> {
-                writer.clear(1L << 20);
+                writer.clear(TableSet.NONE.with(20));
                 writer.write(text, cursor(rows));
                 writer.write(TABLE, cursor(rows));
               });
@@ -174,7 +175,7 @@ class SurvivingRowRewriterTest {
           if (length == bytes.length - 1) {
             assertThat(found).isEqualTo(2 * rows.size());
             assertThat(left.holes(absent.id())).isEmpty();
-            assertThat(left.cleared()).isEqualTo(1L << 20);
+            assertThat(left.cleared()).isEqualTo(TableSet.NONE.with(20));
           } else if (length < bytes.length / 2) {
             assertThat(left.holes(absent.id())).as("it may have come later").isNotEmpty();
           } else {
