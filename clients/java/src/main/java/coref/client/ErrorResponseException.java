@@ -3,6 +3,7 @@ package coref.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
+import java.util.List;
 
 /** A server answered with an error. */
 public final class ErrorResponseException extends IOException {
@@ -18,11 +19,24 @@ public final class ErrorResponseException extends IOException {
   }
 
   static String message(URI gateway, int status, JsonNode problem) {
+    if (status == 300 && problem.has("candidates")) {
+      return "The entity has been split. Choose one of its parts: "
+          + String.join(", ", candidatesIn(problem));
+    }
     String detail = problem.path("detail").asText("that is no answer of coref; check the URL.");
     if (status == 401) {
       return gateway + " refused the token in COREF_TOKEN: " + detail;
     }
     return gateway + " answered " + status + ": " + detail;
+  }
+
+  /** The ids of the entities that an ambiguous id may stand for. Other errors have none. */
+  public List<String> candidates() {
+    return candidatesIn(problem);
+  }
+
+  private static List<String> candidatesIn(JsonNode problem) {
+    return problem.path("candidates").valueStream().map(it -> it.path("id").asText()).toList();
   }
 
   public int status() {

@@ -136,7 +136,7 @@ public final class EpochResolver {
     pass.addToRescoredScore(pass.totals.get(BindingStages.RESCORED_GAIN));
   }
 
-  /** Gives each published id to the largest part of the entity that had it. */
+  /** Gives each changed entity the id that users will see. */
   private static void settleIds(PassState pass) {
     if (pass.spec.published() != null && pass.previous.mentions() > 0) {
       long renamed = SettleIds.run(pass.workers, pass.context(), pass.spec.published());

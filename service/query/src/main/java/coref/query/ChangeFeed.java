@@ -40,10 +40,16 @@ public final class ChangeFeed {
   static final int MAX_PAGE_SHARES = 10 * ChangeHistory.MAX_SHARES;
 
   /**
-   * A cursor has these bits for {@code from}, one for the sixth kind, {@link #KIND_BITS} for the
-   * first kinds, and the rest for the history. Cursors never expire, so no bit may move.
+   * A cursor has these bits for {@code from}, three that leave out a kind of the redirects' list,
+   * one for that list, {@link #KIND_BITS} for the first lists, and the rest for the history.
+   * Cursors never expire, so no bit may move.
    */
-  private static final int FROM_BITS = 31;
+  private static final int FROM_BITS = 28;
+
+  private static final List<Kind> SHARING_A_LIST =
+      List.of(Kind.REDIRECTED, Kind.AMBIGUOUS, Kind.RESTORED);
+
+  private static final int SIXTH_LIST_BIT = 31;
 
   private static final int KIND_BITS = 5;
 
@@ -54,6 +60,7 @@ public final class ChangeFeed {
   private final long from;
   private final long to;
   private final int kinds;
+  private final int leftOut;
   private final FeedPosition start;
 
   /**
@@ -64,18 +71,26 @@ public final class ChangeFeed {
    */
   private record FeedPosition(long list, int row, int skip) {}
 
-  private ChangeFeed(int history, long from, long to, int kinds, FeedPosition start) {
+  private ChangeFeed(int history, long from, long to, int kinds, int leftOut, FeedPosition start) {
     this.history = history;
     this.from = from;
     this.to = to;
     this.kinds = kinds;
+    this.leftOut = leftOut;
     this.start = start;
   }
 
   /** The changes of these kinds that the epochs after {@code from} made, up to {@code to}. */
   public static ChangeFeed of(long history, long from, long to, Collection<Kind> kinds) {
-    int mask = kinds.stream().distinct().mapToInt(kind -> 1 << kind.code()).sum();
-    return new ChangeFeed((int) history & HISTORY_MASK, from, to, mask, new FeedPosition(0, 0, 0));
+    int mask = kinds.stream().mapToInt(kind -> 1 << kind.code()).distinct().sum();
+    int leftOut =
+        SHARING_A_LIST.stream().filter(it -> !kinds.contains(it)).mapToInt(ChangeFeed::bitOf).sum();
+    return new ChangeFeed(
+        (int) history & HISTORY_MASK, from, to, mask, leftOut, new FeedPosition(0, 0, 0));
+  }
+
+  private static int bitOf(Kind kind) {
+    return SHARING_A_LIST.contains(kind) ? 1 << SHARING_A_LIST.indexOf(kind) : 0;
   }
 
   /** The rest of the feed that gave the cursor. */
@@ -83,7 +98,8 @@ public final class ChangeFeed {
     // The sign tells it from an entity's id, and the kinds from the other listings.
     long listing = ~cursor.listing();
     long from = listing & ((1L << FROM_BITS) - 1);
-    long kinds = ((listing >> 32) & KIND_MASK) | ((listing >> FROM_BITS) & 1) << KIND_BITS;
+    long kinds = ((listing >> 32) & KIND_MASK) | ((listing >> SIXTH_LIST_BIT) & 1) << KIND_BITS;
+    int leftOut = (int) (listing >> FROM_BITS) & ((1 << SHARING_A_LIST.size()) - 1);
     int history = (int) (listing >> (32 + KIND_BITS));
     if (listing < 0 || kinds == 0 || from > cursor.epoch()) {
       throw PageCursor.refused();
@@ -93,7 +109,7 @@ public final class ChangeFeed {
     FeedPosition position =
         new FeedPosition(
             row >> ChangeHistory.ROW_BITS, (int) (row % (1 << ChangeHistory.ROW_BITS)), skip);
-    return new ChangeFeed(history, from, cursor.epoch(), (int) kinds, position);
+    return new ChangeFeed(history, from, cursor.epoch(), (int) kinds, leftOut, position);
   }
 
   private PageCursor cursorAt(FeedPosition place) {
@@ -101,7 +117,8 @@ public final class ChangeFeed {
         (place.list << ChangeHistory.ROW_BITS | place.row) * ChangeHistory.ROW_CHANGES + place.skip;
     long upper = history << KIND_BITS | (kinds & KIND_MASK);
     long sixthKind = kinds >> KIND_BITS;
-    return new PageCursor(to, ~(upper << 32 | sixthKind << FROM_BITS | from), position);
+    long lower = sixthKind << SIXTH_LIST_BIT | (long) leftOut << FROM_BITS | from;
+    return new PageCursor(to, ~(upper << 32 | lower), position);
   }
 
   public long from() {
@@ -120,7 +137,13 @@ public final class ChangeFeed {
   /** The epochs that a restore has skipped are passed over. */
   CompletableFuture<ResultPage<EntityChange>> read(
       ShardClient client, Manifest snapshot, int limit) {
-    return new PageReader(client, snapshot, limit).from(start, 1);
+    return new PageReader(client, snapshot, limit)
+        .from(start, 1)
+        .thenApply(
+            page ->
+                new ResultPage<>(
+                    page.items().stream().filter(it -> (bitOf(it.kind()) & leftOut) == 0).toList(),
+                    page.next()));
   }
 
   /** One page. */

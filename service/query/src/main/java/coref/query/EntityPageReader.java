@@ -1,11 +1,13 @@
 package coref.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import coref.inference.schema.EntityIds;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader.EntityListing;
 import coref.query.index.EntityPreview;
+import coref.query.results.AmbiguousIdException;
 import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
 import coref.query.shard.EntityMembersQuery;
@@ -54,7 +56,10 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
                     : completed(found.get().entity(), client).thenApply(Optional::of));
   }
 
-  /** Follows redirects. A salvage may have brought back an old one that closes a circle. */
+  /**
+   * Follows redirects, and fails with an {@link AmbiguousIdException} if they end in candidates. A
+   * salvage may have brought back an old redirect that closes a circle.
+   */
   private CompletableFuture<Optional<EntityMembersQuery.Answer>> members(
       long id, Set<Long> passed) {
     if (id == EntityIds.NONE || !passed.add(id)) {
@@ -64,9 +69,24 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
         .query(new EntityMembersQuery(id, from(), limit))
         .thenCompose(
             members ->
-                members.entity() == null
-                    ? members(members.successor(), passed)
-                    : completedFuture(Optional.of(members)));
+                members.entity() != null
+                    ? completedFuture(Optional.of(members))
+                    : members.redirect().isAmbiguous()
+                        ? failWith(members.redirect().candidates())
+                        : members(members.redirect().successor(), passed));
+  }
+
+  private <T> CompletableFuture<T> failWith(List<Long> candidates) {
+    return client
+        .queryAll(candidates.stream().map(id -> new EntityMembersQuery(id, 0, 0)).toList())
+        .thenCompose(
+            found ->
+                CompletableFutures.all(
+                    found.stream()
+                        .filter(it -> it.entity() != null)
+                        .map(it -> completed(it.entity(), client))
+                        .toList()))
+        .thenCompose(previews -> failedFuture(new AmbiguousIdException(previews)));
   }
 
   private long from() {

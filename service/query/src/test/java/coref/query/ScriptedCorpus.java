@@ -15,7 +15,6 @@ import coref.inference.schema.MentionChange;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
-import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
@@ -88,20 +87,6 @@ public final class ScriptedCorpus implements AutoCloseable {
   void erase(String id) {
     Assignment before = new Assignment(entityOf.remove(id), EntityIds.NONE);
     changes.put(id, new MentionChange(before, mentions.remove(id)));
-  }
-
-  /** Puts the mention under a "same", or frees it. */
-  void constrain(String id, boolean same) {
-    long[] ends = {ConstraintFactor.end(Hashes.of(id), /* same= */ true, /* first= */ true)};
-    byte[] row = same ? new ByteWriter().longs(ends).toBytes() : null;
-    writes.add(new Write(InferenceTables.CONSTRAINTS, ShardLookup.keyOf(id), row));
-  }
-
-  /** Puts the mention under a "different", until it is {@linkplain #constrain constrained} anew. */
-  void setApart(String id) {
-    long[] ends = {ConstraintFactor.end(Hashes.of(id), /* same= */ false, /* first= */ true)};
-    byte[] row = new ByteWriter().longs(ends).toBytes();
-    writes.add(new Write(InferenceTables.CONSTRAINTS, ShardLookup.keyOf(id), row));
   }
 
   void redirect(long retired, long successor) {

@@ -158,16 +158,14 @@ final class SearchPagesTest {
     }
   }
 
-  /** Both take further stages after the query index's second. */
   @Test
-  void aMergeOnALongListIsRankedByItsSizeAndHasItsSidesNoted() {
+  void aMergeOnALongListIsRankedByItsSize() {
     IntStream.range(0, 200).forEach(i -> add(i, "Wei Wang", Map.of()));
     corpus.publish();
-    corpus.constrain("m2", true);
     corpus.put(corpus.mentions.get("m2"), entity(1));
     SearchRequest query = new SearchRequest("Wei Wang", null, Map.of(), 1);
     assertThat(ids(corpus.publish().search(query, null).join())).containsExactly(entity(1));
-    assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSize(2);
+    assertThat(corpus.rowLengths(InferenceTables.FORMER_IDS)).hasSize(1);
   }
 
   @Test

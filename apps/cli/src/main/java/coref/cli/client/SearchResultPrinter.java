@@ -37,7 +37,7 @@ public record SearchResultPrinter(
           entities.putIfAbsent(entity.path("id").asText(), entity);
         }
       } catch (ErrorResponseException e) {
-        if ((e.status() == 404 || e.status() == 410) && tries < MAX_TRIES) {
+        if ((e.status() == 300 || e.status() == 404 || e.status() == 410) && tries < MAX_TRIES) {
           continue;
         }
         throw e;

@@ -24,7 +24,6 @@ import java.util.function.Supplier;
  * <pre>
  * members    {@link EntityMembers}
  * stamp      the epoch that wrote the row, and whether the id had been published
- * moved      if the stamp says so: how many, and each {@link MovedMentions}
  * sum        the summary of all the units; left out if they are few and none is collapsed
  * mentions   for each listed handle: whether it is unpublished, and its summary
  * collapsed  for each sub-entity: its pages, its unpublished count, its keys and its summary
@@ -43,8 +42,7 @@ public final class StoredEntity {
 
   private static final int USUAL_UNIT_BYTES = 96;
   private static final int PUBLISHED = 1;
-  private static final int HAS_MOVED_MENTIONS = 2;
-  private static final int FLAGS = 2;
+  private static final int FLAGS = 1;
 
   private static final byte[] LEFT_OUT = new byte[0];
 
@@ -55,7 +53,6 @@ public final class StoredEntity {
   private final long stamp;
   private final boolean current;
   private final boolean published;
-  private final List<MovedMentions> movedMentions = new ArrayList<>(0);
   private final byte[] sum;
   private final ByteReader rest;
   private Summary summary;
@@ -73,9 +70,6 @@ public final class StoredEntity {
     stamp = rest.varint();
     current = stamp >> FLAGS == epoch;
     published = !current || (stamp & PUBLISHED) != 0;
-    for (int left = (stamp & HAS_MOVED_MENTIONS) == 0 ? 0 : rest.count(); left > 0; left--) {
-      movedMentions.add(MovedMentions.readFrom(rest));
-    }
     sum = rest.bytes();
   }
 
@@ -85,22 +79,7 @@ public final class StoredEntity {
   }
 
   public static byte[] row(List<MoveUnit> parts, Summary sum, boolean published, long epoch) {
-    return row(parts, sum, List.of(), published, epoch);
-  }
-
-  public static byte[] row(
-      List<MoveUnit> parts,
-      Summary sum,
-      List<MovedMentions> transfers,
-      boolean published,
-      long epoch) {
-    return row(
-        parts,
-        sum,
-        transfers,
-        published,
-        epoch,
-        (unit, out) -> sum.writeSubset(unit.summary(), out));
+    return row(parts, sum, published, epoch, (unit, out) -> sum.writeSubset(unit.summary(), out));
   }
 
   /** Its row once others have joined all of its units, which are not unpacked for that. */
@@ -110,7 +89,6 @@ public final class StoredEntity {
     return row(
         grown.units(),
         whole,
-        movedMentions(),
         published,
         epoch,
         (unit, out) -> {
@@ -139,7 +117,6 @@ public final class StoredEntity {
   private static byte[] row(
       List<MoveUnit> parts,
       Summary sum,
-      List<MovedMentions> transfers,
       boolean published,
       long epoch,
       BiConsumer<MoveUnit, ByteWriter> subsetWriter) {
@@ -154,14 +131,7 @@ public final class StoredEntity {
     Arrays.setAll(handles, i -> mentions.get(i).handle());
     ByteWriter out = new ByteWriter(USUAL_UNIT_BYTES * (parts.size() + 2));
     new EntityMembers(handles, pages).writeTo(out);
-    out.varint(
-        epoch << FLAGS
-            | (published ? PUBLISHED : 0)
-            | (transfers.isEmpty() ? 0 : HAS_MOVED_MENTIONS));
-    if (!transfers.isEmpty()) {
-      out.varint(transfers.size());
-      transfers.forEach(one -> one.writeTo(out));
-    }
+    out.varint(epoch << FLAGS | (published ? PUBLISHED : 0));
     boolean summed = !collapsed.isEmpty() || parts.size() >= SUMMED_FROM;
     out.bytes(summed ? MoveUnit.pack(sum) : LEFT_OUT);
     ByteWriter packed = new ByteWriter();
@@ -197,16 +167,13 @@ public final class StoredEntity {
     long[] handles = EntityMembers.readHandles(row);
     EntityMembers.forEachPage(row, page -> {});
     long stamp = row.varint();
-    for (long left = (stamp & HAS_MOVED_MENTIONS) == 0 ? 0 : row.varint(); left > 0; left--) {
-      var unused = MovedMentions.readFrom(row);
-    }
     long sumBytes = row.varint();
     if (sumBytes > maxBytes) {
       return new byte[0];
     }
     ByteWriter out = new ByteWriter();
     new EntityMembers(sumBytes == 0 ? handles : new long[0], List.of()).writeTo(out);
-    row.copy((int) sumBytes, out.varint(stamp & ~HAS_MOVED_MENTIONS).varint(sumBytes));
+    row.copy((int) sumBytes, out.varint(stamp).varint(sumBytes));
     if (sumBytes == 0) {
       row.copyRest(out); // Fewer than SUMMED_FROM mentions.
     }
@@ -220,11 +187,6 @@ public final class StoredEntity {
   /** Whether a snapshot has shown this id. */
   public boolean published() {
     return published;
-  }
-
-  /** Its mentions that the last snapshot had in other entities. */
-  public List<MovedMentions> movedMentions() {
-    return current ? movedMentions : List.of();
   }
 
   public long size() {

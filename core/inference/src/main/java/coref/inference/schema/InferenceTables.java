@@ -26,7 +26,8 @@ public record InferenceTables(
   public static final Table CONFLICTS = new Table(2, "conflicts", Kind.TEXT);
 
   /**
-   * Retired entity id to its successor. Without {@link #ID_SHARES}, that may be retired in turn.
+   * Retired entity id to its {@link Redirect}. If the id has no history, its successor may be
+   * retired in turn.
    */
   public static final Table REDIRECTS = new Table(3, "redirects", Kind.PACKED);
 
@@ -112,19 +113,15 @@ public record InferenceTables(
   /** Only records before format 7 have rows in it, which an upgrade deletes. */
   public static final Table OBSOLETE = new Table(56, "obstructed", Kind.PACKED);
 
-  /** Handle to the mention's {@link IdHistory}. */
+  /** Handle to the mention's {@link FormerIds}. */
   public static final Table FORMER_IDS = new Table(61, "former ids", Kind.PACKED);
 
-  /**
-   * The sums of those. Retired id to the entities that have its mentions, and how many each has.
-   * Live id to how many of its mentions it has absorbed in merges. Both count the mentions of each
-   * {@link MergeSide} too, a live id also in the entities to which they have left.
-   */
-  public static final Table ID_SHARES = new Table(62, "id shares", Kind.PACKED);
+  /** Entity id, live or retired, to its {@link IdHistory}. */
+  public static final Table ID_HISTORIES = new Table(62, "id shares", Kind.PACKED);
 
   /** They belong to the record, though their ids lie among those of the query index. */
   public static final List<Table> FURTHER_OF_RECORD =
-      List.of(BINDINGS, BINDINGS_TO_CHECK, OBSOLETE, FORMER_IDS, ID_SHARES);
+      List.of(BINDINGS, BINDINGS_TO_CHECK, OBSOLETE, FORMER_IDS, ID_HISTORIES);
 
   private static final List<InferenceTables> GENERATIONS = List.of(declare(0), declare(1));
 

@@ -18,7 +18,6 @@ public final class MessageChannels {
   public static final int ASSIGNMENTS = 9;
   public static final int PAGE_REMOVALS = 10;
   public static final int PAGE_MOVES = 11;
-  public static final int REDIRECT_REMOVALS = 12;
   public static final int PAGES_TO_EXPAND = 13;
   public static final int MENTIONS_TO_EXPAND = 14;
   public static final int PENDING_PROBES = 15;
@@ -92,10 +91,17 @@ public final class MessageChannels {
   // Refitting.
   public static final int ROWS_TO_MEASURE = 53;
 
-  // Settling the ids, and following the mentions of retired ones.
-  public static final int DEPARTURES = 60;
+  // Settling the ids, and keeping their histories.
+  public static final int SHARE_MOVES = 60;
   public static final int ID_CLAIMS = 61;
   public static final int RENAMED_ENTITIES = 62;
+  public static final int ARRIVALS = 100;
+  public static final int ID_CHOICES = 101;
+  public static final int ID_ALIASES = 102;
+  public static final int ID_PERIODS = 103;
+  public static final int LEFT_IDS = 104;
+  public static final int IMPORTED_FORMER_IDS = 105;
+  public static final int IMPORTED_ID_HISTORIES = 106;
 
   private MessageChannels() {}
 }

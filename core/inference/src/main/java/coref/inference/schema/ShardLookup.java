@@ -1,10 +1,8 @@
 package coref.inference.schema;
 
 import coref.dataflow.RowReader;
-import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.model.mentions.Mention;
 
@@ -92,7 +90,7 @@ public record ShardLookup(RowReader rows, InferenceTables tables) {
 
   /**
    * The id that a retired one leads to, which may be retired in turn, or {@link EntityIds#NONE}. An
-   * id whose mentions were all erased leads to itself, so that it is never given out again.
+   * id that is ambiguous or leads nowhere gives itself, so that it is never drawn again.
    */
   public long successor(long entity) {
     byte[] row = rows.get(InferenceTables.REDIRECTS, entity);
@@ -102,10 +100,5 @@ public record ShardLookup(RowReader rows, InferenceTables tables) {
   /** The handles on a page. */
   public long[] page(long page) {
     return new ByteReader(rows.get(tables.pages(), page)).longs();
-  }
-
-  /** Makes a retired id, at its home, lead to its successor. */
-  public static void redirect(long retired, long successor, Shard home) {
-    home.put(InferenceTables.REDIRECTS, retired, new ByteWriter().fixed64(successor).toBytes());
   }
 }

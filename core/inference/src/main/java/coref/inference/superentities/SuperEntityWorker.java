@@ -8,7 +8,6 @@ import coref.inference.blocking.BlockingKeyUpdates.ProbeScope;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.IdInheritance;
-import coref.inference.entities.MovedMentions;
 import coref.inference.entities.StoredEntity;
 import coref.inference.moves.OwnedEntities;
 import coref.inference.moves.WorkCounter;
@@ -87,7 +86,7 @@ public final class SuperEntityWorker {
   public void review(StoredEntity entity) {
     SuperEntity group = SuperEntity.of(entity.id(), List.of(entity), ALL_KEYS);
     List<UnpackedEntity> after = search(group, Sampler::enqueueAll);
-    if (after.size() == 1 && entity.movedMentions().isEmpty()) {
+    if (after.size() == 1) {
       probe(entity, entity.id(), ALL_KEYS, ProbeScope.REVIEW);
     } else {
       record(group, after);
@@ -168,32 +167,19 @@ public final class SuperEntityWorker {
     }
     IdInheritance inheritance = new IdInheritance(group.before(), after);
     entitiesMade += after.size() - group.before().size();
-    for (IdInheritance.RetiredId retired : inheritance.retired()) {
-      StoredEntity entity = retired.entity();
-      boolean redirects = entity.published() && !context.rescoring();
-      // With no successor it leads to itself, so that no later round can draw it.
-      long successor = retired.successor() == EntityIds.NONE ? entity.id() : retired.successor();
-      EntityUpdates.retire(entity.id(), redirects ? successor : EntityIds.NONE, exchange);
+    for (StoredEntity entity : inheritance.retired()) {
+      EntityUpdates.retire(entity.id(), entity.published() && !context.rescoring(), exchange);
       removeKeys(entity, group.center());
     }
     for (int successor = 0; successor < after.size(); successor++) {
-      record(group, inheritance, successor, after.get(successor));
+      record(group, inheritance.predecessor(successor), after.get(successor));
     }
   }
 
-  private void record(
-      SuperEntity group, IdInheritance inheritance, int successor, UnpackedEntity unpacked) {
-    StoredEntity predecessor = inheritance.predecessor(successor);
+  private void record(SuperEntity group, StoredEntity predecessor, UnpackedEntity unpacked) {
     List<MoveUnit> units = unpacked.units();
     List<MoveUnit> old = predecessor == null ? List.of() : predecessor.units();
-    long revived = inheritance.revived(successor);
-    if (revived != EntityIds.NONE) {
-      EntityUpdates.removeRedirect(revived, exchange);
-    }
-    long id =
-        predecessor != null
-            ? predecessor.id()
-            : revived != EntityIds.NONE ? revived : allocateId(group.center(), units.get(0));
+    long id = predecessor != null ? predecessor.id() : allocateId(group.center(), units.get(0));
     int joined = 0;
     for (MoveUnit unit : units) {
       if (unit.entity() != id) {
@@ -202,19 +188,17 @@ public final class SuperEntityWorker {
       }
     }
     boolean shrank = units.size() - joined < old.size();
-    if (joined == 0 && !shrank && !group.rewrite() && !inheritance.holdsOtherIds(successor)) {
+    if (joined == 0 && !shrank && !group.rewrite()) {
       probe(predecessor, group.center(), group.probeKeys());
       return;
     }
-    List<MovedMentions> transfers = inheritance.movedMentions(successor);
     List<MoveUnit> collapsed =
-        SubEntityCollapser.collapse(
-            id, units, model, handles -> writePage(group, id, handles, transfers));
-    boolean published = predecessor == null ? revived != EntityIds.NONE : predecessor.published();
+        SubEntityCollapser.collapse(id, units, model, handles -> writePage(group, id, handles));
+    boolean published = predecessor != null && predecessor.published();
     store(
         id,
         predecessor,
-        StoredEntity.row(collapsed, unpacked.summary(), transfers, published, context.epoch()));
+        StoredEntity.row(collapsed, unpacked.summary(), published, context.epoch()));
     if (hasNewContradictions(predecessor, unpacked)
         && SubEntityExpander.hidesContradictions(collapsed)) {
       markForExpansion(collapsed);
@@ -321,15 +305,10 @@ public final class SuperEntityWorker {
     }
   }
 
-  private long writePage(
-      SuperEntity group, long entity, long[] handles, List<MovedMentions> transfers) {
+  private long writePage(SuperEntity group, long entity, long[] handles) {
     long page = MemberPageWriter.write(handles, group.center(), context, shard);
     for (long handle : handles) {
       EntityUpdates.assign(handle, new Assignment(entity, page), exchange);
-    }
-    if (!transfers.isEmpty()) {
-      LongSet listed = new LongOpenHashSet(handles);
-      transfers.replaceAll(moved -> moved.afterCollapsing(listed, page));
     }
     return page;
   }

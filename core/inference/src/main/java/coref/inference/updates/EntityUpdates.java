@@ -6,10 +6,10 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
 import coref.inference.schema.Assignment;
-import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.MessageChannels;
+import coref.inference.schema.Redirect;
 import coref.inference.schema.ShardLookup;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -27,14 +27,9 @@ public final class EntityUpdates {
     exchange.send(MessageChannels.ENTITIES, entity).bytes(row);
   }
 
-  /** With {@link EntityIds#NONE} for a successor, no redirect is left. */
-  public static void retire(long entity, long successor, Exchange exchange) {
-    exchange.send(MessageChannels.ENTITIES, entity).bytes(new byte[0]).signed(successor);
-  }
-
-  /** Takes back the redirect of an id that was retired in an earlier stage of this epoch. */
-  public static void removeRedirect(long entity, Exchange exchange) {
-    exchange.send(MessageChannels.REDIRECT_REMOVALS, entity);
+  /** An id that is reserved leads nowhere until the epoch ends, so that no later round draws it. */
+  public static void retire(long entity, boolean reserved, Exchange exchange) {
+    exchange.send(MessageChannels.ENTITIES, entity).bytes(new byte[0]).varint(reserved ? 1 : 0);
   }
 
   public static void assign(long handle, Assignment assignment, Exchange exchange) {
@@ -79,9 +74,6 @@ public final class EntityUpdates {
   public static void apply(RoundContext context, Shard shard, Exchange exchange) {
     ShardLookup lookup = new ShardLookup(shard, context.tables());
     applyEntities(lookup.tables(), shard, exchange);
-    exchange.forEach(
-        MessageChannels.REDIRECT_REMOVALS,
-        (entity, in) -> shard.delete(InferenceTables.REDIRECTS, entity));
     applyPages(lookup, shard, exchange);
     SubEntityExpander.apply(lookup, shard, exchange);
     exchange.forEachKey(
@@ -109,9 +101,8 @@ public final class EntityUpdates {
             return;
           }
           shard.delete(tables.entities(), entity);
-          long successor = in.signed();
-          if (successor != EntityIds.NONE) {
-            ShardLookup.redirect(entity, successor, shard);
+          if (in.count() == 1) {
+            Redirect.NOWHERE.store(shard, entity);
           }
         });
   }

@@ -4,13 +4,11 @@ import static coref.inference.TestPopulation.MODEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.TestPopulation;
-import coref.inference.schema.EntityIds;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Summary;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,74 +33,13 @@ final class IdInheritanceTest {
     UnpackedEntity all = whole(join(join(grown.units(), known.units()), unseen.units()));
     IdInheritance inheritance = new IdInheritance(List.of(grown, known, unseen), List.of(all));
     assertThat(inheritance.predecessor(0)).isSameAs(known);
-    assertThat(inheritance.retired())
-        .containsExactly(
-            new IdInheritance.RetiredId(grown, 2), new IdInheritance.RetiredId(unseen, 2));
+    assertThat(inheritance.retired()).containsExactly(grown, unseen);
   }
 
   @Test
-  void anIdWithNoMentionsLeftHasNoSuccessor() {
+  void anEntityWithNoMentionsLeftIsRetired() {
     StoredEntity emptied = stored(4, true, parts(4, 1, 0));
-    assertThat(new IdInheritance(List.of(emptied), List.of()).retired())
-        .containsExactly(new IdInheritance.RetiredId(emptied, EntityIds.NONE));
-  }
-
-  @Test
-  void mentionsThatWereMergedAwayGetTheirIdBackEvenFromANewEntity() {
-    StoredEntity host =
-        holding(1, true, List.of(moved(2, 21, true), moved(2, 22, false)), 11, 12, 13, 21, 22);
-    StoredEntity split = holding(9, false, List.of(moved(2, 23, false)), 23);
-    IdInheritance inheritance =
-        new IdInheritance(
-            List.of(host, split),
-            List.of(whole(some(host, 11, 12, 13)), whole(join(some(host, 21, 22), split.units()))));
-    assertThat(inheritance.predecessor(0)).isSameAs(host);
-    assertThat(inheritance.revived(1)).isEqualTo(2);
-    assertThat(inheritance.retired()).containsExactly(new IdInheritance.RetiredId(split, 2));
-    assertThat(inheritance.movedMentions(0)).isEmpty();
-    assertThat(inheritance.movedMentions(1)).isEmpty();
-  }
-
-  @Test
-  void anIdDoesNotLeaveWithMentionsThatItGainedInThisEpoch() {
-    StoredEntity host =
-        holding(1, true, List.of(moved(2, 21, false), moved(2, 22, false)), 11, 21, 22);
-    IdInheritance inheritance =
-        new IdInheritance(List.of(host), List.of(whole(some(host, 21, 22)), whole(some(host, 11))));
-    assertThat(inheritance.predecessor(1)).isSameAs(host);
-    assertThat(inheritance.revived(0)).as("another entity has that id").isEqualTo(EntityIds.NONE);
-  }
-
-  @Test
-  void aRetiredIdThatGoesToAnotherEntityLeavesARowThatIsOtherwiseUnchanged() {
-    StoredEntity host = holding(1, true, List.of(moved(2, 21, true)), 11, 21);
-    StoredEntity split =
-        holding(9, false, List.of(moved(2, 22, false), moved(2, 23, false)), 22, 23);
-    IdInheritance inheritance =
-        new IdInheritance(List.of(host, split), List.of(host.unpacked(), split.unpacked()));
-    assertThat(inheritance.revived(1)).isEqualTo(2);
-    assertThat(inheritance.holdsOtherIds(0)).isTrue();
-    assertThat(inheritance.movedMentions(0)).containsExactly(moved(2, 21, false));
-  }
-
-  private static MovedMentions moved(long from, long handle, boolean holdsId) {
-    return new MovedMentions(from, handle, EntityIds.NONE, 1, holdsId);
-  }
-
-  private static StoredEntity holding(
-      long id, boolean published, List<MovedMentions> transfers, long... handles) {
-    List<MoveUnit> parts =
-        LongStream.of(handles)
-            .mapToObj(handle -> MoveUnit.mention(id, handle, MENTION, 0))
-            .toList();
-    byte[] row = StoredEntity.row(parts, whole(parts).summary(), transfers, published, 1);
-    return new StoredEntity(id, row, MODEL, 1);
-  }
-
-  private static List<MoveUnit> some(StoredEntity entity, long... handles) {
-    return entity.units().stream()
-        .filter(unit -> LongStream.of(handles).anyMatch(handle -> handle == unit.handle()))
-        .toList();
+    assertThat(new IdInheritance(List.of(emptied), List.of()).retired()).containsExactly(emptied);
   }
 
   private static StoredEntity stored(long id, boolean published, List<MoveUnit> parts) {

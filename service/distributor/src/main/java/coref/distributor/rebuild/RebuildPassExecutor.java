@@ -75,14 +75,14 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
     deleteReplaced(stacks.stream().map(stack -> stack.stream().filter(wanted).toList()).toList());
   }
 
-  /** For a record that has no sides of merges yet. */
-  void addIdHistories(ResolutionState resolution, boolean hasFormerIds) {
+  /** For a record that has no histories of ids yet. */
+  void addIdHistories(ResolutionState resolution, boolean hasMergeSides) {
     long since = base.changeLog().since();
     boolean whole = since < base.epoch() && !base.provenance().replacesRecord(base.epoch() + 1);
     OptionalLong logged = whole ? OptionalLong.of(since) : OptionalLong.empty();
     run(
         pipeline -> {
-          FormerIdUpgrade.run(pipeline, resolution.generation(), hasFormerIds, logged);
+          FormerIdUpgrade.run(pipeline, resolution.generation(), hasMergeSides, logged);
           return null;
         });
   }

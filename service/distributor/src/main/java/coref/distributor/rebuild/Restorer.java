@@ -13,7 +13,6 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.fitting.NewSourceDetector;
-import coref.inference.stages.ids.FormerIdRecovery;
 import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.inference.stages.refit.CorpusSize;
@@ -120,10 +119,8 @@ final class Restorer {
         passes.run(workers -> workers.run(new RowImporter.ListRevokedStage())).payloads().stream()
             .map(id -> new ByteReader(id).string())
             .collect(toSet()));
-    if (!hasMergeSides) {
-      passes.addIdHistories(
-          ResolutionState.EMPTY,
-          slices.stream().anyMatch(it -> !it.chunksOf(ExportFile.FORMER_IDS.label()).isEmpty()));
+    if (slices.stream().allMatch(it -> it.chunksOf(ExportFile.ID_HISTORIES.label()).isEmpty())) {
+      passes.addIdHistories(ResolutionState.EMPTY, hasMergeSides);
     }
     ResolutionState restored;
     try {
@@ -254,11 +251,7 @@ final class Restorer {
         lastTicket = Math.max(lastTicket, RowImporter.RESTORED_LOAD);
         workers.run(new RowImporter.MarkLoadedStage());
       }
-      case FORMER_IDS -> {
-        workers.run(new RowImporter.SendRowsStage(kind, staged));
-        hasMergeSides |= FormerIdRecovery.importSent(workers);
-      }
-      case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE, BINDINGS -> {
+      case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE, BINDINGS, FORMER_IDS, ID_HISTORIES -> {
         workers.run(new RowImporter.SendRowsStage(kind, staged));
         return workers.run(new RowImporter.StoreRowsStage());
       }
@@ -271,6 +264,7 @@ final class Restorer {
       throw new InconsistentExportException(
           stored.get(RowImporter.BAD_ASSIGNMENTS) + " assignments are repeated, or of no mention");
     }
+    hasMergeSides |= stored.get(RowImporter.MERGE_SIDES) > 0;
     erased += stored.get(CounterNames.ERASED);
     for (byte[] ticket : stored.payloads()) {
       lastTicket = Math.max(lastTicket, new ByteReader(ticket).varint());

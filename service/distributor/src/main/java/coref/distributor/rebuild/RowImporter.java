@@ -8,6 +8,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.FormerIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.QuarantineEntry;
@@ -17,7 +18,6 @@ import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.MentionConstraints;
-import coref.inference.stages.ids.FormerIdRecovery;
 import coref.store.export.ExportFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +28,9 @@ import java.util.List;
  */
 final class RowImporter {
   static final String BAD_ASSIGNMENTS = "bad_assignments";
+
+  /** How many sides of merges an export from before the histories of ids has. */
+  static final String MERGE_SIDES = "merge_sides_imported";
 
   /** The load of every restored row of a table. Any new load outranks it. */
   static final long RESTORED_LOAD = 1;
@@ -73,9 +76,17 @@ final class RowImporter {
               .varint(in.varint())
               .varint(in.varint());
         }
-        case FORMER_IDS -> FormerIdRecovery.send(in.string(), in.bytes(), exchange);
+        case FORMER_IDS -> {
+          String id = in.string();
+          exchange
+              .send(MessageChannels.IMPORTED_FORMER_IDS, ShardLookup.keyOf(id))
+              .string(id)
+              .bytes(in.bytes());
+        }
         case REDIRECTS ->
-            exchange.send(MessageChannels.IMPORTED_REDIRECTS, in.fixed64()).fixed64(in.fixed64());
+            exchange.send(MessageChannels.IMPORTED_REDIRECTS, in.fixed64()).bytes(in.bytes());
+        case ID_HISTORIES ->
+            exchange.send(MessageChannels.IMPORTED_ID_HISTORIES, in.fixed64()).bytes(in.bytes());
         case DECISIONS ->
             exchange
                 .send(MessageChannels.IMPORTED_DECISION_STATES, DecisionStore.FIRST_KEY)
@@ -137,7 +148,21 @@ final class RowImporter {
           (key, lines) -> lines.forEach(line -> assign(line, lookup, shard, counters)));
       exchange.forEach(
           MessageChannels.IMPORTED_REDIRECTS,
-          (retired, in) -> ShardLookup.redirect(retired, in.fixed64(), shard));
+          (retired, in) -> shard.put(InferenceTables.REDIRECTS, retired, in.bytes()));
+      exchange.forEach(
+          MessageChannels.IMPORTED_ID_HISTORIES,
+          (id, in) -> shard.put(InferenceTables.ID_HISTORIES, id, in.bytes()));
+      exchange.forEach(
+          MessageChannels.IMPORTED_FORMER_IDS,
+          (key, in) -> {
+            long handle = lookup.handleOf(in.string());
+            FormerIds ids = FormerIds.fromRow(in.bytes());
+            if (lookup.assignment(handle) != null) {
+              ids.store(shard, handle);
+              counters.add(
+                  MERGE_SIDES, ids.periods().stream().filter(it -> it.until() == 0).count());
+            }
+          });
       exchange.forEach(
           MessageChannels.IMPORTED_QUARANTINE,
           (key, in) -> quarantine(lookup.handleOf(in.string()), in.string(), shard));

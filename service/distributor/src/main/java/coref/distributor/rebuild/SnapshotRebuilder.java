@@ -144,8 +144,8 @@ public final class SnapshotRebuilder {
   private static void upgradeRecord(
       RebuildPassExecutor passes, FormatVersions format, ResolutionState resolution)
       throws IOException {
-    if (!format.hasMergeSides()) {
-      passes.addIdHistories(resolution, format.hasFormerIds());
+    if (!format.hasIdHistories()) {
+      passes.addIdHistories(resolution, format.hasMergeSides());
     }
     // A salvage reads an older segment less well: it may lack landmarks, and it has no salt.
     passes.rewriteRecord();

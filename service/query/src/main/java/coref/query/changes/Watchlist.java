@@ -8,13 +8,17 @@ import coref.query.SnapshotReader;
 import coref.query.changelog.EntityLog;
 import coref.query.changelog.NetChanges;
 import coref.query.index.EntityPreview;
+import coref.query.results.AmbiguousIdException;
 import coref.query.shard.ChangeLogQueries.Activity;
 import coref.query.shard.ChangeLogQueries.Move;
 import coref.query.shard.ChangeLogQueries.Moves;
 import coref.query.shard.ConfidenceQueries.MentionIdQuery;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +45,7 @@ public record Watchlist(SnapshotReader reader, long from) {
    * An entity whose mentions differ.
    *
    * @param id as it was asked for
-   * @param now what the id leads to now, or null if all of that was erased
+   * @param now what the id leads to now, or null if it leads nowhere or is ambiguous
    * @param revised the mentions that it had then and has now, with another body
    * @param truncated whether more mentions changed than were looked at
    */
@@ -78,15 +82,30 @@ public record Watchlist(SnapshotReader reader, long from) {
    * What a watchlist came to, in its order.
    *
    * @param unknown the ids that have led to no entity since that epoch
+   * @param candidates of the ids that are ambiguous now, which are always among the changed
    */
-  public record Result(List<Change> changed, List<Long> unknown) {}
+  public record Result(
+      List<Change> changed, List<Long> unknown, Map<Long, List<String>> candidates) {}
 
   /**
    * The entity that an id stood for at the first epoch.
    *
    * @param redirected whether an id on the way there has been redirected since
+   * @param ambiguous whether an id on the way there is ambiguous now
    */
-  private record Origin(long id, Activity.Answer activity, boolean redirected) {}
+  private record Origin(long id, Activity.Answer activity, boolean redirected, boolean ambiguous) {
+    Origin then(Activity.Answer next) {
+      return new Origin(id, next, redirected || next.redirected(), ambiguous || next.ambiguous());
+    }
+
+    boolean ledNowhere() {
+      return isQuiet(activity) && activity.successor() == EntityIds.NONE;
+    }
+
+    boolean isUnknown() {
+      return ledNowhere() && !redirected && !ambiguous;
+    }
+  }
 
   /** The mentions that joined or left an entity, or were revised in it. */
   record Logged(long entity, List<Move> moves, boolean truncated) {
@@ -108,19 +127,52 @@ public record Watchlist(SnapshotReader reader, long from) {
         .queryAll(ids.stream().map(id -> new Activity(id, span())).toList())
         .thenCompose(
             first ->
-                forEach(first, it -> follow(new Origin(it.entity(), it, false), new HashSet<>())))
+                forEach(
+                    first,
+                    it ->
+                        follow(
+                            new Origin(it.entity(), it, false, false).then(it), new HashSet<>())))
         .thenCompose(
+            found ->
+                (from == 0 ? everything(ids) : changes(found))
+                    .thenCompose(changes -> resultOf(found, changes)));
+  }
+
+  private CompletableFuture<Result> resultOf(List<Origin> origins, List<Optional<Change>> changes) {
+    Map<Long, Change> changed = new HashMap<>();
+    changes.forEach(change -> change.ifPresent(it -> changed.put(it.id, it)));
+    List<Long> unknown = origins.stream().filter(Origin::isUnknown).map(Origin::id).toList();
+    List<Long> doubtful = origins.stream().filter(Origin::ambiguous).map(Origin::id).toList();
+    return forEach(doubtful, this::candidates)
+        .thenApply(
             found -> {
-              List<Long> unknown =
-                  found.stream()
-                      .filter(
-                          it -> isQuiet(it.activity) && it.activity.successor() == EntityIds.NONE)
-                      .map(Origin::id)
-                      .toList();
-              return (from == 0 ? everything(ids) : changes(found))
-                  .thenApply(
-                      all -> new Result(all.stream().flatMap(Optional::stream).toList(), unknown));
+              Map<Long, List<String>> candidates = new HashMap<>();
+              for (int i = 0; i < doubtful.size(); i++) {
+                long id = doubtful.get(i);
+                if (!found.get(i).isEmpty()) {
+                  candidates.put(id, found.get(i));
+                  changed.putIfAbsent(
+                      id, new Change(id, null, List.of(), List.of(), List.of(), false));
+                }
+              }
+              return new Result(
+                  origins.stream().map(it -> changed.get(it.id)).filter(Objects::nonNull).toList(),
+                  unknown,
+                  candidates);
             });
+  }
+
+  /** None unless the id is ambiguous. */
+  private CompletableFuture<List<String>> candidates(long id) {
+    return reader
+        .preview(EntityIds.format(id))
+        .thenApply(opened -> List.<String>of())
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof AmbiguousIdException ambiguous
+                    ? completedFuture(
+                        ambiguous.candidates().stream().map(EntityPreview::id).toList())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private static <T, R> CompletableFuture<List<R>> forEach(
@@ -141,7 +193,6 @@ public record Watchlist(SnapshotReader reader, long from) {
   private CompletableFuture<Origin> follow(Origin origin, Set<Long> passed) {
     Activity.Answer found = origin.activity;
     passed.add(found.entity());
-    boolean redirected = origin.redirected || found.redirected();
     return !isQuiet(found)
             || found.successor() == EntityIds.NONE
             || passed.contains(found.successor())
@@ -149,7 +200,7 @@ public record Watchlist(SnapshotReader reader, long from) {
         : reader
             .shards()
             .query(new Activity(found.successor(), span()))
-            .thenCompose(next -> follow(new Origin(origin.id, next, redirected), passed));
+            .thenCompose(next -> follow(origin.then(next), passed));
   }
 
   private CompletableFuture<List<Optional<Change>>> changes(List<Origin> origins) {
@@ -219,7 +270,9 @@ public record Watchlist(SnapshotReader reader, long from) {
     return preview(origin.id)
         .thenCompose(
             now ->
-                preview(log.entity)
+                (origin.ledNowhere()
+                        ? completedFuture(Optional.<EntityPreview>empty())
+                        : preview(log.entity))
                     .thenCompose(
                         heir ->
                             idOf(now) == idOf(heir)
@@ -228,8 +281,15 @@ public record Watchlist(SnapshotReader reader, long from) {
                                     .read(origin.id, log, heir, now)));
   }
 
+  /** An ambiguous id opens no entity. */
   private CompletableFuture<Optional<EntityPreview>> preview(long id) {
-    return reader.preview(EntityIds.format(id));
+    return reader
+        .preview(EntityIds.format(id))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof AmbiguousIdException
+                    ? completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   static long idOf(Optional<EntityPreview> entity) {

@@ -7,13 +7,12 @@ import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.inference.schema.EntityIds;
+import coref.inference.schema.IdHistory;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
-import coref.inference.schema.ShardLookup;
-import coref.inference.stages.ids.MergeSides;
-import coref.inference.stages.ids.RetiredIds;
+import coref.inference.schema.Redirect;
+import coref.inference.stages.ids.IdHistoryUpdates;
 import coref.query.changelog.RedirectLog;
 import coref.query.index.EntityChange.Kind;
 import coref.store.changelog.ChangeLogState;
@@ -61,9 +60,12 @@ public final class ChangeHistory {
   /** Above those, the rows of the {@link ChangeDirectory}. */
   static final long DIRECTORY_ROWS = MENTION_ROWS + MENTION_ROWS / 2;
 
+  private static final Set<Kind> OF_LIVE_IDS = Set.of(Kind.CREATED, Kind.SPLIT, Kind.RESTORED);
+
   private final Shard shard;
   private final MentionFlows flows = new MentionFlows();
-  private final RetiredIds retiredIds;
+  private final IdHistoryUpdates ids;
+  private final Map<Long, Redirect> redirectedFrom = new TreeMap<>();
   private final long epoch;
   private final Map<Kind, List<EntityChange>> changes = new EnumMap<>(Kind.class);
 
@@ -110,22 +112,29 @@ public final class ChangeHistory {
       Map<Long, EntityChange> retired = new TreeMap<>();
       older.forEach(change -> replay(change, shard, retired));
       forEachChange(shard, change -> replay(change, shard, retired));
+      retired.values().removeIf(change -> OF_LIVE_IDS.contains(change.kind()));
       retired.forEach(
           (id, change) ->
-              ShardLookup.redirect(
-                  id, change.into().isEmpty() ? id : change.into().get(0).entity(), shard));
+              (change.into().isEmpty() || change.kind() == Kind.AMBIGUOUS
+                      ? Redirect.NOWHERE
+                      : Redirect.to(change.into().get(0).entity()))
+                  .store(shard, id));
     }
 
-    private static void replay(EntityChange change, Shard shard, Map<Long, EntityChange> retired) {
+    private static void replay(EntityChange change, Shard shard, Map<Long, EntityChange> last) {
       if (shard.sharding().shardOf(change.entity()) != shard.index()) {
         return;
       }
-      if (change.kind() == Kind.CREATED || change.kind() == Kind.SPLIT) {
-        retired.remove(change.entity());
-      } else if (shard.get(InferenceTables.REDIRECTS, change.entity()) == null) {
-        // Of one epoch's changes, the first names the successor.
-        retired.merge(
-            change.entity(), change, (one, next) -> one.epoch() < next.epoch() ? next : one);
+      if (shard.get(InferenceTables.REDIRECTS, change.entity()) == null) {
+        // Of one epoch's merges, the first names the successor. A redirect overrules it.
+        last.merge(
+            change.entity(),
+            change,
+            (one, next) ->
+                one.epoch() < next.epoch()
+                        || (one.epoch() == next.epoch() && next.kind().list() == Kind.REDIRECTED)
+                    ? next
+                    : one);
       }
     }
   }
@@ -201,23 +210,12 @@ public final class ChangeHistory {
     this.epoch = epoch;
     exchange.forEach(
         MessageChannels.MENTION_FLOWS, (from, in) -> flows.add(from, in.key(), in.varint()));
-    RedirectLog log = new RedirectLog(shard, epoch);
-    retiredIds = new RetiredIds(shard, exchange, redirect -> recordRedirect(redirect, log));
-    log.flush();
-  }
-
-  private void recordRedirect(RetiredIds.Redirect redirect, RedirectLog log) {
-    log.add(redirect.id(), redirect.previous());
-    List<EntityChange.Destination> into =
-        redirect.mentions() == 0
-            ? List.of()
-            : List.of(new EntityChange.Destination(redirect.successor(), redirect.mentions()));
-    add(new EntityChange(epoch, Kind.REDIRECTED, redirect.id(), redirect.mentions(), into));
+    ids = new IdHistoryUpdates(shard, exchange, epoch);
   }
 
   public static long keyOf(Sharding sharding, int shard, long epoch, Kind kind, int row) {
     long list =
-        switch (kind) {
+        switch (kind.list()) {
           case MENTION_ERASED -> MENTION_ROWS + (epoch << ROW_BITS);
           case REDIRECTED -> REDIRECT_ROWS + (epoch << ROW_BITS);
           default -> (epoch << 2 | kind.code()) << ROW_BITS;
@@ -227,37 +225,68 @@ public final class ChangeHistory {
 
   /** Takes each entity of this shard whose mentions changed, with how many it had and has. */
   void record(long entity, long before, long now) {
-    if (before > 0 && now > 0) {
-      retiredIds.survive(entity, before);
-    }
-    if (before == 0) {
+    IdHistoryUpdates.Outcome outcome = ids.update(entity, before, now);
+    if (outcome.before() == null) {
       add(new EntityChange(epoch, Kind.CREATED, entity, now, List.of()));
-    } else if (flows.bySource.containsKey(entity)) {
-      List<EntityChange.Destination> into =
-          flows.from(entity, now == 0 ? retiredIds.retire(entity) : EntityIds.NONE);
-      for (int from = 0; from < into.size(); from += MAX_SHARES) {
-        List<EntityChange.Destination> some =
-            into.subList(from, Math.min(into.size(), from + MAX_SHARES));
-        long left = some.stream().mapToLong(EntityChange.Destination::mentions).sum();
-        add(new EntityChange(epoch, now == 0 ? Kind.MERGED : Kind.SPLIT, entity, left, some));
-      }
-      if (now == 0) {
-        // The round that retired it named a successor, but later ones may have moved its mentions.
-        ShardLookup.redirect(entity, into.get(0).entity(), shard);
-      }
-    } else if (now == 0) {
-      add(new EntityChange(epoch, Kind.ERASED, entity, before, List.of()));
-      ShardLookup.redirect(entity, entity, shard);
-      retiredIds.erase(entity);
+      return;
     }
+    Redirect told = before == 0 ? outcome.before() : recordLosses(entity, before, now, outcome);
+    if (before == 0 && now > 0) {
+      List<EntityChange.Destination> itself = List.of(new EntityChange.Destination(entity, now));
+      add(new EntityChange(epoch, Kind.RESTORED, entity, now, itself));
+    } else if (!told.isLike(outcome.after())) {
+      recordRedirect(entity, outcome.after(), outcome.history());
+    }
+    if (before == 0 && !outcome.before().isLike(outcome.after())) {
+      redirectedFrom.put(entity, outcome.before());
+    }
+  }
+
+  /** Returns where a follower takes the id to lead after these changes. */
+  private Redirect recordLosses(
+      long entity, long before, long now, IdHistoryUpdates.Outcome outcome) {
+    if (!flows.bySource.containsKey(entity)) {
+      if (now == 0) {
+        add(new EntityChange(epoch, Kind.ERASED, entity, before, List.of()));
+      }
+      return now == 0 ? Redirect.NOWHERE : outcome.after();
+    }
+    List<EntityChange.Destination> into = flows.from(entity, outcome.after().successor());
+    for (int from = 0; from < into.size(); from += MAX_SHARES) {
+      List<EntityChange.Destination> some =
+          into.subList(from, Math.min(into.size(), from + MAX_SHARES));
+      add(new EntityChange(epoch, now == 0 ? Kind.MERGED : Kind.SPLIT, entity, sum(some), some));
+    }
+    return now == 0 ? Redirect.to(into.get(0).entity()) : outcome.after();
+  }
+
+  private void recordRedirect(long id, Redirect redirect, IdHistory history) {
+    List<EntityChange.Destination> into =
+        redirect.entities().stream()
+            .map(entity -> new EntityChange.Destination(entity, history.named(entity)))
+            .filter(share -> share.mentions() > 0)
+            .toList();
+    Kind kind = redirect.isAmbiguous() ? Kind.AMBIGUOUS : Kind.REDIRECTED;
+    add(new EntityChange(epoch, kind, id, sum(into), into));
+  }
+
+  private static long sum(List<EntityChange.Destination> shares) {
+    return shares.stream().mapToLong(EntityChange.Destination::mentions).sum();
   }
 
   private void add(EntityChange change) {
-    changes.computeIfAbsent(change.kind(), kind -> new ArrayList<>()).add(change);
+    changes.computeIfAbsent(change.kind().list(), kind -> new ArrayList<>()).add(change);
   }
 
+  /** First records the ids that have kept their mentions, while earlier ones of theirs moved. */
   void save(Counters counters) {
-    counters.add(MergeSides.CHANGED, retiredIds.changedSides());
+    for (long id : ids.remaining()) {
+      long size = new EntityProfile(shard, id).size();
+      record(id, size, size);
+    }
+    RedirectLog log = new RedirectLog(shard, epoch);
+    redirectedFrom.forEach(log::add);
+    log.flush();
     changes.forEach((kind, all) -> counters.add(ChangeLogState.TOTAL + kind.label(), all.size()));
     changes.forEach(
         (kind, all) ->

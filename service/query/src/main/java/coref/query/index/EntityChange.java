@@ -4,6 +4,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -32,28 +33,41 @@ public record EntityChange(
     ERASED,
     /** One of its mentions was erased. It may live on. */
     MENTION_ERASED,
-    /** The id was retired earlier. It now leads to another entity, or nowhere. */
-    REDIRECTED;
+    /** The id is retired. It now leads to another entity, or nowhere. */
+    REDIRECTED,
+    /** The id is retired, and now has these candidates. */
+    AMBIGUOUS,
+    /** The id was retired, and an entity shows it again. */
+    RESTORED;
+
+    /** The kind in whose list it is stored. */
+    public Kind list() {
+      return this == AMBIGUOUS || this == RESTORED ? REDIRECTED : this;
+    }
 
     /** The word used in the API. */
     public String label() {
       return name().toLowerCase(Locale.ROOT);
     }
 
-    /** Its place among {@link #KINDS}. */
+    /** The place of its list among {@link #KINDS}. */
     public int code() {
-      return KINDS.indexOf(this);
+      return KINDS.indexOf(list());
     }
   }
 
   /** This many mentions, which went to this entity. */
   public record Destination(long entity, long mentions) {}
 
-  /** In the order in which an epoch's changes are listed. */
-  public static final List<Kind> KINDS = List.of(Kind.values());
+  /** The kinds that have lists, in the order in which an epoch's changes are listed. */
+  public static final List<Kind> KINDS =
+      Arrays.stream(Kind.values()).filter(kind -> kind.list() == kind).toList();
 
   void writeTo(ByteWriter out) {
     out.varint(EntityIds.reverseBits(entity)).varint(mentions);
+    if (kind == Kind.AMBIGUOUS) {
+      out.varint(EntityIds.reverseBits(entity)).varint(0); // An empty share marks it.
+    }
     into.forEach(share -> out.varint(EntityIds.reverseBits(share.entity)).varint(share.mentions));
     if (kind == Kind.MENTION_ERASED) {
       out.string(mention);
@@ -69,6 +83,11 @@ public record EntityChange(
       Destination share = new Destination(EntityIds.reverseBits(in.varint()), in.varint());
       into.add(share);
       left -= share.mentions;
+    }
+    if (kind == Kind.REDIRECTED && !into.isEmpty() && into.get(0).entity == entity) {
+      return into.get(0).mentions == 0
+          ? new EntityChange(epoch, Kind.AMBIGUOUS, entity, mentions, into.subList(1, into.size()))
+          : new EntityChange(epoch, Kind.RESTORED, entity, mentions, into);
     }
     String mention = kind == Kind.MENTION_ERASED ? in.string() : null;
     return new EntityChange(epoch, kind, entity, mentions, into, mention);

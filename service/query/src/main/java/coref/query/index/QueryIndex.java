@@ -8,8 +8,7 @@ import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.ResolutionState;
-import coref.inference.stages.ids.MergeSides;
-import coref.inference.stages.ids.RetiredIds;
+import coref.inference.stages.ids.IdHistoryUpdates;
 import coref.model.mentions.Mention;
 import coref.query.changelog.EntityLog;
 import coref.query.changelog.LogMentionsStage;
@@ -66,9 +65,9 @@ public final class QueryIndex {
     if (pass != PassPosition.REBUILD && (logged || epoch > 1)) {
       emit = emit.then(new LogMentionsStage(resolution.generation(), epoch, onlyPass, logged));
     }
-    Stage reportDepartures = new RetiredIds.ReportDeparturesStage(resolution.generation());
+    Stage reportMoves = new IdHistoryUpdates.ReportMovesStage(resolution.generation());
     if (onlyPass) {
-      emit = emit.then(reportDepartures);
+      emit = emit.then(reportMoves);
     }
     long behind = run(workers, emit, totals).get(BEHIND);
     PassPosition position = behind > 0 ? PassPosition.EARLIER : pass;
@@ -79,6 +78,9 @@ public final class QueryIndex {
     if (position == PassPosition.EARLIER || position == PassPosition.LAST) {
       update = update.then(new MultiPassChanges.RecordOriginsStage());
     }
+    if (position == PassPosition.EARLIER) {
+      update = update.then(new IdHistoryUpdates.NoteCorrectionsStage(resolution.generation()));
+    }
     if (position == PassPosition.EARLIER || position == PassPosition.REBUILD) {
       Counters updated = run(workers, update, totals);
       workers.defer(last);
@@ -86,13 +88,13 @@ public final class QueryIndex {
       return behind;
     }
     Stage history = update;
-    Stage afterHistory = new RetiredIds.NoteFormerIdsStage(resolution.generation());
+    Stage afterHistory = new IdHistoryUpdates.NoteFormerIdsStage(resolution.generation(), epoch);
     if (position == PassPosition.ONLY) {
       afterHistory = last.then(afterHistory);
     } else {
       // After several passes, the history takes an exchange of its own.
       Stage flows = new MultiPassChanges.SendMentionFlowsStage(resolution);
-      run(workers, update.then(flows).then(reportDepartures), totals);
+      run(workers, update.then(flows).then(reportMoves), totals);
       afterHistory = new SizeIndex.StoreSizesStage().then(afterHistory);
       history = last.then(new MultiPassChanges.WriteHistoryStage(epoch));
     }
@@ -102,13 +104,7 @@ public final class QueryIndex {
     }
     Counters counted = run(workers, history, totals);
     workers.defer(afterHistory);
-    if (counted.get(MergeSides.CHANGED) > 0) {
-      // Its first stage needs the same messages as the deferred ones, so those must not run alone.
-      workers.deferAfterNext(new SizeIndex.StoreSizesStage());
-      MergeSides.note(workers, resolution.generation());
-    } else {
-      storeSizes(workers, counted);
-    }
+    storeSizes(workers, counted);
     if (position == PassPosition.LAST) {
       workers.defer(new MultiPassChanges.ForgetOriginsStage());
     }

@@ -8,8 +8,10 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.IdHistory;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.MentionLog;
+import coref.inference.schema.Redirect;
 import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
@@ -33,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** What a shard can say of the changes to mentions and entities. */
 public final class ChangeLogQueries {
@@ -230,10 +233,15 @@ public final class ChangeLogQueries {
      *
      * @param successor the entity itself if it lives, and {@link EntityIds#NONE} if its id is
      *     unknown or led nowhere
-     * @param redirected whether it has another successor now
+     * @param redirected whether it has been redirected since
+     * @param ambiguous whether it has candidates now
      */
     public record Answer(
-        long entity, long successor, boolean redirected, EntityLog.Prefixes prefixes) {}
+        long entity,
+        long successor,
+        boolean redirected,
+        boolean ambiguous,
+        EntityLog.Prefixes prefixes) {}
 
     @Override
     public Kind kind() {
@@ -251,14 +259,22 @@ public final class ChangeLogQueries {
 
     @Override
     public void answer(ShardLookup shard, ByteWriter out) {
-      if (new EntityProfile(shard.rows(), key).size() > 0) {
+      boolean wasRetired = IdHistory.of(shard.rows(), key).wasRetiredAt(span.from());
+      Redirect redirect = Redirect.of(shard.rows(), key);
+      if (!wasRetired && new EntityProfile(shard.rows(), key).size() > 0) {
         out.fixed64(key).varint(0);
       } else {
-        long successor = RedirectLog.successorAtStart(shard, key, span);
+        OptionalLong logged = RedirectLog.successorAtStart(shard, key, span);
+        long successor = logged.orElse(shard.successor(key));
         out.fixed64(successor == key ? EntityIds.NONE : successor);
-        out.varint(successor == shard.successor(key) ? 0 : 1);
+        out.varint(logged.isPresent() ? 1 : 0);
       }
-      EntityLog.Prefixes prefixes = EntityLog.read(shard.rows(), key, span.from(), span.to());
+      out.varint(redirect != null && redirect.isAmbiguous() ? 1 : 0);
+      // An id that has been restored since stands for the entity that it led to.
+      EntityLog.Prefixes prefixes =
+          wasRetired
+              ? new EntityLog.Prefixes(IntList.of(), false)
+              : EntityLog.read(shard.rows(), key, span.from(), span.to());
       out.varint(prefixes.values().size());
       prefixes.values().forEach((int prefix) -> out.fixed32(prefix));
       out.varint(prefixes.truncated() ? 1 : 0);
@@ -268,12 +284,14 @@ public final class ChangeLogQueries {
     public Answer readAnswer(ByteReader in) {
       long successor = in.fixed64();
       boolean redirected = in.count() == 1;
+      boolean ambiguous = in.count() == 1;
       int[] prefixes = new int[in.count()];
       Arrays.setAll(prefixes, i -> in.fixed32());
       return new Answer(
           key,
           successor,
           redirected,
+          ambiguous,
           new EntityLog.Prefixes(IntList.of(prefixes), in.count() == 1));
     }
   }

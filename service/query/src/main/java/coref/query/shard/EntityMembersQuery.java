@@ -3,8 +3,8 @@ package coref.query.shard;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.ChunkReader;
-import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
+import coref.inference.schema.Redirect;
 import coref.inference.schema.ShardLookup;
 import coref.query.index.EntityPreview;
 import coref.query.index.EntityProfile;
@@ -15,9 +15,9 @@ import java.util.List;
 /** An entity, and where up to {@code limit} of its mentions are, from a position on. */
 public record EntityMembersQuery(long key, long from, int limit)
     implements ShardQuery<EntityMembersQuery.Answer> {
-  /** Without an entity, the id is unknown or leads to {@code successor}. */
+  /** Without an entity, the id is unknown or has this redirect. */
   public record Answer(
-      EntityPreview entity, long successor, long[] handles, List<MemberPageQuery> pages) {}
+      EntityPreview entity, Redirect redirect, long[] handles, List<MemberPageQuery> pages) {}
 
   @Override
   public Kind kind() {
@@ -37,8 +37,8 @@ public record EntityMembersQuery(long key, long from, int limit)
   public void answer(ShardLookup shard, ByteWriter out) {
     byte[] slice = shard.rows().parse(shard.tables().entities(), key, this::slice);
     if (slice == null) {
-      long successor = shard.successor(key);
-      out.varint(0).fixed64(successor == key ? EntityIds.NONE : successor);
+      Redirect redirect = Redirect.of(shard.rows(), key);
+      out.varint(0).bytes((redirect == null ? Redirect.NOWHERE : redirect).toRow(key));
       return;
     }
     new EntityProfile(shard.rows(), key).preview().writeTo(out.varint(1));
@@ -76,9 +76,10 @@ public record EntityMembersQuery(long key, long from, int limit)
   @Override
   public Answer readAnswer(ByteReader in) {
     if (in.count() == 0) {
-      return new Answer(null, in.fixed64(), new long[0], List.of());
+      return new Answer(null, Redirect.fromRow(key, in.bytes()), new long[0], List.of());
     }
-    Answer answer = new Answer(EntityPreview.readFrom(in), key, in.longs(), new ArrayList<>());
+    Answer answer =
+        new Answer(EntityPreview.readFrom(in), Redirect.to(key), in.longs(), new ArrayList<>());
     for (int left = in.count(); left > 0; left--) {
       answer.pages.add(MemberPageQuery.readFrom(in));
     }

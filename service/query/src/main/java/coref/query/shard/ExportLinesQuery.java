@@ -7,7 +7,7 @@ import coref.dataflow.Table;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
-import coref.inference.schema.IdHistory;
+import coref.inference.schema.FormerIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ShardLookup;
@@ -19,6 +19,7 @@ import coref.store.compression.WireCompression;
 import coref.store.export.BindingLine;
 import coref.store.export.ExportFile;
 import coref.store.export.FormerIdsLine;
+import coref.store.export.IdLines;
 import java.io.ByteArrayOutputStream;
 
 /** The start of a slice, on one shard, as the lines of one kind of an export's files. */
@@ -101,6 +102,7 @@ public record ExportLinesQuery(
       case ERASURES -> InferenceTables.ERASED;
       case BINDINGS -> InferenceTables.BINDINGS;
       case FORMER_IDS -> InferenceTables.FORMER_IDS;
+      case ID_HISTORIES -> InferenceTables.ID_HISTORIES;
       case DECISIONS -> throw new IllegalArgumentException("decisions are not divided by key");
     };
   }
@@ -109,8 +111,9 @@ public record ExportLinesQuery(
     return switch (file) {
       case ASSIGNMENTS -> columns(ShardLookup.idOf(row), shard.assignment(key).entity());
       case BINDINGS -> new BindingLine(shard.idAt(key), new ByteReader(row).longs()).toBytes();
-      case FORMER_IDS -> new FormerIdsLine(shard.idAt(key), IdHistory.fromRow(row)).toBytes();
-      case REDIRECTS -> columns(EntityIds.format(key), shard.successor(key));
+      case FORMER_IDS -> new FormerIdsLine(shard.idAt(key), FormerIds.fromRow(row)).toBytes();
+      case REDIRECTS -> IdLines.ofRedirect(key, row);
+      case ID_HISTORIES -> IdLines.ofHistory(key, row);
       case QUARANTINE ->
           JsonNodeFactory.instance
               .objectNode()

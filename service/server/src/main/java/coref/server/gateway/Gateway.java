@@ -192,6 +192,10 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/snapshots/{epoch}/bindings", READ, snapshots.lines(ExportFile.BINDINGS)),
             Route.get(
                 "/v1/snapshots/{epoch}/former_ids", READ, snapshots.lines(ExportFile.FORMER_IDS)),
+            Route.get(
+                "/v1/snapshots/{epoch}/id_histories",
+                READ,
+                snapshots.lines(ExportFile.ID_HISTORIES)),
             Route.get("/v1/snapshots/{epoch}/loaded", READ, snapshots.lines(ExportFile.LOADED)),
             Route.get("/v1/snapshots/{epoch}/erasures", READ, snapshots.lines(ExportFile.ERASURES)),
             Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),

@@ -14,7 +14,10 @@ public enum ExportFile {
   MENTIONS("ndjson"),
   ASSIGNMENTS("tsv"),
   DECISIONS("ndjson"),
-  /** A retired entity id, a tab, and the id that it leads to. */
+  /**
+   * A retired entity id, a tab, and the id that it leads to, or else itself. The candidates of an
+   * ambiguous id follow, with commas.
+   */
   REDIRECTS("tsv"),
   /** Each body that lost to another with the same id and revision. */
   CONFLICTS("ndjson"),
@@ -27,11 +30,12 @@ public enum ExportFile {
    */
   BINDINGS("tsv"),
   /**
-   * A mention's id, a tab, and with commas each id that was retired while it named the mention,
-   * followed by {@code >} and the entity that the mention went to. Its sides of merges follow: each
-   * an id, an at sign, and the number of a merge or "joined".
+   * A mention's id, a tab, and the epoch since which it has its entity's id. With commas follows
+   * each earlier id, as {@code ID:SINCE:UNTIL}, and then {@code :PARTY} if it named another party.
    */
   FORMER_IDS("tsv"),
+  /** An entity id, a tab, and its row of counts in Base64. */
+  ID_HISTORIES("tsv"),
   /**
    * The "id" of each mention that came in a table, and if that was "guarded" or "revisioned". A
    * conflict that a salvage has put in a lost mention's place is listed too, as a "substitute".

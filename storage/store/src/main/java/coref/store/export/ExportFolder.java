@@ -42,7 +42,7 @@ public record ExportFolder(Path folder) {
   private static final int MAX_LINE_BYTES = 256 << 20;
 
   /** Raise it when an older build would lose something by skipping what is new. */
-  public static final int FORMAT = 6;
+  public static final int FORMAT = 7;
 
   /** A folder whose export was being replaced stands for the new one: {@link ExportReplacement}. */
   public ExportFolder {

@@ -2,38 +2,57 @@ package coref.store.export;
 
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
-import coref.inference.schema.IdHistory;
-import coref.inference.schema.MergeSide;
+import coref.inference.schema.FormerIds;
 import coref.model.mentions.BadInputException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A line of {@link ExportFile#FORMER_IDS}. */
-public record FormerIdsLine(String mention, IdHistory history) {
-  private static final String JOINED = "joined";
-  private static final Pattern ITEM =
-      Pattern.compile("(?<id>\\w+)(>(?<into>\\w+)|@(?<merge>[1-9][0-9]{0,17})|@" + JOINED + ")");
+public record FormerIdsLine(String mention, FormerIds ids) {
+  private static final Pattern SINCE = Pattern.compile("[0-9]{1,18}");
+  private static final Pattern PERIOD =
+      Pattern.compile(
+          "(?<id>\\w+)(:(?<since>-?[0-9]{1,18}):(?<until>-?[0-9]{1,18})(:(?<party>[0-9a-f]{1,12}))?"
+              // Exports before format 7 have these.
+              + "|>(?<into>\\w+)|@(?<merge>[1-9][0-9]{0,10})|@joined)");
 
   public static FormerIdsLine parse(byte[] line) {
     String[] columns = ExportFolder.columns(new String(line, StandardCharsets.UTF_8));
-    IdHistory history = new IdHistory();
+    long since = 0;
+    List<FormerId> periods = new ArrayList<>();
     for (String text : columns[1].split(",", -1)) {
-      Matcher item = ITEM.matcher(text);
-      require(item.matches());
-      long id = entity(item.group("id"));
-      if (item.group("into") == null) {
-        String merge = item.group("merge");
-        history.add(new MergeSide(id, merge == null ? MergeSide.JOINED : Long.parseLong(merge)));
+      if (SINCE.matcher(text).matches()) {
+        since = Long.parseLong(text);
       } else {
-        long into = entity(item.group("into"));
-        require(into != id);
-        history.add(new FormerId(id, into));
+        addPeriod(text, periods);
       }
     }
-    return new FormerIdsLine(columns[0], history);
+    return new FormerIdsLine(columns[0], new FormerIds(since, periods));
+  }
+
+  private static void addPeriod(String text, List<FormerId> periods) {
+    Matcher item = PERIOD.matcher(text);
+    require(item.matches());
+    long id = entity(item.group("id"));
+    if (item.group("since") != null) {
+      long since = Long.parseLong(item.group("since"));
+      long until = Long.parseLong(item.group("until"));
+      require(since < until);
+      String party = item.group("party");
+      periods.add(
+          new FormerId(
+              id, since, until, party == null ? FormerId.UNCORRECTED : Long.parseLong(party, 16)));
+    } else if (item.group("into") != null) {
+      require(entity(item.group("into")) != id);
+      periods.add(FormerId.undated(id));
+    } else if (item.group("merge") != null) {
+      periods.add(FormerId.beforeMerge(id, Long.parseLong(item.group("merge"))));
+    }
   }
 
   private static long entity(String text) {
@@ -45,24 +64,20 @@ public record FormerIdsLine(String mention, IdHistory history) {
   private static void require(boolean wellFormed) {
     if (!wellFormed) {
       throw new BadInputException(
-          "expected a mention id, a tab and items such as e3f09a1c44>e51c07d2a0, e3f09a1c44@1 or"
-              + " e3f09a1c44@joined");
+          "expected a mention id, a tab, an epoch, and with commas periods such as e3f09a1c44:2:5");
     }
   }
 
   public byte[] toBytes() {
     return Stream.concat(
-            history.former().stream().map(FormerIdsLine::format),
-            history.sides().stream().map(FormerIdsLine::format))
+            Stream.of(Long.toString(ids.since())),
+            ids.periods().stream().map(FormerIdsLine::format))
         .collect(Collectors.joining(",", mention + '\t', ""))
         .getBytes(StandardCharsets.UTF_8);
   }
 
-  private static String format(FormerId former) {
-    return EntityIds.format(former.id()) + '>' + EntityIds.format(former.into());
-  }
-
-  private static String format(MergeSide side) {
-    return EntityIds.format(side.id()) + '@' + (side.isJoined() ? JOINED : side.merge());
+  private static String format(FormerId period) {
+    String text = EntityIds.format(period.id()) + ':' + period.since() + ':' + period.until();
+    return period.isCorrected() ? text + ':' + Long.toHexString(period.party()) : text;
   }
 }

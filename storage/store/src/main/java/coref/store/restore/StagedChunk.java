@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.Zstd;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
-import coref.inference.schema.EntityIds;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
@@ -16,6 +15,7 @@ import coref.store.export.DecisionJson;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.FormerIdsLine;
+import coref.store.export.IdLines;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
@@ -119,7 +119,7 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
       }
       case ASSIGNMENTS -> {
         String[] columns = columns(line);
-        out.string(columns[0]).fixed64(entity(columns[1]));
+        out.string(columns[0]).fixed64(IdLines.entity(columns[1]));
       }
       case BINDINGS -> {
         BindingLine bound = BindingLine.parse(line.bytes());
@@ -134,25 +134,23 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
       }
       case FORMER_IDS -> {
         FormerIdsLine former = FormerIdsLine.parse(line.bytes());
-        out.string(former.mention()).bytes(former.history().toRow());
+        out.string(former.mention()).bytes(former.ids().toRow());
       }
       case REDIRECTS -> {
         String[] columns = columns(line);
-        out.fixed64(entity(columns[0])).fixed64(entity(columns[1]));
+        long id = IdLines.entity(columns[0]);
+        out.fixed64(id).bytes(IdLines.redirectRow(id, columns[1]));
+      }
+      case ID_HISTORIES -> {
+        String[] columns = columns(line);
+        long id = IdLines.entity(columns[0]);
+        out.fixed64(id).bytes(IdLines.historyRow(id, columns[1]));
       }
     }
   }
 
   private static String[] columns(LineReader line) {
     return ExportFolder.columns(new String(line.bytes(), StandardCharsets.UTF_8));
-  }
-
-  private static long entity(String id) {
-    long entity = EntityIds.parse(id);
-    if (entity == EntityIds.NONE) {
-      throw new BadInputException('"' + id + "\" is not an entity id that coref gave out");
-    }
-    return entity;
   }
 
   long id() {

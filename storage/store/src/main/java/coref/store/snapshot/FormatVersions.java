@@ -23,10 +23,10 @@ import java.util.List;
 public record FormatVersions(
     int record, int tables, int model, long words, int generations, int directory)
     implements Serializable {
-  private static final int RECORD = 9;
+  private static final int RECORD = 10;
 
   // When a derived table changes, set its family's number to one above the higher of these two.
-  private static final int GENERATIONS = 6;
+  private static final int GENERATIONS = 12;
   private static final int DIRECTORY = 11;
 
   /** {@code SearchNameTest} keeps it true. It changes with ICU's transliterations, too. */
@@ -67,9 +67,9 @@ public record FormatVersions(
     return generations == CURRENT.generations && isCurrent(TableFamily.DIRECTORY);
   }
 
-  /** Whether the record says which mentions the retired ids named. */
-  public boolean hasFormerIds() {
-    return record >= 7;
+  /** Whether the record says which mentions each id has named in each snapshot. */
+  public boolean hasIdHistories() {
+    return record >= 10;
   }
 
   /** Whether it says which mentions an id named before the merges that it has survived. */

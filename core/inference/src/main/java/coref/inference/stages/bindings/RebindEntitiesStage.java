@@ -215,7 +215,7 @@ record RebindEntitiesStage(RoundContext context, RoundContext rescoring) impleme
     shard.put(
         context.tables().entities(),
         id,
-        StoredEntity.row(units, sum, entity.movedMentions(), entity.published(), context.epoch()));
+        StoredEntity.row(units, sum, entity.published(), context.epoch()));
     return sum.score() - before;
   }
 

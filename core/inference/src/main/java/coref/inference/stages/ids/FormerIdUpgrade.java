@@ -2,127 +2,98 @@ package coref.inference.stages.ids;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.KeyRange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.BucketLog;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
-import coref.inference.schema.IdHistory;
+import coref.inference.schema.FormerIds;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MergeSide;
-import coref.inference.schema.MessageChannels;
+import coref.inference.schema.MentionLog;
+import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.Decision;
 import coref.model.factors.Bindings;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import java.io.Serializable;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * Converts a record from before format 8, which has no sides of merges, or from before 7, which has
- * no former ids either. The analysts' merges of entities that stand still bind the mentions of each
- * side, so their ids get those. {@link LoggedMovesUpgrade} finds those of other recent merges.
- * Nothing says whom any further id named.
+ * Gives the ids of a record from before format 10 their histories, and renames none. {@link
+ * FormerIds} reads what formats 7 to 9 have noted. The log of changed mentions gives the exact
+ * snapshots of the epochs that it covers. Before format 8, the analysts' merges give the rest.
  */
 public final class FormerIdUpgrade {
+  /** The inferred snapshots of pairs are numbered from here, above those of entities. */
+  private static final long FIRST_PAIR = 1L << 32;
+
   private FormerIdUpgrade() {}
-
-  /**
-   * The mentions with this end had the id in this epoch, and were merged with the other.
-   *
-   * @param bound how many mentions both sides have
-   * @param last whether the id is retired, and this is the newest of its sides
-   * @param erased whether the merge is obeyed, and one of its mentions was erased
-   */
-  private record Side(
-      long end, long epoch, long id, long other, long bound, boolean last, boolean erased)
-      implements Serializable {
-    static Side read(ByteReader in) {
-      return new Side(
-          in.fixed64(),
-          in.varint(),
-          in.key(),
-          in.key(),
-          in.varint(),
-          in.count() == 1,
-          in.count() == 1);
-    }
-
-    ByteWriter writeTo(ByteWriter out) {
-      return out.fixed64(end)
-          .varint(epoch)
-          .key(id)
-          .key(other)
-          .varint(bound)
-          .varint(last ? 1 : 0)
-          .varint(erased ? 1 : 0);
-    }
-
-    Side withLast(boolean last) {
-      return new Side(end, epoch, id, other, bound, last, erased);
-    }
-
-    void send(Exchange exchange) {
-      writeTo(exchange.send(MessageChannels.DEPARTURES, id));
-    }
-  }
 
   /** The log of changed mentions has every epoch after {@code loggedSince}, if it has any. */
   public static void run(
-      Workers workers, int generation, boolean hasFormerIds, OptionalLong loggedSince) {
-    Map<Long, Boolean> undone = new HashMap<>();
-    loggedSince.ifPresent(
-        since -> undone.putAll(LoggedMovesUpgrade.run(workers, generation, since)));
-    workers.run(new SendSidesStage());
-    Map<Long, Side> byEnd = new HashMap<>();
-    for (byte[] payload : workers.run(new FindLastSidesStage()).payloads()) {
-      Side side = Side.read(new ByteReader(payload));
-      byEnd.put(side.end, side);
-      // An export with former ids may be of this version, and have no sides since they have ended.
-      if (side.erased && !side.last && !hasFormerIds) {
-        undone.putIfAbsent(side.id, false);
-      }
+      Workers workers, int generation, boolean hasMergeSides, OptionalLong loggedSince) {
+    loggedSince.ifPresent(since -> workers.run(new NoteLoggedIdsStage(generation, since)));
+    if (!hasMergeSides) {
+      inferFromMerges(workers, generation);
     }
-    if (!byEnd.isEmpty()) {
-      workers.run(new NoteBoundSidesStage(byEnd, hasFormerIds));
-    }
-    if (!byEnd.isEmpty() || loggedSince.isPresent()) {
-      FormerIdRecovery.recount(workers, generation);
-      forgetUndoneMerges(workers, generation, undone);
-    }
+    IdHistoryRecount.run(workers, generation);
   }
 
   /**
-   * An id without a joined mention loses its sides, unless the last one is known to have been
-   * erased.
-   *
-   * @param known for some ids, whether that one has left instead
+   * A merge of entities still binds the mentions that each id had. Of a pair, nothing says which
+   * mention had the id unless one is known to have moved. So each becomes a snapshot of its own,
+   * and the id is ambiguous if they part.
    */
-  private static void forgetUndoneMerges(
-      Workers workers, int generation, Map<Long, Boolean> known) {
-    Set<Long> undone = new HashSet<>();
-    for (byte[] payload : workers.run(new FindUndoneMergesStage()).payloads()) {
-      undone.add(new ByteReader(payload).key());
+  private static void inferFromMerges(Workers workers, int generation) {
+    Map<Long, FormerId> sides = new HashMap<>();
+    List<List<String>> pairs = new ArrayList<>();
+    for (byte[] payload : workers.run(new ListMergesStage()).payloads()) {
+      Decision merge = Decision.readFrom(new ByteReader(payload));
+      if (!merge.isOnEntities()) {
+        pairs.add(merge.mentions());
+      } else if (merge.entities().size() == 2) {
+        sides.put(merge.number(), sideOf(merge, 0));
+        sides.put(Bindings.otherSide(merge.number()), sideOf(merge, 1));
+      }
     }
-    undone.removeIf(id -> !known.getOrDefault(id, true));
-    if (!undone.isEmpty()) {
-      workers.run(new DropSidesStage(undone));
-      FormerIdRecovery.recount(workers, generation);
+    if (sides.isEmpty() && pairs.isEmpty()) {
+      return;
     }
+    Map<String, Long> paired = new HashMap<>();
+    pairs.forEach(pair -> pair.forEach(id -> paired.putIfAbsent(id, FIRST_PAIR + paired.size())));
+    Set<String> moved = new HashSet<>();
+    for (byte[] payload :
+        workers.run(new FindMovedStage(generation, new HashSet<>(paired.keySet()))).payloads()) {
+      moved.add(new ByteReader(payload).string());
+    }
+    Set<String> doubtful = new HashSet<>();
+    pairs.stream().filter(pair -> Collections.disjoint(pair, moved)).forEach(doubtful::addAll);
+    paired.keySet().retainAll(doubtful);
+    workers.run(new NoteInferredIdsStage(generation, sides, paired));
   }
 
-  private record SendSidesStage() implements Stage {
+  private static FormerId sideOf(Decision merge, int side) {
+    return FormerId.inferred(EntityIds.parse(merge.entities().get(side)), merge.epoch());
+  }
+
+  private static boolean isHere(String mention, Shard shard) {
+    return shard.sharding().shardOf(ShardLookup.keyOf(mention)) == shard.index();
+  }
+
+  /** Its payloads are each "same" that stands. */
+  private record ListMergesStage() implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.clear(InferenceTables.OBSOLETE);
@@ -130,101 +101,108 @@ public final class FormerIdUpgrade {
           InferenceTables.DECISION_STATES,
           (key, row) -> {
             DecisionState state = DecisionState.fromRow(row);
-            Decision merge = state.decision();
-            if (state.isActive() && merge.entities().size() == 2) {
-              long first = EntityIds.parse(merge.entities().get(0));
-              long second = EntityIds.parse(merge.entities().get(1));
-              long end = merge.number();
-              long bound = state.extent().mentions();
-              boolean erased = state.inForce() && state.extent().erased();
-              new Side(end, merge.epoch(), first, second, bound, false, erased).send(exchange);
-              new Side(Bindings.otherSide(end), merge.epoch(), second, first, bound, false, erased)
-                  .send(exchange);
+            if (state.isActive() && state.decision().kind() == Decision.Kind.SAME) {
+              ByteWriter payload = new ByteWriter();
+              state.decision().writeTo(payload);
+              counters.addPayload(payload.toBytes());
             }
             return true;
           });
     }
   }
 
-  /** Its payloads are the sides. */
-  private record FindLastSidesStage() implements Stage.MailDriven {
+  /** Its payloads are those of the mentions that the log has seen leave an id. */
+  private record FindMovedStage(int generation, Set<String> mentions) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      exchange.forEachKey(
-          MessageChannels.DEPARTURES,
-          Side::read,
-          (id, sides) -> {
-            boolean retired = shard.get(InferenceTables.REDIRECTS, id) != null;
-            Side newest = Collections.max(sides, Comparator.comparingLong(Side::epoch));
-            for (Side side : sides) {
-              Side found = side.withLast(retired && side.equals(newest));
-              counters.addPayload(found.writeTo(new ByteWriter()).toBytes());
-            }
-          });
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      for (String id : mentions) {
+        if (isHere(id, shard)
+            && FormerIds.of(shard, lookup.handleOf(id)).periods().stream()
+                .anyMatch(period -> period.until() > 1)) {
+          counters.addPayload(new ByteWriter().string(id).toBytes());
+        }
+      }
     }
   }
 
-  /** The recount that follows drops the sides of the ids that a mention has left. */
-  private record NoteBoundSidesStage(Map<Long, Side> byEnd, boolean hasFormerIds) implements Stage {
+  private record NoteInferredIdsStage(
+      int generation, Map<Long, FormerId> sides, Map<String, Long> paired) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
           InferenceTables.BINDINGS,
           (handle, row) -> {
-            IdHistory history = IdHistory.of(shard, handle);
-            Arrays.stream(new ByteReader(row).longs())
-                .mapToObj(byEnd::get)
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparingLong(Side::epoch))
-                .forEach(side -> note(side, handle, history));
-            if (!history.isEmpty()) {
-              history.store(shard, handle);
+            for (long end : new ByteReader(row).longs()) {
+              if (sides.containsKey(end)) {
+                note(sides.get(end), handle, shard);
+              }
             }
             return true;
           });
-    }
-
-    private void note(Side side, long handle, IdHistory history) {
-      if (side.last && !hasFormerIds) {
-        history.add(new FormerId(side.id, side.other));
-      }
-      if (MergeSides.isSampled(handle, side.bound)) {
-        history.add(new MergeSide(side.id, side.epoch));
-      }
-      history.add(new MergeSide(side.other, MergeSide.JOINED));
-    }
-  }
-
-  /** Its payloads are the ids that have sides, but no joined mention. */
-  private record FindUndoneMergesStage() implements Stage {
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      shard.scan(
-          InferenceTables.ID_SHARES,
-          (id, row) -> {
-            SideCounts sides =
-                IdShare.fromRow(row).stream()
-                    .map(IdShare::sides)
-                    .reduce(SideCounts.NONE, SideCounts::plus);
-            if (!sides.isEmpty() && !sides.hasJoined()) {
-              counters.addPayload(new ByteWriter().key(id).toBytes());
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      paired.forEach(
+          (id, number) -> {
+            Assignment now = isHere(id, shard) ? lookup.assignment(lookup.handleOf(id)) : null;
+            if (now != null) {
+              note(FormerId.inferred(now.entity(), number), lookup.handleOf(id), shard);
             }
-            return true;
           });
     }
+
+    private static void note(FormerId period, long handle, Shard shard) {
+      FormerIds ids = FormerIds.of(shard, handle);
+      if (!ids.periods().contains(period)) {
+        ids.plus(period).store(shard, handle);
+      }
+    }
   }
 
-  private record DropSidesStage(Set<Long> ids) implements Stage {
+  /** It holds one bucket of the log at a time. */
+  private record NoteLoggedIdsStage(int generation, long since) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      LongList handles = new LongArrayList();
-      shard.scan(InferenceTables.FORMER_IDS, (handle, row) -> handles.add(handle));
-      for (long handle : handles) {
-        IdHistory history = IdHistory.of(shard, handle);
-        if (history.sides().removeIf(side -> ids.contains(side.id()))) {
-          history.store(shard, handle);
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      long first = shard.sharding().firstKey(shard.index());
+      for (long last = shard.sharding().lastKey(shard.index());
+          last >= first;
+          last = BucketLog.bucketOf(last) - 1) {
+        Map<Long, NavigableMap<Long, Long>> paths = new TreeMap<>();
+        // Only an epoch's first pass says what a snapshot showed.
+        MentionLog.scan(
+            shard,
+            new KeyRange(BucketLog.bucketOf(last), last),
+            since,
+            BucketLog.WITHIN_BUCKET,
+            entry ->
+                paths
+                    .computeIfAbsent(entry.handle(), handle -> new TreeMap<>())
+                    .putIfAbsent(entry.epoch(), entry.was()));
+        paths.forEach((handle, path) -> note(handle, path, shard, lookup));
+      }
+    }
+
+    /** The path has the mention's entity before each epoch that changed it. */
+    private static void note(
+        long handle, NavigableMap<Long, Long> path, Shard shard, ShardLookup lookup) {
+      Assignment now = lookup.assignment(handle);
+      if (now == null) {
+        return;
+      }
+      List<FormerId> periods = new ArrayList<>(FormerIds.of(shard, handle).periods());
+      long arrival = 0;
+      for (Map.Entry<Long, Long> step : path.entrySet()) {
+        long was = step.getValue();
+        Map.Entry<Long, Long> next = path.higherEntry(step.getKey());
+        if (was != (next == null ? now.entity() : next.getValue())) {
+          if (was != EntityIds.NONE) {
+            periods.remove(FormerId.undated(was));
+            periods.add(new FormerId(was, arrival, step.getKey()));
+          }
+          arrival = step.getKey() > 1 ? step.getKey() : 0;
         }
       }
+      new FormerIds(arrival, periods).store(shard, handle);
     }
   }
 }

@@ -15,35 +15,30 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.IdHistory;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
+import coref.inference.schema.Redirect;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.rounds.BlockingStage;
 import coref.inference.superentities.SuperEntityWorker;
 import java.io.Serializable;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * Gives each published id to the entity that ends the epoch with its {@linkplain
- * IdShare#STRONGEST_FIRST strongest part}, which is the largest unless an analyst has merged it.
+ * Gives each entity that the epoch has changed its id, by the {@link IdRule}. This is the one place
+ * that decides ids: until here they are provisional.
  *
- * <p>{@link coref.inference.entities.IdInheritance} sees one super-entity at a time, so it misses
- * parts that leave one by one and meet later. Here each id claims the entity that has that part,
- * and each entity takes the id that brings the most. Nearly all have that id already. The others
- * are renamed, which changes no score.
+ * <p>Each id whose mentions have moved claims the entity that it now opens. An entity keeps its id
+ * if it may show it, as nearly all may. The others are renamed, which changes no score. No history
+ * is written here, since {@link IdHistoryUpdates} needs the final ids.
  */
 public final class SettleIds {
   /** How many entities took another id. */
   public static final String RENAMED = "renamed";
 
   private static final String SENT = "id_messages";
-
-  /**
-   * In an id's claim on its own entity: its strongest part is elsewhere, or all of it is erased.
-   */
-  private static final long GIVEN_UP = -1;
 
   private SettleIds() {}
 
@@ -52,21 +47,32 @@ public final class SettleIds {
     long of(RowReader home, long entity);
   }
 
-  /** An id, and how many of its mentions an entity has. */
-  private record Claim(long id, long mentions) {
+  /**
+   * An id opens an entity, and has named so many of its mentions. With 0 it no longer does.
+   *
+   * @param live whether the last snapshot showed the id
+   */
+  private record Claim(long id, long named, boolean live) {
+    static final Comparator<Claim> WEAKEST_FIRST =
+        Comparator.comparing(Claim::live)
+            .thenComparingLong(Claim::named)
+            .thenComparingLong(Claim::id);
+
     static Claim read(ByteReader in) {
-      return new Claim(in.signed(), in.signed());
+      return new Claim(in.key(), in.varint(), in.count() == 1);
     }
 
     void send(long entity, Exchange exchange) {
-      exchange.send(MessageChannels.ID_CLAIMS, entity).signed(id).signed(mentions);
+      if (entity != EntityIds.NONE) {
+        exchange.send(MessageChannels.ID_CLAIMS, entity).key(id).varint(named).varint(live ? 1 : 0);
+      }
     }
   }
 
   /** Runs once no mention moves any more. A last stage may be left deferred. */
   public static long run(FusingWorkers workers, RoundContext context, PublishedSizes sizes) {
-    if (workers.run(new SendDeparturesStage(context)).get(SENT) == 0
-        || workers.run(new ClaimLargestPartsStage(sizes)).get(SENT) == 0) {
+    if (workers.run(new SendMovesStage(context)).get(SENT) == 0
+        || workers.run(new ClaimEntitiesStage(sizes)).get(SENT) == 0) {
       return 0;
     }
     Counters chosen = workers.run(new ChooseIdsStage(context, sizes));
@@ -81,88 +87,82 @@ public final class SettleIds {
     return chosen.get(RENAMED);
   }
 
-  /** Tells each id of the last snapshot where the mentions are that have left it. */
-  private record SendDeparturesStage(RoundContext context) implements Stage {
+  private record SendMovesStage(RoundContext context) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      Map<Departure, IdShare> flows = new LinkedHashMap<>();
-      ShardLookup lookup = new ShardLookup(shard, context.tables());
-      Departure.forEach(
-          lookup,
-          (move, handle) ->
-              flows.merge(
-                  move,
-                  IdShare.ofMention(move.from(), IdHistory.of(shard, handle), move.to()),
-                  IdShare::plus));
-      flows.forEach(
-          (move, share) -> share.writeTo(exchange.send(MessageChannels.DEPARTURES, move.from())));
-      counters.add(SENT, flows.size());
+      if (MoveReports.send(new ShardLookup(shard, context.tables()), exchange)) {
+        counters.add(SENT, 1);
+      }
     }
   }
 
-  private record ClaimLargestPartsStage(PublishedSizes sizes) implements Stage.MailDriven {
+  /** Also finds the changed entities that may not show their provisional id. */
+  private record ClaimEntitiesStage(PublishedSizes sizes) implements Stage.MailDriven {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      exchange.forEachKey(
-          MessageChannels.DEPARTURES,
-          IdShare::read,
-          (id, departures) -> {
-            IdShare published =
-                IdShare.of(id, sizes.of(shard, id)).plus(IdShare.ofLiveId(shard, id));
-            IdShare stayed =
-                departures.stream().map(share -> share.times(-1)).reduce(published, IdShare::plus);
-            IdShare heir = strongest(stayed, departures);
-            if (heir.entity() != id) {
-              new Claim(id, heir.mentions()).send(heir.entity(), exchange);
-            }
-            boolean givenUp = heir.entity() != id || stayed.mentions() == 0;
-            if (givenUp) {
-              counters.add(SENT, 1);
-            }
-            new Claim(id, givenUp ? GIVEN_UP : stayed.mentions()).send(id, exchange);
-          });
+      MoveReports.receive(exchange)
+          .forEach((id, reports) -> claim(id, reports, shard, exchange, counters));
     }
 
-    private static IdShare strongest(IdShare stayed, List<IdShare> departures) {
-      return IdShare.sum(departures).stream()
-          .filter(part -> part.entity() != EntityIds.NONE) // Those were erased.
-          .findFirst()
-          .filter(part -> IdShare.STRONGEST_FIRST.compare(part, stayed) < 0)
-          .orElse(stayed);
+    private void claim(
+        long id, MoveReports reports, Shard shard, Exchange exchange, Counters counters) {
+      long size = sizes.of(shard, id);
+      IdHistory history = IdHistory.of(shard, id).orUnchanged(size, Integer.MAX_VALUE);
+      long before = size > 0 ? id : IdRule.opens(history).successor();
+      IdRule.apply(history, reports.moves);
+      long opened = IdRule.opens(history).successor();
+      long named = history.named(opened);
+      if (opened != id) {
+        new Claim(id, named, size > 0).send(opened, exchange);
+      }
+      if (before != opened && before != id) {
+        new Claim(id, 0, false).send(before, exchange);
+      }
+      long published = size - reports.departed() + reports.arrived;
+      boolean keepsId = opened == id && IdRule.mayShow(named, published);
+      if (!keepsId && shard.get(InferenceTables.REDIRECTS, id) == null) {
+        exchange.send(MessageChannels.ID_CHOICES, id).varint(Math.max(0, published));
+        counters.add(SENT, 1);
+      }
     }
   }
 
-  /** Each entity that has a stronger claim than its id's, or none, leaves for its new home. */
+  /** Each of those takes the strongest claim that it may show, or else a new id. */
   private record ChooseIdsStage(RoundContext context, PublishedSizes sizes)
       implements Stage.MailDriven {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
-      exchange.forEachKey(
-          MessageChannels.ID_CLAIMS,
-          Claim::read,
-          (id, claims) -> {
-            if (claims.stream().noneMatch(claim -> claim.id == id)) {
-              claims.add(new Claim(id, sizes.of(shard, id)));
-            }
-            Claim strongest =
-                Collections.max(
-                    claims,
-                    Comparator.comparingLong(Claim::mentions)
-                        .thenComparing(claim -> claim.id == id)
-                        .thenComparingLong(Claim::id));
-            if (strongest.id == id && strongest.mentions != GIVEN_UP) {
-              return;
-            }
-            StoredEntity entity = worker.load(id);
+      Map<Long, List<Claim>> claims = new HashMap<>();
+      exchange.forEachKey(MessageChannels.ID_CLAIMS, Claim::read, claims::put);
+      exchange.forEach(
+          MessageChannels.ID_CHOICES,
+          (id, in) -> {
+            IdHistory history = IdHistory.of(shard, id);
+            Optional<Claim> strongest =
+                strongest(history, claims.getOrDefault(id, List.of()), in.varint());
+            boolean isNew = sizes.of(shard, id) == 0 && history.views().isEmpty();
+            StoredEntity entity = isNew && strongest.isEmpty() ? null : worker.load(id);
             if (entity != null) {
               long next =
-                  strongest.id == id ? worker.allocateId(id, entity.units().get(0)) : strongest.id;
+                  strongest
+                      .map(Claim::id)
+                      .orElseGet(() -> worker.allocateId(id, entity.units().get(0)));
               leave(entity, next, shard, exchange, worker);
               counters.add(RENAMED, 1);
             }
           });
       worker.report(counters);
+    }
+
+    /** The retired ids whose mentions have not moved have sent no claim, and are remembered. */
+    private static Optional<Claim> strongest(IdHistory own, List<Claim> sent, long published) {
+      Map<Long, Claim> byId = new HashMap<>();
+      own.aliases().forEach((alias, named) -> byId.put(alias, new Claim(alias, named, false)));
+      sent.forEach(claim -> byId.put(claim.id, claim));
+      return byId.values().stream()
+          .filter(claim -> IdRule.mayShow(claim.named, published))
+          .max(Claim.WEAKEST_FIRST);
     }
 
     private void leave(
@@ -188,7 +188,7 @@ public final class SettleIds {
       shard.delete(context.tables().entities(), id);
       shard.delete(InferenceTables.UNSETTLED, id);
       if (sizes.of(shard, id) > 0) {
-        ShardLookup.redirect(id, next, shard); // The feed of changes names its true successor.
+        Redirect.NOWHERE.store(shard, id); // So that it is not drawn before it is redirected.
       }
     }
   }
@@ -199,6 +199,9 @@ public final class SettleIds {
       exchange.forEach(
           MessageChannels.RENAMED_ENTITIES,
           (id, in) -> {
+            if (shard.get(context.tables().entities(), id) != null) {
+              throw new IllegalStateException("Two entities have chosen " + EntityIds.format(id));
+            }
             shard.put(context.tables().entities(), id, in.bytes());
             shard.delete(InferenceTables.REDIRECTS, id);
             if (in.varint() == 1) {

@@ -15,19 +15,20 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.FormerId;
-import coref.inference.schema.IdHistory;
+import coref.inference.schema.FormerIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.QuarantineEntry;
+import coref.inference.schema.Redirect;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.bindings.BindingStages;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
-import coref.inference.stages.ids.FormerIdRecovery;
+import coref.inference.stages.ids.IdHistoryRecount;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -78,14 +79,14 @@ public record RecordRepair(
       ErasureRepair erasures,
       List<DecisionEvent> decisions,
       Map<String, Boolean> requested) {
-    FormerIdRecovery.markRetired(workers);
+    IdHistoryRecount.markRetired(workers, resolution.generation(), damaged);
     Counters lost =
         workers.run(new RequestPagesStage(this).then(new PromoteOlderBodiesStage(this)));
     lost.add(workers.run(new SendMembersStage(this)));
     lost.add(workers.run(new RepairAssignmentsStage(this, erasures)));
     lost.add(workers.run(new CheckEntitiesStage(this)));
     lost.add(workers.run(new EvictMentionsStage(this)));
-    FormerIdRecovery.recount(workers, resolution.generation());
+    IdHistoryRecount.run(workers, resolution.generation());
     lost.add(DecisionStages.repeat(workers, decisions, requested));
     lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
     lost.add(BindingStages.repair(workers, resolution.generation()));
@@ -380,7 +381,7 @@ public record RecordRepair(
         if (!retired || members.isEmpty()) {
           return entity;
         }
-        ShardLookup.redirect(entity, repair.newId(entity), home);
+        Redirect.to(repair.newId(entity)).store(home, entity);
         return repair.newId(entity);
       }
       if (redirected) {
@@ -420,9 +421,7 @@ public record RecordRepair(
             long stored = lookup.assignment(handle).entity();
             long id = in.key();
             if (id != stored) {
-              IdHistory history = IdHistory.of(shard, handle);
-              history.add(new FormerId(stored, id));
-              history.store(shard, handle);
+              FormerIds.of(shard, handle).plus(FormerId.undated(stored)).store(shard, handle);
               repair.assignNewEntity(handle, id, shard, lost);
             } else if (inDoubt[0]++ < most) {
               lost.add(

@@ -29,6 +29,7 @@ final class AnsweredEntities {
               List.of(
                   "entities/*/id",
                   "entities/*/now",
+                  "entities/*/candidates/*",
                   "entities/*/gained_from/*/entity",
                   "entities/*/lost_to/*/entity",
                   "changes/*/entity",
@@ -61,7 +62,10 @@ final class AnsweredEntities {
     Set<String> ids = new LinkedHashSet<>();
     try (MappingIterator<JsonNode> answers = JSON.readValues(body)) {
       answers.forEachRemaining(
-          answer -> PLACES.get(route).forEach(place -> ids.addAll(at(place, answer))));
+          answer -> {
+            PLACES.get(route).forEach(place -> ids.addAll(at(place, answer)));
+            ids.addAll(at("candidates/*/id", answer)); // Of any ambiguous id.
+          });
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -171,7 +171,7 @@ public final class AuditTrail implements AutoCloseable {
    * @param route as the OpenAPI file has it
    */
   public CompletableFuture<Void> recordRead(ApiRequest request, String route, ApiResponse reply) {
-    if (reply.status() != 200) {
+    if (reply.status() != 200 && reply.status() != 300) {
       return completedFuture(null);
     }
     Map<String, Object> details = new TreeMap<>(Map.of("route", route));

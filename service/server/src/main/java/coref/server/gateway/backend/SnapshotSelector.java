@@ -9,6 +9,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import coref.client.ApiConstants;
+import coref.query.results.AmbiguousIdException;
 import coref.query.results.MentionErasedException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.http.ApiRequest;
@@ -195,20 +196,33 @@ public final class SnapshotSelector implements AutoCloseable {
    */
   public CompletableFuture<ApiResponse> read(Manifest snapshot, SnapshotHandler reading) {
     return failIfPartitioned(reading.apply(snapshot))
-        .exceptionallyCompose(
-            failure ->
-                failure.getCause() instanceof MentionErasedException erased
-                    ? completedFuture(
-                        new ProblemException(410, erased.getMessage())
-                            .member("epoch", snapshot.epoch())
-                            .member("erased", true)
-                            .toReply())
-                    : failedFuture(failure))
+        .exceptionallyCompose(failure -> answerTo(failure, snapshot.epoch()))
         .thenApply(
             reply ->
                 reply.headers().containsKey(ApiConstants.EPOCH_HEADER)
                     ? reply
                     : reply.withHeader(ApiConstants.EPOCH_HEADER, Long.toString(snapshot.epoch())));
+  }
+
+  /** Some failures of a read are what the snapshot says. */
+  private static CompletableFuture<ApiResponse> answerTo(Throwable failure, long epoch) {
+    if (failure.getCause() instanceof MentionErasedException erased) {
+      return completedFuture(
+          new ProblemException(410, erased.getMessage())
+              .member("epoch", epoch)
+              .member("erased", true)
+              .toReply());
+    }
+    if (failure.getCause() instanceof AmbiguousIdException ambiguous) {
+      return completedFuture(
+          ApiResponse.object(
+                  json -> {
+                    json.writeNumberField("epoch", epoch);
+                    json.writeObjectField("candidates", Candidates.of(ambiguous));
+                  })
+              .withStatus(300));
+    }
+    return failedFuture(failure);
   }
 
   /** Refuses to read derived tables of another format. The record can be streamed all the same. */

@@ -101,7 +101,7 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
     String labels = request.parameter("kind");
     List<Kind> kinds =
         labels == null
-            ? EntityChange.KINDS
+            ? List.of(Kind.values())
             : Arrays.stream(labels.split(",", -1)).map(ChangeFeedEndpoint::kind).toList();
     return EpochRange.of(
             from, EpochOrTime.end(request, newest), request.parameter("history"), log, epochs)
@@ -117,7 +117,8 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
     throw new BadInputException(
         "\"kind\" has \""
             + label
-            + "\"; expected \"created\", \"merged\", \"split\", \"erased\", \"mention_erased\" or \"redirected\"");
+            + "\"; expected \"created\", \"merged\", \"split\", \"erased\", \"mention_erased\","
+            + " \"redirected\", \"ambiguous\" or \"restored\"");
   }
 
   private static void write(

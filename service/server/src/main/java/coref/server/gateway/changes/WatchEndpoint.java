@@ -132,6 +132,9 @@ public record WatchEndpoint(
       json.writeStartObject();
       json.writeStringField("id", EntityIds.format(change.id()));
       json.writeStringField("now", now == null ? null : now.id());
+      if (result.candidates().containsKey(change.id())) {
+        json.writeObjectField("candidates", result.candidates().get(change.id()));
+      }
       json.writeStringField("name", now == null ? null : now.name());
       json.writeNumberField("size", now == null ? 0 : now.size());
       json.writeObjectField("gained", idsOf(change.gained()));

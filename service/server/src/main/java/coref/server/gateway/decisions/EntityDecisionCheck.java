@@ -10,8 +10,10 @@ import coref.query.changelog.EntityLog;
 import coref.query.changelog.NetChanges;
 import coref.query.changes.Watchlist;
 import coref.query.index.EntityPreview;
+import coref.query.results.AmbiguousIdException;
 import coref.query.shard.ChangeLogQueries;
 import coref.query.shard.ChangeLogQueries.Stay;
+import coref.server.gateway.backend.Candidates;
 import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.Manifest;
 import java.util.List;
@@ -78,7 +80,16 @@ public record EntityDecisionCheck(
             (found, since) ->
                 found.isEmpty()
                     ? noEntity(id, snapshot.epoch())
-                    : objectionTo(id, epoch, found.get().entity(), since.changed()));
+                    : objectionTo(id, epoch, found.get().entity(), since.changed()))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof AmbiguousIdException ambiguous
+                    ? completedFuture(
+                        refusal(
+                                409,
+                                "Entity %s has been split. Choose one of its parts.".formatted(id))
+                            .map(it -> it.member("candidates", Candidates.of(ambiguous))))
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private Optional<ProblemException> objectionTo(

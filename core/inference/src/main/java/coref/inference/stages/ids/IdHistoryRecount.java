@@ -1,0 +1,243 @@
+package coref.inference.stages.ids;
+
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.dataflow.codec.ByteReader;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.FormerId;
+import coref.inference.schema.FormerIds;
+import coref.inference.schema.IdHistory;
+import coref.inference.schema.IdHistory.Role;
+import coref.inference.schema.IdHistory.Share;
+import coref.inference.schema.IdHistory.View;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.Redirect;
+import coref.inference.schema.ShardLookup;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Makes each {@link IdHistory} anew from the mentions' former ids, in an upgrade or a salvage. */
+public final class IdHistoryRecount {
+  private IdHistoryRecount() {}
+
+  /** Mentions that an id named in one period, and the entity that they count for. */
+  private record Period(long id, long since, long until, Role role, long entity) {}
+
+  /**
+   * Before the repair of a record: a damaged shard may have lost that an id is retired. It is taken
+   * to be if any mention has left it and its entity has no row, until the repair confirms a member.
+   */
+  public static void markRetired(Workers workers, int generation, Set<Integer> damaged) {
+    workers.run(new SendFormerIdsStage(damaged));
+    workers.run(new MarkRetiredStage(generation));
+  }
+
+  /**
+   * Also redirects the retired ids. One that has lost all of its mentions leads nowhere, and one
+   * that never had a history keeps its redirect.
+   */
+  public static void run(Workers workers, int generation) {
+    workers.run(new SendPeriodsStage(generation));
+    workers.run(new CountPeriodsStage());
+    workers.run(new StoreAliasesStage());
+  }
+
+  private record SendFormerIdsStage(Set<Integer> damaged) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.scan(
+          InferenceTables.FORMER_IDS,
+          (handle, row) -> {
+            for (FormerId former : FormerIds.fromRow(row).periods()) {
+              if (former.until() > 0 && damaged.contains(shard.sharding().shardOf(former.id()))) {
+                exchange.send(MessageChannels.LEFT_IDS, former.id());
+              }
+            }
+            return true;
+          });
+    }
+  }
+
+  private record MarkRetiredStage(int generation) implements Stage.MailDriven {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.forEach(
+          MessageChannels.LEFT_IDS,
+          (id, in) -> {
+            if (shard.get(InferenceTables.REDIRECTS, id) == null
+                && shard.get(InferenceTables.of(generation).entities(), id) == null) {
+              Redirect.NOWHERE.store(shard, id);
+            }
+          });
+    }
+  }
+
+  private record SendPeriodsStage(int generation) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      Map<Period, Long> sums = new LinkedHashMap<>();
+      shard.scan(
+          InferenceTables.ID_HISTORIES,
+          (id, row) -> {
+            // This has the id counted even if no mention is left to report it.
+            send(new Period(id, 0, 0, Role.GONE, EntityIds.NONE), 0, exchange);
+            return true;
+          });
+      shard.scan(
+          lookup.tables().assignments(),
+          (handle, row) -> {
+            add(FormerIds.of(shard, handle), Assignment.fromRow(row).entity(), sums);
+            if (sums.size() >= MoveReports.MAX_COMBINED) {
+              flush(sums, exchange);
+            }
+            return true;
+          });
+      flush(sums, exchange);
+      LongList orphans = new LongArrayList();
+      shard.scan(
+          InferenceTables.FORMER_IDS,
+          (handle, row) -> lookup.assignment(handle) != null || orphans.add(handle));
+      orphans.forEach(handle -> shard.delete(InferenceTables.FORMER_IDS, handle));
+    }
+
+    private static void add(FormerIds ids, long entity, Map<Period, Long> sums) {
+      List<FormerId> periods = ids.plus(new FormerId(entity, ids.since(), ShareMove.NOW)).periods();
+      List<Role> roles = MentionMove.rolesOf(periods);
+      for (int i = 0; i < periods.size(); i++) {
+        FormerId it = periods.get(i);
+        if (!it.isCorrected()) {
+          sums.merge(
+              new Period(it.id(), it.since(), it.until(), roles.get(i), entity), 1L, Long::sum);
+        }
+      }
+    }
+
+    private static void flush(Map<Period, Long> sums, Exchange exchange) {
+      sums.forEach((period, mentions) -> send(period, mentions, exchange));
+      sums.clear();
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The message is never stored.
+    private static void send(Period period, long mentions, Exchange exchange) {
+      var out = exchange.send(MessageChannels.ID_PERIODS, period.id);
+      out.varint(mentions).signed(period.since).varint(period.role.ordinal());
+      if (period.until != ShareMove.NOW) { // Else the entity is the id, as it nearly always is.
+        out.varint(1).signed(period.until).signed(period.entity);
+      } else {
+        out.varint(0);
+      }
+    }
+  }
+
+  private record Counted(long mentions, long since, Role role, long until, long entity) {
+    static Counted read(ByteReader in) {
+      long mentions = in.varint();
+      long since = in.signed();
+      Role role = Role.values()[in.count()];
+      return in.count() == 0
+          ? new Counted(mentions, since, role, ShareMove.NOW, EntityIds.NONE)
+          : new Counted(mentions, since, role, in.signed(), in.signed());
+    }
+
+    boolean isOpen() {
+      return until == ShareMove.NOW;
+    }
+  }
+
+  private record CountPeriodsStage() implements Stage.MailDriven {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.forEachKey(
+          MessageChannels.ID_PERIODS,
+          Counted::read,
+          (id, reported) -> {
+            List<Counted> periods = new ArrayList<>(reported);
+            boolean hadRow = periods.removeIf(it -> it.mentions == 0);
+            if (hadRow) {
+              addGone(IdHistory.of(shard, id), periods);
+            }
+            IdHistory history = historyOf(id, periods);
+            if (periods.stream().noneMatch(Counted::isOpen)) {
+              Redirect redirect = IdRule.opens(history);
+              redirect.store(shard, id);
+              IdHistoryUpdates.sendAlias(
+                  id, redirect, history.named(redirect.successor()), exchange);
+            }
+            if (history.views().size() > 1 || history.shares().size() > 1) {
+              history.store(shard);
+            } else if (hadRow) {
+              shard.delete(InferenceTables.ID_HISTORIES, id);
+            }
+          });
+    }
+
+    /** Only the id's own row knows of the mentions that were erased or corrected. */
+    private static void addGone(IdHistory old, List<Counted> periods) {
+      List<View> views = old.views();
+      // The first view is dated by its last epoch, and the mentions know its first.
+      long birth = periods.stream().mapToLong(Counted::since).min().orElse(Long.MAX_VALUE);
+      old.shares()
+          .forEach(
+              (share, mentions) -> {
+                if (share.role() == Role.GONE && share.first() < share.end()) {
+                  long since = views.get(share.first()).start();
+                  periods.add(
+                      new Counted(
+                          mentions,
+                          share.first() == 0 ? Math.min(birth, since) : since,
+                          Role.GONE,
+                          views.get(share.end()).start(),
+                          share.entity()));
+                }
+              });
+    }
+
+    private static IdHistory historyOf(long id, List<Counted> periods) {
+      Map<Long, Long> growth = new TreeMap<>();
+      Map<Long, Long> changes = new TreeMap<>();
+      for (Counted period : periods) {
+        growth.merge(period.since, period.mentions, Long::sum);
+        changes.merge(period.since, period.mentions, Long::sum);
+        if (!period.isOpen()) {
+          growth.merge(period.until, -period.mentions, Long::sum);
+          changes.merge(period.until, period.mentions, Long::sum);
+        }
+      }
+      IdHistory history = new IdHistory(id);
+      long size = 0;
+      for (Map.Entry<Long, Long> step : growth.entrySet()) {
+        size += step.getValue();
+        history.addSnapshot(step.getKey(), size, changes.get(step.getKey()));
+      }
+      for (Counted period : periods) {
+        int first = history.firstViewFrom(period.since);
+        history.add(
+            period.isOpen()
+                ? new Share(id, first, IdHistory.OPEN, period.role)
+                : new Share(period.entity, first, history.viewAt(period.until), period.role),
+            period.mentions);
+      }
+      IdRule.apply(history, List.of()); // The neighbours of a mention that is gone may be lost.
+      return history;
+    }
+  }
+
+  private record StoreAliasesStage() implements Stage.MailDriven {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      IdHistoryUpdates.storeAliases(shard, exchange);
+    }
+  }
+}

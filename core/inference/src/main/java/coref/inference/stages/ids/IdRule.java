@@ -1,0 +1,178 @@
+package coref.inference.stages.ids;
+
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.IdHistory;
+import coref.inference.schema.IdHistory.Role;
+import coref.inference.schema.IdHistory.Share;
+import coref.inference.schema.Redirect;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The rule for entity ids. An id opens the entity that has at least half of the mentions which it
+ * named, in every snapshot that showed it. If no one entity has, the id is ambiguous. An entity
+ * shows an id that opens it and has named over half of its published mentions, or else a new one.
+ *
+ * <p>Whoever saved an id meant the party with over half of its mentions then, and any half of them
+ * includes one of that party's. A mention that is erased, or corrected to another party, counts
+ * where the mentions beside it went, or for nobody. See journal/one-rule-for-ids.md.
+ */
+final class IdRule {
+  private IdRule() {}
+
+  /** Mentions that still name the same party, with the share that they have now. */
+  private record Neighbours(Share share, long mentions) {}
+
+  static boolean mayShow(long named, long publishedMentions) {
+    return 2 * named > publishedMentions;
+  }
+
+  static Redirect opens(IdHistory history) {
+    int last = history.views().size() - 1;
+    while (last >= 0 && history.views().get(last).size() == 0) {
+      last--;
+    }
+    if (last < 0) {
+      return Redirect.NOWHERE;
+    }
+    int view = last;
+    long size = history.views().get(view).size();
+    List<Long> winners =
+        countByEntity(history, share -> share.countsIn(view)).entrySet().stream()
+            .filter(it -> 2 * it.getValue() >= size && hasHalfOfEachView(history, it.getKey()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (winners.size() == 1) {
+      return Redirect.to(winners.get(0));
+    }
+    return new Redirect(
+        EntityIds.NONE,
+        countByEntity(history, share -> share.role() == Role.FIRST).entrySet().stream()
+            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+            .limit(Redirect.MAX_CANDIDATES)
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
+  private static Map<Long, Long> countByEntity(IdHistory history, Predicate<Share> wanted) {
+    Map<Long, Long> counts = new TreeMap<>();
+    history
+        .shares()
+        .forEach(
+            (share, mentions) -> {
+              if (wanted.test(share)) {
+                counts.merge(share.entity(), mentions, Long::sum);
+              }
+            });
+    return counts;
+  }
+
+  private static boolean hasHalfOfEachView(IdHistory history, long entity) {
+    int views = history.views().size();
+    long[] steps = new long[views + 1];
+    history
+        .sharesOf(entity)
+        .forEach(
+            (share, mentions) -> {
+              if (share.first() < Math.min(share.end(), views)) {
+                steps[share.first()] += mentions;
+                steps[Math.min(share.end(), views)] -= mentions;
+              }
+            });
+    long count = 0;
+    for (int view = 0; view < views; view++) {
+      count += steps[view];
+      if (2 * count < history.views().get(view).size()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Counts the id's mentions where an epoch has put them. The periods that were open end. */
+  static void apply(IdHistory history, List<ShareMove> moves) {
+    List<ShareMove> leaving = moves.stream().filter(it -> it.was() != Role.GONE).toList();
+    leaving.forEach(move -> history.add(move.shareBefore(history), -move.mentions()));
+    Map<Long, List<Neighbours>> byOrigin = new HashMap<>();
+    history
+        .shares()
+        .forEach((share, mentions) -> addNeighbours(byOrigin, share.entity(), share, mentions));
+    for (ShareMove move : moves) {
+      Share after = move.shareAfter(history);
+      history.add(after, move.mentions());
+      if (move.was() == Role.GONE) {
+        removeGone(history, after, move.mentions());
+      } else {
+        addNeighbours(byOrigin, move.from(), after, move.mentions());
+      }
+    }
+    moveGone(history, byOrigin);
+  }
+
+  private static void addNeighbours(
+      Map<Long, List<Neighbours>> byOrigin, long origin, Share share, long mentions) {
+    if (share.role() != Role.GONE) {
+      byOrigin
+          .computeIfAbsent(origin, absent -> new ArrayList<>())
+          .add(new Neighbours(share, mentions));
+    }
+  }
+
+  /** A correction is undone. Nothing says for which entity the mention has counted meanwhile. */
+  private static void removeGone(IdHistory history, Share like, long mentions) {
+    long left = mentions;
+    for (Share share : goneShares(history)) {
+      if (share.first() == like.first() && share.end() == like.end()) {
+        long taken = Math.min(left, history.shares().get(share));
+        history.add(share, -taken);
+        left -= taken;
+      }
+    }
+  }
+
+  private static List<Share> goneShares(IdHistory history) {
+    return history.shares().keySet().stream().filter(it -> it.role() == Role.GONE).toList();
+  }
+
+  private static void moveGone(IdHistory history, Map<Long, List<Neighbours>> byOrigin) {
+    List<Neighbours> moved = new ArrayList<>();
+    for (Share gone : goneShares(history)) {
+      long mentions = history.shares().remove(gone);
+      List<Long> places = placesOf(gone, byOrigin.getOrDefault(gone.entity(), List.of()));
+      // After a tie it counts for no place, and the views' sizes still include it.
+      if (gone.first() < gone.end() && places.size() == 1) {
+        moved.add(new Neighbours(gone.in(places.get(0)), mentions));
+      }
+    }
+    moved.forEach(it -> history.add(it.share, it.mentions));
+  }
+
+  /** Where most of its neighbours went: those of its oldest view first, and last all of them. */
+  private static List<Long> placesOf(Share gone, List<Neighbours> neighbours) {
+    if (neighbours.isEmpty()) {
+      return List.of(EntityIds.NONE);
+    }
+    List<Neighbours> left = neighbours;
+    for (int view = gone.first(); view <= gone.end() && !areTogether(left); view++) {
+      Map<Long, Long> counts = new HashMap<>();
+      for (Neighbours some : left) {
+        boolean counted = view == gone.end() || some.share.countsIn(view);
+        counts.merge(some.share.entity(), counted ? some.mentions : 0, Long::sum);
+      }
+      long most = Collections.max(counts.values());
+      left = left.stream().filter(it -> counts.get(it.share.entity()) == most).toList();
+    }
+    return left.stream().map(it -> it.share.entity()).distinct().toList();
+  }
+
+  private static boolean areTogether(List<Neighbours> neighbours) {
+    long entity = neighbours.get(0).share.entity();
+    return neighbours.stream().allMatch(it -> it.share.entity() == entity);
+  }
+}
