@@ -82,7 +82,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A cheaper refit, and dense nodes](a-cheaper-refit.md)
 - [Epochs that cannot succeed](epochs-that-cannot-succeed.md) *(partly overtaken)*
 - [A failed epoch was repeated unchanged for ever: memory budgets and the quarantine](quarantine.md)
-- [An id that was lost within one epoch](ids-within-an-epoch.md)
+- [An id that was lost within one epoch](ids-within-an-epoch.md) *(overtaken)*
 
 **Analysts**
 
@@ -90,7 +90,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Decisions on whole entities](decisions-on-entities.md)
 - [One solver for all decisions](one-solver.md)
 - [Admitting decisions in one order](admitting-decisions.md)
-- [A retired id follows its mentions](retired-ids.md)
+- [A retired id follows its mentions](retired-ids.md) *(overtaken)*
+- [One rule for ids](one-rule-for-ids.md)
 - [One reader for each kind of value](one-reader-for-each-value.md)
 - [Making and revoking in order, without a clock](ordering-rulings.md)
 - [Explanations and reconciliation from the search's own summaries](explanations-and-reconciliation.md)

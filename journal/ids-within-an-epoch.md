@@ -1,5 +1,7 @@
 # An id that was lost within one epoch
 
+*Overtaken by [one rule for ids](one-rule-for-ids.md).*
+
 **The problem.** Ids were settled round by round: when two met, one was retired at once. The independent
 checker saw a lone mention change its id from one epoch to the next, once in about 15,000 decisions. Our
 reading is that it had joined an entity in one stage and left it in a later one; a test that forces this

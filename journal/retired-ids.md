@@ -1,5 +1,7 @@
 # A retired id follows its mentions
 
+*Overtaken by [one rule for ids](one-rule-for-ids.md).*
+
 ## The problem
 
 A redirect said where an id's mentions went when the id was retired. If they moved on, the id opened somebody else. Two fixes led the id back after a revocation, and testers then found three more forms: a removal, an erasure, and a restore between two revocations. A `different`, a correction, a tuning and the search's own splits could do the same.

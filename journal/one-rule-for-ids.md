@@ -1,0 +1,43 @@
+# One rule for ids
+
+## The problem
+
+An id went with the largest part of its entity. That rule was patched four times, with notes on the sides of analysts' merges, and each patch brought a new bug. It was also wrong in plain use. When six labelled sets arrived in 20 shuffled days, with no decision, correction or erasure, 292 of 52,128 saved ids came to open only other people.
+
+No rule can always answer 200. An id names {a}, then {a, b, b, b}, and they part. Two analysts hold the same text, and mean different people.
+
+## The options
+
+[`id-model`](id-model) ports each rule to Python. `compare.py` replays 28 recorded histories, 1,000 random ones, and those six sets as `record.py` saved them. *Silent* ids answered 200 with no mention of a person for whom they had been saved. *Changed* counts the times that a person kept none of their ids.
+
+| rule | cases of 28 | random: silent of about 8,600 | real: silent | changed | 300s |
+| --- | --- | --- | --- | --- | --- |
+| largest part, with sides (0.3.0) | 21 | 365 | 325 | 157 | 0 |
+| the oldest mention as an anchor | 15 | 656 | 230 | 425 | 0 |
+| witnesses fixed at birth | 18 | 555 | 203 | 428 | 156 |
+| retire on any split | 6 | 2 | 0 | 1,582 | 2,265 |
+| half of each snapshot, thinned by 25% | 25 | 16 | 1 | 906 | 461 |
+| half of each snapshot, all kept | 25 | 7 | 0 | 913 | 473 |
+| thinned, and a merge always keeps an id | 18 | 12 | 0 | 440 | 544 |
+
+Anchors and witnesses serve only the first person to save the id. The three cases that "half of each snapshot" fails demand a 200 that misleads somebody, and were replaced. We chose that rule; [the manual](../docs/inference.md#ids) states it.
+
+## What differs from the model
+
+- **The model's thinning was unsafe.** It dropped a snapshot within 25% of the one before. After {a,a,b,b}, {a,a,b,b,b} and {a,a,a,a,b,b,b} it opens a, though the second saver meant b. The product merges a run of snapshots instead. Only the mentions that were in all of them count, against the largest size, so the error is always a 300. Ids of up to 64 mentions are exact.
+- **A tie is broken by nothing.** The model lets an erased mention follow the lowest label among equal neighbours. The product evaluates the rule twice, before and after the renames, so a label must not matter. Such a mention counts for no entity.
+- **An undone correction** is recognized by a fingerprint of type, name and attributes, which is deleted with the mention.
+
+## How it is stored
+
+The counts are kept by period (first view, last view, entity), and not as a table of views by entities. A stray then costs one counter, and not one for each view.
+
+The epoch in which a mention came is a row of `former ids`, and no field of the assignment. Assignments are copied by each refit and rewritten by each move of a page, and all of those would have had to carry it. The first epoch's mentions have no row, nor has an id that never changed.
+
+An id hears only of mentions that move. When a merge is undone and the survivor's mentions are the ones that leave the row, the retired id of those that stay hears nothing. A second round of settling would wake it, at three more barriers on most days. Instead each entity remembers the 64 largest retired ids that open it.
+
+The rounds used to track where each mention had been, in the entities' rows, so that they could give ids back within an epoch. `SettleIds` decided again anyway, so that is deleted.
+
+## The upgrade
+
+The old sides of merges become snapshots at negative epochs, and a retired id's last members one at epoch 0. The 30 days' log of changed mentions gives true periods. It does not say which corrections named another party, so those mentions count as living, which errs towards a 300. For a `same` of 0.2.0 without a log, each of its two mentions becomes a snapshot.
