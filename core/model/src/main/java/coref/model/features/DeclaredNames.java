@@ -92,12 +92,15 @@ public final class DeclaredNames {
 
   /** The other names as they are written, and the mention's own without those that it holds. */
   public static List<String> written(Mention mention) {
-    String whole = maidenNameLast(ExportArtifacts.repair(mention.name()), mention.type());
+    String sent = ExportArtifacts.repair(mention.name());
+    String own = ThirdParties.cut(sent, mention.type());
+    String whole = maidenNameLast(own, mention.type());
     String main = main(whole, mention.type());
     List<String> names = new ArrayList<>(0);
     BiConsumer<String, Boolean> add =
         (text, maiden) -> {
-          String name = UNOPENED_BRACKET.matcher(text).replaceFirst("$1").strip();
+          String alias = ThirdParties.cut(text, mention.type());
+          String name = UNOPENED_BRACKET.matcher(alias).replaceFirst("$1").strip();
           if (!MissingValues.isMissing(name) && !WordNormalizer.joined(name).isEmpty()) {
             String full = maiden ? withFamilyName(main, name) : name;
             names.add(full);
@@ -116,8 +119,13 @@ public final class DeclaredNames {
     var attributes = MentionAttributes.of(mention);
     forEachInAttributes(
         attributes, isOwn, value -> SEPARATOR.split(value, MAX_SEARCHABLE + 1), add);
+    int listed = Math.min(names.size(), MAX_SEARCHABLE);
+    for (int i = 0; i < listed; i++) {
+      CommaLists.items(names.get(i), mention.type(), MAX_SEARCHABLE)
+          .forEach(item -> add.accept(item, false));
+    }
     forEachInAttributes(attributes, isOwn, DeclaredNames::undividedItems, add);
-    if (!main.equals(whole)) {
+    if (!main.isEmpty() && (!main.equals(whole) || !own.equals(sent))) {
       names.add(0, main.strip());
     }
     return names.subList(0, Math.min(names.size(), MAX_SEARCHABLE));
@@ -188,7 +196,9 @@ public final class DeclaredNames {
       String text, Mention.Type type, int most, BiConsumer<String, Boolean> action) {
     Matcher marker = marker(text, type);
     if (marker != null) {
-      String rest = text.substring(marker.end());
+      // The aliases after a third party are that party's.
+      String own = ThirdParties.cut(text, type);
+      String rest = own.substring(Math.min(own.length(), marker.end()));
       for (String name : MARKER.split(rest, most)) {
         action.accept(name, marker.group(1) != null);
       }
@@ -233,7 +243,8 @@ public final class DeclaredNames {
   }
 
   private static void add(
-      String text, boolean maiden, Mention.Type type, ParsedName main, List<ParsedName> names) {
+      String written, boolean maiden, Mention.Type type, ParsedName main, List<ParsedName> names) {
+    String text = ThirdParties.cut(written, type);
     if (names.size() == MAX_NAMES || WordNormalizer.joined(text).isEmpty()) {
       return;
     }

@@ -82,7 +82,8 @@ public record ParsedName(
   public static final ParsedName MISSING = new ParsedName(List.of("0"), null, null, NameForm.PLAIN);
 
   public static ParsedName of(Mention mention) {
-    String text = ExportArtifacts.cleanName(mention.name(), mention.type() == Mention.Type.PERSON);
+    String whole = ExportArtifacts.cleanName(mention.name(), mention.type() == Mention.Type.PERSON);
+    String text = ThirdParties.cut(whole, mention.type());
     if (isMissing(text)) {
       return MISSING;
     }
@@ -106,6 +107,15 @@ public record ParsedName(
       }
     }
     return MissingValues.WORDS.contains(letters.toString());
+  }
+
+  /** Of its words, in any order. */
+  public long hash() {
+    long hash = 0;
+    for (String word : words) {
+      hash += Hashes.of(word);
+    }
+    return hash;
   }
 
   /** The word that relatives, or the companies of a group, have in common. */

@@ -78,7 +78,7 @@ public final class Transliteration {
   }
 
   private static String normalizeAndSpell(String text) {
-    String normal = normalize(text);
+    String normal = normalize(Homoglyphs.fold(text));
     StringBuilder latin = new StringBuilder();
     int previous = ' ';
     for (int i = 0, c; i < normal.length(); i += Character.charCount(c)) {

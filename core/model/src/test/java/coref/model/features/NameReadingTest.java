@@ -132,4 +132,63 @@ class NameReadingTest {
   private static ParsedName read(String text, Mention.Type type) {
     return ParsedName.of(new Mention("m", null, type, text, Map.of(), null));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          PERSON  | Patrick Noon c/o Rose Vale          | Patrick Noon
+          PERSON  | NOON, PATRICK C/O VALE, ROSE        | NOON, PATRICK
+          PERSON  | Patrick Noon (care of Rose Vale)    | Patrick Noon
+          PERSON  | Noon, Attn: Rose Vale               | Noon
+          PERSON  | PATRICK NOON ITF ROSE VALE          | PATRICK NOON
+          PERSON  | PATRICK NOON % ROSE VALE            | PATRICK NOON
+          PERSON  | Hans Roth z.Hd. Eva Kern            | Hans Roth
+          PERSON  | Ram Kumar S/O Shyam Lal             | Ram Kumar
+          PERSON  | Al Bo c/o Rose Vale aka Rose Quill  | Al Bo
+          PERSON  | c/o Rose Vale                       | Unknown
+          PERSON  | Unknown c/o Rose Vale               | Unknown
+          COMPANY | Apex c/o Nadir Ltd                  | Apex
+          COMPANY | Apex Pty Ltd ATF Vale Family Trust  | Apex Pty Ltd
+          COMPANY | Apex Trading care of Nadir Ltd      | Apex Trading
+          COMPANY | APEX TRADING - ATTENTION ROSE VALE  | APEX TRADING
+          """)
+  void aNameEndsWhereSomebodyElseIsIntroduced(Mention.Type type, String written, String own) {
+    Features features = Features.of(new Mention("a", null, type, written, Map.of(), null));
+    assertThat(features.name()).isEqualTo(parsed(type, own));
+    assertThat(features.otherNames()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "COMPANY, Home Care of Texas Inc",
+    "COMPANY, APEX A/C REPAIR",
+    "COMPANY, 100 % Pure Juice Ltd",
+    "COMPANY, C/O Berlin Foundation",
+    "COMPANY, Child-Care of Ohio",
+    "PERSON, Maria Fao Lima",
+    "PERSON, John C.O. Smith"
+  })
+  void aMarkerMayBeAPartOfAName(Mention.Type type, String name) {
+    assertThat(ThirdParties.cut(name, type)).isEqualTo(name);
+  }
+
+  /** The first of each pair has letters of another script. */
+  @ParameterizedTest
+  @CsvSource({
+    "Окcана Cоpокіна, Оксана Сорокіна",
+    "Tapаc Kpaвчyк, Тарас Кравчук",
+    "HИHA BЛACOBA, НИНА ВЛАСОВА",
+    "Рeter Соllins, Peter Collins",
+    "ΓIΩPΓOΣ ΠAΠΠAΣ, ΓΙΩΡΓΟΣ ΠΑΠΠΑΣ"
+  })
+  void aWordOfMixedScriptsIsReadAsItLooks(String mixed, String clean) {
+    assertThat(mixed).isNotEqualTo(clean);
+    assertThat(parsed(Mention.Type.PERSON, mixed)).isEqualTo(parsed(Mention.Type.PERSON, clean));
+  }
+
+  private static ParsedName parsed(Mention.Type type, String name) {
+    return ParsedName.of(new Mention("a", null, type, name, Map.of(), null));
+  }
 }

@@ -95,4 +95,32 @@ final class SearchableNamesTest {
             DeclaredNames.written(new Mention("a", null, Mention.Type.PERSON, name, attrs, null)))
         .containsExactly(expected.split("; ", 0));
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          COMPANY | Velmora Shipping, Quintal     | Velmora Shipping; Quintal
+          COMPANY | Velmora, Inc., Quintal, L.L.C. | Velmora, Inc.; Quintal, L.L.C.
+          COMPANY | Velmora / Quintal Harbour     | Velmora; Quintal Harbour
+          COMPANY | Velmora, Inc.                 |
+          PERSON  | Ivo Kranzler, Boris Quill     | Ivo Kranzler; Boris Quill
+          PERSON  | Lefty, Tiny, Doc Quill        | Lefty; Tiny; Doc Quill
+          PERSON  | Kranzler, Ivo Boris, Jr.      |
+          """)
+  void anAliasIsIndexedWholeAndByItsCommas(Mention.Type type, String alias, String items) {
+    assertThat(
+            DeclaredNames.written(
+                new Mention("a", null, type, "Al Bo", Map.of("alias", alias), null)))
+        .containsExactly((items == null ? alias : alias + "; " + items).split("; ", 0));
+  }
+
+  @Test
+  void aNameIsAlsoIndexedWithoutItsThirdParty() {
+    assertThat(
+            DeclaredNames.written(
+                new Mention("a", null, Mention.Type.PERSON, "Al Bo c/o Rose Vale", Map.of(), null)))
+        .containsExactly("Al Bo");
+  }
 }

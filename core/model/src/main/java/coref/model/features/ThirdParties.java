@@ -1,0 +1,95 @@
+package coref.model.features;
+
+import coref.model.mentions.Mention;
+import coref.model.text.Transliteration;
+import coref.model.text.WordList;
+import coref.model.text.WordNormalizer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Cuts a name where it goes on to somebody else: "Ann Lee c/o Bob Kay", "Apex Ltd, Attn: Bob Kay".
+ * The rest is neither a part of the name nor an alias, or the mention would join the two parties.
+ */
+final class ThirdParties {
+  private record Marker(String text, boolean always) {}
+
+  private static final int BUCKETS = 1024;
+
+  /** By their first two characters, so that nearly every word is ruled out by one look-up. */
+  private static final List<List<Marker>> MARKERS =
+      Stream.<List<Marker>>generate(ArrayList::new).limit(BUCKETS).toList();
+
+  static {
+    WordList.labelled("third-parties.txt")
+        .forEach(
+            (word, label) -> {
+              String text = word.replace('_', ' ');
+              MARKERS.get(bucket(text + " ", 0)).add(new Marker(text, label.equals("always")));
+            });
+  }
+
+  private ThirdParties() {}
+
+  /** The text before the first marker. It is empty if a person's name begins with "c/o". */
+  static String cut(String text, Mention.Type type) {
+    boolean person = type == Mention.Type.PERSON;
+    int words = 0;
+    for (int at = 0; at + 2 < text.length(); at++) {
+      if (isSeparator(text.charAt(at)) || (at > 0 && !isSeparator(text.charAt(at - 1)))) {
+        continue;
+      }
+      List<Marker> markers = MARKERS.get(bucket(text, at));
+      for (int i = 0; i < markers.size(); i++) {
+        Marker marker = markers.get(i);
+        if (standsAt(text, at, marker.text)
+            && (marker.always
+                ? person || words > 0
+                : person ? words > 1 : words > 0 && isSetOff(text, at, marker.text))) {
+          return before(text, at);
+        }
+      }
+      words++;
+    }
+    return text;
+  }
+
+  private static int bucket(String text, int at) {
+    return (text.charAt(at) & 31) << 5 | (text.charAt(at + 1) & 31);
+  }
+
+  private static boolean isSeparator(char c) {
+    return c <= ' ' || c == '\u00a0' || c == ',' || c == ';' || c == '(' || c == '[' || c == '-';
+  }
+
+  /** Whether the marker is whole words there, and some more follow. */
+  private static boolean standsAt(String text, int at, String marker) {
+    int end = at + marker.length();
+    return end + 2 < text.length()
+        && text.regionMatches(true, at, marker, 0, marker.length())
+        && (isSeparator(text.charAt(end)) || ".:".indexOf(text.charAt(end)) >= 0)
+        && text.charAt(end) != '-';
+  }
+
+  /** Whether a company's name has plainly ended: by punctuation, its legal form, or its case. */
+  private static boolean isSetOff(String text, int at, String marker) {
+    String own = before(text, at);
+    List<String> words = WordNormalizer.of(own, ParsedName.MAX_WORDS);
+    String gap = text.substring(own.length(), at);
+    return (!gap.isBlank() && !gap.equals("-"))
+        || text.charAt(at + marker.length()) == ':'
+        || (!words.isEmpty() && LegalForms.FORMS.containsKey(words.get(words.size() - 1)))
+        || (Transliteration.isUpperCase(text.charAt(0))
+            && Transliteration.isLowerCase(text.charAt(at))
+            && marker.indexOf(' ') > 0);
+  }
+
+  private static String before(String text, int at) {
+    int end = at;
+    while (end > 0 && isSeparator(text.charAt(end - 1))) {
+      end--;
+    }
+    return text.substring(0, end);
+  }
+}
