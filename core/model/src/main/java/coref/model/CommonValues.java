@@ -33,11 +33,7 @@ public final class CommonValues {
 
   /** The hash under which a mention's name is listed. */
   static long nameOf(Features features, boolean person) {
-    long words = 0;
-    for (String word : features.name().words()) {
-      words += Hashes.of(word);
-    }
-    return hash(person ? 0 : 1, words);
+    return hash(person ? 0 : 1, features.name().hash());
   }
 
   /** The hash under which an identifier is listed. */
@@ -116,6 +112,22 @@ public final class CommonValues {
     long name = nameOf(features, person);
     return entityCounts.get(name) != other.entityCounts.get(name)
         || ignoresIdentifier(features, person) != other.ignoresIdentifier(features, person);
+  }
+
+  /**
+   * Whether the mention's name is listed, and nothing but a contact tells who bears it. It may then
+   * be a role, such as "Occupant", that the fit has not seen.
+   */
+  boolean mayNameNobody(Features features, boolean person) {
+    return !entityCounts.isEmpty()
+        && isBare(features)
+        && entityCounts.containsKey(nameOf(features, person))
+        && SafeEvidence.hasContact(features);
+  }
+
+  /** Whether it has no birth date, identifier, generation or legal form. */
+  static boolean isBare(Features features) {
+    return !features.hasDateOrIdentifier() && features.name().qualifier() == null;
   }
 
   boolean ignoresIdentifier(Features features, boolean person) {

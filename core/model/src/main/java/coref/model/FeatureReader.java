@@ -3,6 +3,7 @@ package coref.model;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.model.features.Features;
+import coref.model.features.FeedDateOrders;
 import coref.model.features.ReadingRules;
 import coref.model.fitting.ReadingRulesEstimator;
 import coref.model.mentions.Mention;
@@ -31,10 +32,11 @@ public final class FeatureReader {
   private FeatureReader(SourceClassifier sources, List<List<ReadingRules>> rules) {
     this.sources = sources;
     this.rules = rules;
+    List<ReadingRules> all = rules.stream().flatMap(List::stream).toList();
     this.dateLayouts =
-        rules.stream()
-            .flatMap(List::stream)
-            .flatMap(own -> own.dates().learned())
+        Stream.concat(
+                all.stream().flatMap(own -> own.dates().learned()),
+                FeedDateOrders.layoutsOf(all.stream().map(ReadingRules::feedOrders).toList()))
             .collect(Collectors.toUnmodifiableSet());
   }
 

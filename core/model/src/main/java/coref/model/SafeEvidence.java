@@ -19,6 +19,8 @@ final class SafeEvidence {
   /** Only the first that a mention has counts: together they could outweigh a spouse's name. */
   private static final List<String> KEYS = List.of("address", "postcode", "phone", "email");
 
+  private static final List<String> OWN_KEYS = List.of("email", "phone", "address");
+
   /** In nats: what a name leaves of the prior to be paid. A year of birth pays less. */
   private static final double NEEDED_BESIDE_A_NAME = 6;
 
@@ -29,12 +31,28 @@ final class SafeEvidence {
 
   /** The same with only the whole values of one safe key among its fields. */
   static Features of(Features features) {
+    return withOneOf(KEYS, features);
+  }
+
+  /**
+   * The same for a mention whose name tells nothing. No name then parts it from the neighbours who
+   * share its town, its street or its postcode.
+   */
+  static Features ofNameless(Features features) {
+    return withOneOf(OWN_KEYS, features);
+  }
+
+  static boolean hasContact(Features features) {
+    return features.fields().stream().anyMatch(field -> OWN_KEYS.contains(field.key()));
+  }
+
+  private static Features withOneOf(List<String> keys, Features features) {
     List<TokenizedField> safe =
         features.fields().stream()
-            .filter(field -> KEYS.contains(field.key()))
+            .filter(field -> keys.contains(field.key()))
             .map(SafeEvidence::wholeValues)
             .filter(field -> field.tokens().length > 0)
-            .sorted(Comparator.comparingInt(field -> KEYS.indexOf(field.key())))
+            .sorted(Comparator.comparingInt(field -> keys.indexOf(field.key())))
             .limit(1)
             .toList();
     return features.withFields(safe);

@@ -5,6 +5,7 @@ import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.WeightedValue;
 import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
+import coref.model.features.ContactPoint;
 import coref.model.features.Features;
 import coref.model.features.IdentifierParser;
 import coref.model.features.ReadingRules;
@@ -19,7 +20,8 @@ import java.util.List;
  *
  * @param value as {@link CommonValues} lists it
  * @param entityHint differs between entities, and seldom within one: for an identifier the sound of
- *     the family name or first word, and for a name the birth date or else the identifier
+ *     the family name or first word, and for a name the birth date, the identifier or else its
+ *     {@link ContactPoint}
  * @param expectedEntities how many entities the model takes to have the name, at least 1; 0 for an
  *     identifier
  */
@@ -62,12 +64,17 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
         features.birthDate() == null && identified && weights.identifiersAreStable()
             ? features.identifier()
             : features.birthDate();
-    if (code != null) {
+    long hint =
+        code != null
+            ? Hashes.of(code)
+            : CommonValues.isBare(features) && !features.name().isMissing()
+                ? ContactPoint.of(mention)
+                : ContactPoint.NONE;
+    if (hint != ContactPoint.NONE) {
       WeightedValue fitted = ValueWeighting.of(SingleValuedField.NAME, features, weights);
       double nats = common.capWeight(fitted, features, person, weights.uniqueIdf()).nats();
       long expected = (long) Math.ceil(StrictMath.exp(weights.uniqueIdf() - nats));
-      uses.add(
-          new ValueOccurrence(CommonValues.nameOf(features, person), Hashes.of(code), expected));
+      uses.add(new ValueOccurrence(CommonValues.nameOf(features, person), hint, expected));
     }
     return uses;
   }

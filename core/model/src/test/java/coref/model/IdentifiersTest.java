@@ -86,6 +86,25 @@ class IdentifiersTest {
           identifier=48151623               | identifier=FR32 48151623     |  1
           identifier=48151623               | identifier=GB-COH-90210774   | -1
           identifier=48151623               | identifier=48151623.0        |  1
+          identifier=481516234              | identifier=481516234RC0001   |  1
+          identifier=481516234RC0001        | identifier=481516234 RT 0002 |  1
+          identifier=481516234RC0001        | identifier=902107745RC0001   | -1
+          identifier=481 516 234            | identifier=48151623400017    |  1
+          identifier=481516234              | identifier=51 481 516 234    |  1
+          identifier=48151623               | identifier=4815162399        | -1
+          identifier=91110108MA01X7YQ2K     | identifier=91110108MA55B3CD4T | -1
+          identifier=48151623 [DK]          | identifier=48151623          |  1
+          identifier=48151623 [DK/CVR]      | identifier=048151623 [Denmark] |  1
+          identifier=48151623 [USA]         | identifier=48151623 [US-CA]  |  1
+          identifier=48151623 [US-NY]       | identifier=48151623 [US-CA]  |  0
+          identifier=48151623 [DK]          | identifier=48151623 [CZE]    |  0
+          identifier=48151623 [DK]          | identifier=90210774 [DK]     | -1
+          identifier=48151623 [DK]          | identifier=90210774 [CZ]     | -1
+          identifier=48151623 [/member]     | identifier=48151623 [/account] |  0
+          identifier=48151623 [/member]     | identifier=90210774 [/account] |  0
+          identifier=48151623 [DK];77003125 [CZ] | identifier=77003125     |  1
+          identifier=N/A [DK]               | identifier=N/A [DK]          |  0
+          identifier=CVR [48151623]         | identifier=48151623          |  1
           identifier=48151623               | identifier=****1623          |  1
           identifier=48151623               | identifier=4815XXXX          |  1
           identifier=48151623               | identifier=****0774          | -1
@@ -244,5 +263,44 @@ class IdentifiersTest {
     }
     mentions.add(company("Zenith Ltd", "list", "A", "ref", "none"));
     TestRegister.assertExactUnderRandomMoves(OF_TWO_LISTS, mentions);
+  }
+
+  /** Of 600 companies every tenth is renamed at its address, and so many have another's number. */
+  private static Model withCollisions(int collisions) {
+    TestRegister register = new TestRegister(5);
+    List<Mention> mentions = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      String name = register.word() + " Ltd";
+      String address = (1 + i % 90) + " " + register.word() + " Road";
+      String number = code(1, i < collisions ? 599 - i : i);
+      for (int row = 0; row < 3; row++) {
+        name = row == 2 && i % 10 == 0 ? register.word() + " Ltd" : name;
+        mentions.add(fed("all", name, number, address, row));
+      }
+    }
+    return fit(mentions);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "15, -1"})
+  void anIdentifierAloneJoinsTwoNamesOnlyInASourceWithoutCollisions(int collisions, int sign) {
+    Model model = withCollisions(collisions);
+    Summary owner = thrice(model, fed("all", "Zenith Ltd", "48151623", "12 Quarry Road", 0));
+    Mention stranger = fed("all", "Nadir Ltd", "48151623", "7 Vexley Lane", 0);
+    Mention renamed = fed("all", "Nadir Ltd", "48151623", "12 Quarry Road", 0);
+    Mention moved = fed("all", "Zenith Ltd", "48151623", "7 Vexley Lane", 0);
+    assertThat(Long.signum(owner.gain(thrice(model, stranger)))).isEqualTo(sign);
+    assertThat(owner.gain(thrice(model, renamed))).isPositive();
+    assertThat(owner.gain(model.summarize(moved))).isPositive();
+  }
+
+  @Test
+  void collidingIdentifiersScoreExactlyUnderRandomMoves() {
+    List<Mention> mentions = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      String name = i % 3 == 0 ? "Zenith Ltd" : "Nadir Ltd";
+      mentions.add(fed("all", name, code(1, i % 2), (1 + i % 5) + " Quarry Road", i));
+    }
+    TestRegister.assertExactUnderRandomMoves(withCollisions(15), mentions);
   }
 }

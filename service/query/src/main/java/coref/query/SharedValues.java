@@ -37,7 +37,7 @@ final class SharedValues {
             .distinct()
             .limit(MAX_VALUES)
             .toList();
-    long[] own = AttributeTerms.indexed(MentionAttributes.withParts(resolved.effectiveMention()));
+    long[] own = AttributeTerms.indexed(resolved.effectiveMention());
     LongUnaryOperator ownCount = term -> LongStream.of(own).filter(it -> it == term).count();
     List<EntityPreviewQuery> queries =
         values.stream()

@@ -4,7 +4,9 @@ import static coref.model.mentions.Mention.Type.PERSON;
 import static coref.query.ScriptedCorpus.entity;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.EntityIds;
+import coref.model.features.FeedDateOrders;
 import coref.model.mentions.Mention;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
@@ -13,7 +15,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,6 +27,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 final class SearchByValueTest {
   private static final int HOLDERS = 200;
+
+  /** As a model has it whose one feed, of ids without a prefix, writes the day first. */
+  private static final Set<String> DAY_FIRST =
+      Set.of("DAY", FeedDateOrders.ruledOut("MONTH", Hashes.of("")));
 
   private final long seed = Long.getLong("seed", System.nanoTime());
   private final Random random = new Random(seed);
@@ -46,13 +54,36 @@ final class SearchByValueTest {
           String name =
               SearchRequest.canFindAlone(attrs) && random.nextBoolean() ? null : "Ann Lee";
           SearchRequest search =
-              new SearchRequest(name, null, attrs, 10).withDateLayouts(Set.of("DAY"));
+              new SearchRequest(name, null, attrs, 10).withDateLayouts(DAY_FIRST);
           assertThat(reader.search(search, null).join().results())
               .as("seed %d: %s for %s", seed, attrs, corpus.mentions.get("m" + i).attrs())
               .extracting(result -> result.hit().entity().id())
               .containsExactly(EntityIds.format(entity(i)));
         }
       }
+    }
+  }
+
+  @Test
+  void aDateOfAFeedWhoseOrderIsNotKnownIsFoundByBothReadings() {
+    try (ScriptedCorpus corpus = new ScriptedCorpus(4)) {
+      Map<String, String> attrs = Map.of("birth_date", "04/09/1971");
+      corpus.put(new Mention("known", null, PERSON, "Ann Lee", attrs, null), entity(0));
+      corpus.put(new Mention("us:1", null, PERSON, "Ann Lee", attrs, null), entity(1));
+      SnapshotReader reader = corpus.publish();
+      Function<String, List<String>> holders =
+          date ->
+              reader
+                  .search(
+                      new SearchRequest("Ann Lee", null, Map.of("birth_date", date), 10)
+                          .withDateLayouts(DAY_FIRST))
+                  .join()
+                  .stream()
+                  .map(hit -> hit.entity().id())
+                  .toList();
+      assertThat(holders.apply("1971-09-04")).hasSize(2);
+      assertThat(holders.apply("1971-04-09")).containsExactly(EntityIds.format(entity(1)));
+      assertThat(holders.apply("1971-04")).containsExactly(EntityIds.format(entity(1)));
     }
   }
 

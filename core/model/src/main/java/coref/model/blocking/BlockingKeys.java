@@ -9,6 +9,7 @@ import coref.model.factors.TopicFactor;
 import coref.model.factors.TopicSettings;
 import coref.model.factors.Weights;
 import coref.model.features.IdentifierParser;
+import coref.model.features.IdentifierScope;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -141,7 +142,7 @@ public record BlockingKeys(
       String[] codes = identifier.words().words;
       for (int i = 0; i < Math.min(codes.length, MAX_KEYS / 3); i++) {
         long with = IdentifierParser.isMasked(codes[i]) ? named.shortest() : 0;
-        keys.add(Kind.IDENTIFIER.key(Hashes.of(codes[i]), with, weights));
+        keys.add(Kind.IDENTIFIER.key(Hashes.of(IdentifierScope.strip(codes[i])), with, weights));
       }
     }
     if (birthDate != null) {

@@ -6,6 +6,8 @@ import static coref.model.features.IdentifierParser.kind;
 import static coref.model.features.IdentifierParser.number;
 import static coref.model.features.IdentifierParser.withoutKind;
 
+import coref.model.features.IdentifierScope;
+
 /** Compares the {@linkplain coref.model.features.IdentifierParser codes} of two mentions. */
 public final class IdentifierComparison {
   /**
@@ -20,12 +22,39 @@ public final class IdentifierComparison {
   /** So many are one number even under another kind, or after the digits of a prefix. */
   private static final int MIN_LONG_NUMBER = 7;
 
+  /**
+   * A number of so many digits may be a shorter one with more around it: a tax account, a branch or
+   * check digits. Shorter serial numbers begin with each other by chance.
+   */
+  public static final int MIN_EXTENDED_NUMBER = 11;
+
+  /** An account's suffix, as in 123456782RC0001, has at most so many characters. */
+  private static final int MAX_SUFFIX = 6;
+
+  /** So many digits stand before such a suffix. China's codes begin with eight for the district. */
+  private static final int MIN_STEM = 9;
+
   private static final int MAX_SERIES_LETTERS = 3;
 
   private IdentifierComparison() {}
 
-  /** The worst that any kind of identifier shows, and the most evidence. */
+  /**
+   * In a source whose numbers collide, an identifier has a second value of its mention in place of
+   * an alias. If those differ, the identifiers prove no more than that alias weighs.
+   */
   static int compare(ValueWords value, ValueWords leader) {
+    int link = compareLists(value, leader);
+    if (value.alias == null
+        || leader.alias == null
+        || value.alias.first().equals(leader.alias.first())) {
+      return link;
+    }
+    return ValueComparison.of(
+        ValueComparison.level(link), Math.min(ValueComparison.evidence(link), value.alias.weight));
+  }
+
+  /** The worst that any kind of identifier shows, and the most evidence. */
+  private static int compareLists(ValueWords value, ValueWords leader) {
     if (value.words.length == 1 && leader.words.length == 1) {
       return compareCodes(value, 0, leader, 0);
     }
@@ -72,12 +101,25 @@ public final class IdentifierComparison {
       return compareCodes(value, from, leader, start);
     }
     int shared = 0;
+    int comparable = 0;
+    long theirsComparable = 0;
     for (int i = from; i < to; i++) {
+      boolean found = false;
+      boolean hasCounterpart = false;
       for (int j = start; j < end; j++) {
-        shared += value.words[i].equals(leader.words[j]) ? 1 : 0;
+        found |= areEqual(value.words[i], leader.words[j]);
+        if (!IdentifierScope.differInType(value.words[i], leader.words[j])) {
+          hasCounterpart = true;
+          theirsComparable |= 1L << j;
+        }
       }
+      shared += found ? 1 : 0;
+      comparable += hasCounterpart ? 1 : 0;
     }
-    if (shared < Math.min(to - from, end - start)) {
+    if (comparable == 0) {
+      return INCOMPARABLE;
+    }
+    if (shared < Math.min(comparable, Long.bitCount(theirsComparable))) {
       return ValueComparison.CONFLICT;
     }
     return ValueComparison.of(
@@ -85,9 +127,30 @@ public final class IdentifierComparison {
         Math.min(value.weight, leader.weight));
   }
 
+  /** Whether two codes are the same number, and not of two issuers or types. */
+  public static boolean areEqual(String a, String b) {
+    return IdentifierScope.strip(a).equals(IdentifierScope.strip(b))
+        && !IdentifierScope.differ(a, b);
+  }
+
+  /**
+   * Numbers of two types say nothing about each other. Those of two issuers cannot agree, and they
+   * still conflict, since few parties have a number of one kind from each.
+   */
   private static int compareCodes(ValueWords value, int mine, ValueWords leader, int theirs) {
-    String a = withoutKind(value.words[mine]);
-    String b = withoutKind(leader.words[theirs]);
+    String a = value.words[mine];
+    String b = leader.words[theirs];
+    int link = compareNumbers(value, mine, leader, theirs);
+    boolean stands =
+        link == ValueComparison.CONFLICT
+            ? !IdentifierScope.differInType(a, b)
+            : !IdentifierScope.differ(a, b);
+    return stands ? link : INCOMPARABLE;
+  }
+
+  private static int compareNumbers(ValueWords value, int mine, ValueWords leader, int theirs) {
+    String a = IdentifierScope.strip(withoutKind(value.words[mine]));
+    String b = IdentifierScope.strip(withoutKind(leader.words[theirs]));
     int whole = Math.min(value.weight, leader.weight);
     if (kind(value.words[mine]) != kind(leader.words[theirs])) {
       return a.equals(b) && a.length() >= MIN_LONG_NUMBER
@@ -102,7 +165,7 @@ public final class IdentifierComparison {
     if (a.equals(b)) {
       return ValueComparison.of(ComparisonLevel.PART, whole);
     }
-    if (differByLabel(a, b)) {
+    if (differByLabel(a, b) || differByExtension(a, b)) {
       // Two registers may also have given this number to two companies, so it proves less.
       return ValueComparison.of(
           a.length() < b.length() ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT,
@@ -137,6 +200,40 @@ public final class IdentifierComparison {
         : other.length() >= MIN_LONG_NUMBER
             && own.length() > other.length() + 1
             && own.endsWith(other);
+  }
+
+  /**
+   * Whether one number is the other with more digits before or after it, as a SIRET is a SIREN with
+   * five more; or both are accounts under one number.
+   */
+  private static boolean differByExtension(String a, String b) {
+    if (Math.max(a.length(), b.length()) < MIN_EXTENDED_NUMBER) {
+      return false;
+    }
+    String one = number(a);
+    String other = number(b);
+    String longer = one.length() > other.length() ? one : other;
+    String shorter = one.length() > other.length() ? other : one;
+    int stem = stemLength(a);
+    return longer.length() >= MIN_EXTENDED_NUMBER
+        && shorter.length() >= MIN_LONG_NUMBER
+        && (longer.length() > shorter.length() + 1
+            ? longer.startsWith(shorter) || longer.endsWith(shorter)
+            : stem > 0 && stem == stemLength(b) && a.regionMatches(0, b, 0, stem));
+  }
+
+  /** Where the suffix of letters and then digits begins. 0 if the code has none. */
+  private static int stemLength(String code) {
+    int digits = code.length();
+    while (digits > 0 && code.charAt(digits - 1) <= '9') {
+      digits--;
+    }
+    int stem = digits;
+    while (stem > 0 && code.charAt(stem - 1) > '9') {
+      stem--;
+    }
+    boolean isSuffix = code.length() - digits > 1 && code.length() - stem <= MAX_SUFFIX;
+    return isSuffix && number(code.substring(0, stem)).length() >= MIN_STEM ? stem : 0;
   }
 
   /** Two numbers agree if what each shows of its beginning, its middle and its end does. */

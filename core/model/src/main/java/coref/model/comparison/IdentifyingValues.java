@@ -1,6 +1,7 @@
 package coref.model.comparison;
 
 import coref.model.features.IdentifierParser;
+import coref.model.features.IdentifierScope;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -17,7 +18,9 @@ public final class IdentifyingValues {
       Pattern.compile(
           "last|first|digit|ending|partial|mask|hidden|redact|withheld|unknown|missing|pending|applied"
               + "|none|null|^not[a-z]{3}|temp|dummy|test|fake|sample|default|placeholder"
-              + "|invalid|^(?:unk|tmp|tb[acd])\\d+$|^(?:l|ssn|tin)4\\d{4}$");
+              + "|invalid|provis|prelim|interim|vorlaufig|unconfirm|unverif|tobe[a-z]{4}"
+              + "|^(?:unk|tmp|tb[acd]|prov)(?:no|nr)?\\d+[a-z]?$|\\d@?(?:unk|tmp|tb[acd]|prov)$"
+              + "|^(?:l|ssn|tin)4\\d{4}$");
 
   /** Up to three letters are a series, as in SC004821, unless they are a usual label or a mask. */
   private static final String SHORT_LABEL =
@@ -30,18 +33,20 @@ public final class IdentifyingValues {
    * The end of a code, with or without its check letter. Whole codes are longer: NI004821 is a
    * company in Northern Ireland, and AFZPK7190K a taxpayer in India.
    */
-  private static final Pattern LABELLED_END =
-      Pattern.compile("(?:ni|nino|" + SHORT_LABEL + ")\\d{1,4}[a-z]?");
+  private static final Pattern LABELLED_END = Pattern.compile("(?:ni|" + LABEL + ")\\d{1,4}[a-z]?");
 
   /** A short number with a label before or after it, or both, as in "ultimos 4 digitos 4821". */
   private static final Pattern LABELLED_DIGITS =
       Pattern.compile(
           "%1$s(?:\\d[a-z]++)?0*\\d{1,4}(?:[a-z]{2,}\\d?)?|\\d{1,4}%1$s\\d?".formatted(LABEL));
 
-  /** Unlike a word with a number after it, a bank's code has a country in its middle. */
-  private static final Pattern BANK_CODE =
+  /**
+   * Whole codes that look like a word with a number after it. A bank's code has a country in its
+   * middle, and the fourth letter of an Indian taxpayer's is the kind of its holder.
+   */
+  private static final Pattern WORD_LIKE_CODE =
       Pattern.compile(
-          "[a-z]{4}(?i:%s)[a-z\\d]{2}(?:[a-z\\d]{3})?"
+          "[a-z]{4}(?i:%s)[a-z\\d]{2}(?:[a-z\\d]{3})?|[a-z]{3}[abcfghjlpt][a-z]\\d{4}[a-z]"
               .formatted(String.join("|", Locale.getISOCountries())));
 
   /** Digits in place of the hidden beginning, end or middle of a number. */
@@ -64,12 +69,13 @@ public final class IdentifyingValues {
   }
 
   /** Whether a {@linkplain IdentifierParser code} is neither masked nor a placeholder. */
-  public static boolean isIdentifier(String code) {
+  public static boolean isIdentifier(String scoped) {
+    String code = IdentifierScope.strip(scoped);
     if (IdentifierParser.isMasked(code)
         || LAST_DIGITS.matcher(code).matches()
-        || DISCLAIMER.matcher(code).find()
-        || LABELLED_END.matcher(code).matches()
-        || (LABELLED_DIGITS.matcher(code).matches() && !BANK_CODE.matcher(code).matches())
+        || DISCLAIMER.matcher(scoped).find()
+        || ((LABELLED_END.matcher(code).matches() || LABELLED_DIGITS.matcher(code).matches())
+            && !WORD_LIKE_CODE.matcher(code).matches())
         || code.chars().distinct().count() == 1) {
       return false;
     }

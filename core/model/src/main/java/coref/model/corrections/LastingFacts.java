@@ -3,6 +3,7 @@ package coref.model.corrections;
 import coref.model.comparison.IdentifierComparison;
 import coref.model.features.AttributeKeys;
 import coref.model.features.IdentifierParser;
+import coref.model.features.IdentifierScope;
 import coref.model.text.EditDistance;
 import coref.model.text.MissingValues;
 import coref.model.text.WordNormalizer;
@@ -142,8 +143,12 @@ final class LastingFacts {
     if (mine.isEmpty() || theirs.isEmpty()) {
       return Agreement.UNKNOWN;
     }
-    if (mine.stream().anyMatch(theirs::contains)) {
-      return mine.stream().filter(theirs::contains).allMatch(IdentifierParser::isMasked)
+    List<String> shared =
+        mine.stream()
+            .filter(a -> theirs.stream().anyMatch(b -> IdentifierComparison.areEqual(a, b)))
+            .toList();
+    if (!shared.isEmpty()) {
+      return shared.stream().allMatch(IdentifierParser::isMasked)
           ? Agreement.PARTLY
           : Agreement.SAME;
     }
@@ -194,6 +199,6 @@ final class LastingFacts {
   }
 
   private static boolean isTypo(String a, String b) {
-    return EditDistance.between(a, b, 1) == 1;
+    return EditDistance.between(IdentifierScope.strip(a), IdentifierScope.strip(b), 1) == 1;
   }
 }

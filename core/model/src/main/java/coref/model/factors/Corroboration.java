@@ -6,6 +6,7 @@ import coref.dataflow.codec.Hashes;
 import coref.model.comparison.ValueWords;
 import coref.model.comparison.WeightedValue;
 import coref.model.features.Features;
+import coref.model.features.IdentifierScope;
 import coref.model.text.WordNormalizer;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
@@ -48,7 +49,7 @@ public final class Corroboration {
   public static Corroboration of(
       Features features, WeightedValue name, MultiValuedFactor values, boolean person, int source) {
     Corroboration own = new Corroboration();
-    long salt = Hashes.of(features.identifier());
+    long salt = Hashes.of(IdentifierScope.strip(features.identifier()));
     for (ValueWords words = name.words(); words != null; words = words.alias) {
       if (person) {
         own.put(salt, WordNormalizer.phoneticCode(words.first()), source);

@@ -3,8 +3,10 @@ package coref.model.factors;
 import coref.dataflow.codec.Hashes;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.FixedPoint;
+import coref.model.comparison.IdentifierComparison;
 import coref.model.comparison.ValueWords;
 import coref.model.features.IdentifierParser;
+import coref.model.features.IdentifierScope;
 import coref.model.features.Nicknames;
 
 /**
@@ -128,7 +130,10 @@ public final class EntitySignature {
             >= MIN_CONFLICT_COST;
   }
 
-  /** A label or a mask seldom changes them. Unknown unless it has just one of the main kind. */
+  /**
+   * A label or a mask seldom changes them. Unknown unless it has just one of the main kind, which
+   * is too short to have an extension.
+   */
   private static int lastDigits(SingleValuedFactor identifier) {
     for (int rank = 0; rank < identifier.topValues(); rank++) {
       String[] codes = identifier.value(rank).words().words;
@@ -139,9 +144,12 @@ public final class EntitySignature {
     String code = identifier.topValue().words().first();
     String number = IdentifierParser.number(code);
     String last = number.substring(Math.max(0, number.length() - LAST_DIGITS));
-    return IdentifierParser.kind(code) != 0 || IdentifierParser.isMasked(last)
+    return IdentifierParser.kind(code) != 0
+            || IdentifierScope.hasType(code)
+            || IdentifierParser.isMasked(last)
+            || number.length() >= IdentifierComparison.MIN_EXTENDED_NUMBER
         ? UNKNOWN
-        : field(Hashes.of(last.isEmpty() ? code : last));
+        : field(Hashes.of(last.isEmpty() ? IdentifierScope.strip(code) : last));
   }
 
   private static int initials(SingleValuedFactor names) {

@@ -15,7 +15,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -72,10 +74,11 @@ public final class AttributeValue {
   private final List<String> romanizations;
 
   /** The text is one of a value's {@link #items}. */
-  public AttributeValue(String key, String text) {
+  public AttributeValue(String key, String written) {
     this.key = key;
-    this.text = text;
     identifier = AttributeKeys.namesAnyIdentifier(key);
+    String text = identifier ? withoutScope(written) : written;
+    this.text = text;
     List<PhoneNumber> numbers = key.equals("phone") ? PhoneNumber.allIn(text) : List.of();
     phone = numbers.isEmpty() ? null : numbers.get(0);
     date = identifier ? null : DateValue.of(key, text);
@@ -106,6 +109,12 @@ public final class AttributeValue {
     items.replaceAll(String::strip);
     items.removeIf(String::isEmpty);
     return items;
+  }
+
+  /** A number is found whoever has issued it. */
+  private static String withoutScope(String text) {
+    String number = IdentifierScope.writtenNumber(text);
+    return number.length() < text.length() && WordNormalizer.hasDigit(number) ? number : text;
   }
 
   private String readLetters(UnaryOperator<String> reading) {
@@ -165,6 +174,11 @@ public final class AttributeValue {
     return phone != null && other.phone != null
         ? !Collections.disjoint(soughtForms(Set.of()), other.indexedForms())
         : normalForm().equals(other.normalForm());
+  }
+
+  /** Whether the key says that its values are dates. */
+  public static boolean isDateKey(String key) {
+    return DateValue.isDateKey(key);
   }
 
   public boolean isDate() {
@@ -254,6 +268,11 @@ public final class AttributeValue {
     if (date == null || !DateValue.isDateKey(key) || normalForm().equals(letters)) {
       forms.add(letters);
     }
+    String number = withoutScope(text);
+    if (number.length() < text.length() && !AttributeKeys.isWellKnown(key)) {
+      // Any key may hold numbers with their issuers.
+      forms.add(WordNormalizer.allJoined(number));
+    }
     if (phone != null) {
       forms.addAll(lookupForms());
       phone.endings().forEach(ending -> forms.add(ENDING + ending));
@@ -261,6 +280,26 @@ public final class AttributeValue {
       forms.add(WordNormalizer.allJoined(text));
     }
     return forms;
+  }
+
+  /**
+   * Also with the feed of each reading that depends on the order of day and month. A search takes
+   * both readings, but for the {@link #misreadings}.
+   */
+  public Set<String> indexedForms(LongSupplier feed) {
+    Set<String> forms = indexedForms();
+    if (date != null && date.readings().size() > 1) {
+      List.copyOf(forms).stream()
+          .map(form -> DateValue.inFeed(form, feed.getAsLong()))
+          .filter(Objects::nonNull)
+          .forEach(forms::add);
+    }
+    return forms;
+  }
+
+  /** The forms of the stored values that have a sought form only in an order that is not theirs. */
+  public static List<String> misreadings(String soughtForm, Set<String> dateLayouts) {
+    return DateValue.misreadings(soughtForm, dateLayouts);
   }
 
   /** Takes the {@linkplain DateLayout#learned layouts} in which the corpus writes its dates. */

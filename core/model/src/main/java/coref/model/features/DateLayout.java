@@ -79,7 +79,7 @@ public final class DateLayout {
   /** The layout that these dates, as they are written, have in common. */
   public static DateLayout infer(Collection<String> values) {
     Set<String> distinct = new TreeSet<>(values);
-    DateLayout unpadded = new DateLayout(orders(distinct), shortDates(distinct), Set.of());
+    DateLayout unpadded = new DateLayout(voteOnOrders(distinct), shortDates(distinct), Set.of());
     List<String> days =
         values.stream().map(unpadded::digits).filter(it -> it != null && it.length() == 8).toList();
     return new DateLayout(unpadded.orders, unpadded.shortDates, padding(days));
@@ -88,6 +88,46 @@ public final class DateLayout {
   /** The usual layout, but with this order whatever the separator is. */
   static DateLayout withOrder(Order order) {
     return BY_ORDER.get(order.ordinal());
+  }
+
+  /**
+   * The same for one feed's dates. Each of their shapes has the order that its decisive dates show,
+   * or else this layout's.
+   */
+  DateLayout withOrdersOf(Collection<String> decisive, Set<String> all) {
+    Map<String, Order> own = voteOnOrders(all);
+    own.replaceAll((shape, order) -> orders.getOrDefault(shape, order));
+    own.putAll(voteOnOrders(Set.copyOf(decisive)));
+    return new DateLayout(own, shortDates, padding);
+  }
+
+  Collection<Order> orders() {
+    return orders.values();
+  }
+
+  /** Whether the date fits only another order than this layout has for it. */
+  boolean isContradictedBy(String text) {
+    Order only = onlyOrderOf(text);
+    return only != null && only != orderOf(text);
+  }
+
+  /** Null unless exactly one order explains the date. */
+  static Order onlyOrderOf(String text) {
+    Matcher date = THREE_NUMBERS.matcher(text);
+    return date.lookingAt() ? onlyOrder(date) : null;
+  }
+
+  private static Order onlyOrder(Matcher date) {
+    int first = Integer.parseInt(part(date, 1));
+    int second = Integer.parseInt(part(date, 3));
+    int last = Integer.parseInt(part(date, 4));
+    boolean day = first <= 31 && second <= 12;
+    boolean month = first <= 12 && second <= 31;
+    boolean year = second <= 12 && last <= 31 && part(date, 4).length() == 2;
+    if ((day ? 1 : 0) + (month ? 1 : 0) + (year ? 1 : 0) != 1) {
+      return null;
+    }
+    return day ? Order.DAY : month ? Order.MONTH : Order.YEAR;
   }
 
   /** False if the text is read alike in every order. */
@@ -152,21 +192,16 @@ public final class DateLayout {
   }
 
   /** Each date that only one order can explain votes for that order. */
-  private static Map<String, Order> orders(Set<String> values) {
+  private static Map<String, Order> voteOnOrders(Set<String> values) {
     Map<String, int[]> votes = new HashMap<>();
     for (String value : values) {
       Matcher date = THREE_NUMBERS.matcher(value);
       if (date.lookingAt()) {
-        int first = Integer.parseInt(part(date, 1));
-        int second = Integer.parseInt(part(date, 3));
-        int last = Integer.parseInt(part(date, 4));
-        boolean day = first <= 31 && second <= 12;
-        boolean month = first <= 12 && second <= 31;
-        boolean year = second <= 12 && last <= 31 && part(date, 4).length() == 2;
         int[] counts = votes.computeIfAbsent(shape(date), shape -> new int[3]);
-        counts[Order.DAY.ordinal()] += day && !month && !year ? 1 : 0;
-        counts[Order.MONTH.ordinal()] += month && !day && !year ? 1 : 0;
-        counts[Order.YEAR.ordinal()] += year && !day && !month ? 1 : 0;
+        Order only = onlyOrder(date);
+        if (only != null) {
+          counts[only.ordinal()]++;
+        }
       }
     }
     Map<String, Order> orders = new TreeMap<>();

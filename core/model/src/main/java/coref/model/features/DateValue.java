@@ -23,6 +23,8 @@ record DateValue(Map<String, String> readings, boolean eitherCentury) {
   /** Stands for the layout of a date that has only one reading. */
   private static final String ANY_LAYOUT = "";
 
+  private static final List<String> EITHER_ORDER = List.of(Order.DAY.name(), Order.MONTH.name());
+
   private static final int YEAR_DIGITS = 4;
   private static final int MAX_PLAIN_LENGTH = 64;
 
@@ -183,10 +185,12 @@ record DateValue(Map<String, String> readings, boolean eitherCentury) {
 
   /**
    * The indexed forms that mean this date in one of the learned layouts. If no order was learned,
-   * the model reads a birth date with the day first, and any other date may have either order.
+   * the model reads a birth date with the day first, and any other date may have either order. A
+   * stored date may also be in an order that was not learned, if its feed is new.
    */
   Set<String> soughtForms(String key, Set<String> learned) {
     Set<String> layouts = new LinkedHashSet<>(learned);
+    layouts.removeIf(FeedDateOrders::isRuledOut);
     if (Collections.disjoint(learned, DateLayout.EITHER_ORDER)) {
       layouts.addAll(key.equals("birth_date") ? Set.of(Order.DAY.name()) : DateLayout.EITHER_ORDER);
     }
@@ -194,10 +198,41 @@ record DateValue(Map<String, String> readings, boolean eitherCentury) {
     for (String layout : layouts) {
       String date = readings.getOrDefault(layout, usual());
       if (date != null) {
-        inEachCentury(date).forEach(it -> Collections.addAll(forms, it, layout + it));
+        for (String reading : inEachCentury(date)) {
+          Collections.addAll(forms, reading, layout + reading);
+          EITHER_ORDER.stream()
+              .filter(order -> !layouts.contains(order))
+              .forEach(order -> forms.add(order + reading));
+        }
       }
     }
     return forms;
+  }
+
+  /** A form that holds only in one order, as the dates of one feed have it. Null for any other. */
+  static String inFeed(String form, long feed) {
+    String order = orderOf(form);
+    return order == null ? null : form + FeedDateOrders.ruledOut(order, feed);
+  }
+
+  /** Those {@link #inFeed} forms of a sought form whose feeds are known to use another order. */
+  static List<String> misreadings(String form, Set<String> layouts) {
+    String order = orderOf(form);
+    return order == null
+        ? List.of()
+        : layouts.stream()
+            .filter(layout -> FeedDateOrders.isRuledOut(layout) && layout.startsWith(order))
+            .map(form::concat)
+            .toList();
+  }
+
+  private static String orderOf(String form) {
+    for (String order : EITHER_ORDER) {
+      if (form.startsWith(order)) {
+        return order;
+      }
+    }
+    return null;
   }
 
   private List<String> inEachCentury(String date) {

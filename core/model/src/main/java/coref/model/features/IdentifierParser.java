@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
  * zeros, and with one {@link #MASK} for each run of hidden characters.
  *
  * <p>The code of a mention may begin with a capital letter for its <i>kind</i>, which tells a tax
- * number from a passport number. The corpus's main kind has none.
+ * number from a passport number. The corpus's main kind has none. A code may end with its {@link
+ * IdentifierScope}.
  */
 public final class IdentifierParser {
   /** Stands for one or more hidden characters. */
@@ -43,11 +44,21 @@ public final class IdentifierParser {
    */
   public static String code(String text) {
     String code = codeOrWord(text);
-    return code != null && WordNormalizer.hasDigit(code) ? code : null;
+    return code != null && WordNormalizer.hasDigit(IdentifierScope.strip(code)) ? code : null;
   }
 
   /** The same for a source whose identifiers need no digit, such as banks' codes. */
   public static String codeOrWord(String text) {
+    String number = IdentifierScope.writtenNumber(text);
+    if (number.length() == text.length() || !WordNormalizer.hasDigit(number)) {
+      // In "CVR [12345678]" the brackets hold the number, and in "N/A [DK]" there is none.
+      return withoutScope(WordNormalizer.hasDigit(text) ? text : number);
+    }
+    String code = withoutScope(number);
+    return code == null ? null : code + IdentifierScope.encode(text);
+  }
+
+  private static String withoutScope(String text) {
     if (text.length() < 8 && MISSING.matcher(text).matches()) {
       return null;
     }
@@ -122,7 +133,8 @@ public final class IdentifierParser {
   }
 
   /** A code's digits and masks, without the letters of a label or a register's prefix. */
-  public static String number(String code) {
+  public static String number(String scoped) {
+    String code = IdentifierScope.strip(scoped);
     StringBuilder number = new StringBuilder(code.length());
     for (int i = 0; i < code.length(); i++) {
       char c = code.charAt(i);

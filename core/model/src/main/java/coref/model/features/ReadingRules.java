@@ -2,6 +2,7 @@ package coref.model.features;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.model.mentions.Mention;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -17,31 +18,59 @@ import java.util.TreeSet;
  * @param identifierKinds by {@linkplain AttributeKeys#identity key}: the {@linkplain
  *     IdentifierParser kind} of the identifiers under it
  * @param codesNeedNoDigit whether many values of {@code identifier} have only letters
+ * @param placeholderNames those that stand for nobody, by their {@link ParsedName#hash}
  */
 public record ReadingRules(
     DateLayout dates,
     Set<String> placeholderDates,
     Map<String, Integer> identifierKinds,
     boolean codesNeedNoDigit,
-    NameEndings nameEndings) {
+    NameEndings nameEndings,
+    FeedDateOrders feedOrders,
+    Set<Long> placeholderNames) {
   /** The key that always holds identifiers, of the main kind. */
   public static final String IDENTIFIER = "identifier";
 
   /** For a mention of which nothing is known. */
   public static final ReadingRules USUAL =
-      new ReadingRules(DateLayout.USUAL, Set.of(), Map.of(IDENTIFIER, 0), false, NameEndings.NONE);
+      new ReadingRules(
+          DateLayout.USUAL,
+          Set.of(),
+          Map.of(IDENTIFIER, 0),
+          false,
+          NameEndings.NONE,
+          FeedDateOrders.NONE,
+          Set.of());
 
   // The flags in its bytes.
   private static final int CODES_NEED_NO_DIGIT = 1;
   private static final int HAS_ENDINGS = 2;
+  private static final int HAS_FEED_ORDERS = 4;
+  private static final int HAS_PLACEHOLDER_NAMES = 8;
 
   /** What registers enter when a date is not known, and the day 0 of Excel and of SQL Server. */
   private static final Set<String> USUAL_PLACEHOLDERS =
       Set.of("1900", "190001", "19000101", "18991230", "18991231", "17530101");
 
   /** As {@link DateLayout#paddedDigits}. Null if it cannot be read or is a placeholder. */
-  String birthDate(String text) {
-    return unlessPlaceholder(dates.paddedDigits(text));
+  String birthDate(String text, Mention mention) {
+    return unlessPlaceholder(feedOrders.layoutOf(mention, dates).paddedDigits(text));
+  }
+
+  /** Whether the mention's birth date shows an order that the fit did not see in its feed. */
+  public boolean hasUnexpectedDate(Mention mention) {
+    return mention.type() == Mention.Type.PERSON
+        && MentionAttributes.of(mention).entrySet().stream()
+            .filter(attr -> AttributeKeys.identity(attr.getKey()).equals("birth_date"))
+            .anyMatch(attr -> feedOrders.isUnexpected(mention, attr.getValue(), dates));
+  }
+
+  ParsedName nameUnlessPlaceholder(ParsedName name) {
+    return !placeholderNames.isEmpty()
+            && name.qualifier() == null
+            && placeholderNames.contains(name.hash())
+        ? ParsedName.MISSING
+        : name;
   }
 
   String unlessPlaceholder(String date) {
@@ -71,10 +100,20 @@ public record ReadingRules(
     new TreeMap<>(identifierKinds).forEach((key, kind) -> out.string(key).varint(kind));
     Set<String> endings = new TreeSet<>(nameEndings.endings());
     out.varint(
-        (codesNeedNoDigit ? CODES_NEED_NO_DIGIT : 0) | (endings.isEmpty() ? 0 : HAS_ENDINGS));
+        (codesNeedNoDigit ? CODES_NEED_NO_DIGIT : 0)
+            | (endings.isEmpty() ? 0 : HAS_ENDINGS)
+            | (feedOrders.isEmpty() ? 0 : HAS_FEED_ORDERS)
+            | (placeholderNames.isEmpty() ? 0 : HAS_PLACEHOLDER_NAMES));
     if (!endings.isEmpty()) {
       out.varint(endings.size());
       endings.forEach(out::string);
+    }
+    if (!feedOrders.isEmpty()) {
+      feedOrders.writeTo(out);
+    }
+    if (!placeholderNames.isEmpty()) {
+      out.varint(placeholderNames.size());
+      new TreeSet<>(placeholderNames).forEach(out::fixed64);
     }
   }
 
@@ -93,7 +132,19 @@ public record ReadingRules(
     for (int left = (flags & HAS_ENDINGS) == 0 ? 0 : in.items(); left > 0; left--) {
       endings.add(in.string());
     }
+    FeedDateOrders feedOrders =
+        (flags & HAS_FEED_ORDERS) == 0 ? FeedDateOrders.NONE : FeedDateOrders.read(in);
+    Set<Long> names = new HashSet<>();
+    for (int left = (flags & HAS_PLACEHOLDER_NAMES) == 0 ? 0 : in.items(); left > 0; left--) {
+      names.add(in.fixed64());
+    }
     return new ReadingRules(
-        dates, placeholders, kinds, (flags & CODES_NEED_NO_DIGIT) != 0, new NameEndings(endings));
+        dates,
+        placeholders,
+        kinds,
+        (flags & CODES_NEED_NO_DIGIT) != 0,
+        new NameEndings(endings),
+        feedOrders,
+        names);
   }
 }

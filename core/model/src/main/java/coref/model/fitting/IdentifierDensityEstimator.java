@@ -3,8 +3,8 @@ package coref.model.fitting;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.IdfTable;
 import coref.model.features.IdentifierParser;
+import coref.model.features.IdentifierScope;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -50,7 +50,9 @@ final class IdentifierDensityEstimator {
     for (SampledMention observation : sample) {
       String identifier = observation.features().identifier();
       if (observation.uniform() && identifier != null) {
-        Collections.addAll(distinct, identifier.split(";", -1));
+        for (String code : identifier.split(";", -1)) {
+          distinct.add(IdentifierScope.strip(code));
+        }
         given++;
       }
     }

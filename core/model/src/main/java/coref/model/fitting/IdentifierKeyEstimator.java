@@ -10,6 +10,7 @@ import coref.model.comparison.WeightedValue;
 import coref.model.features.AttributeKeys;
 import coref.model.features.DateParser;
 import coref.model.features.IdentifierParser;
+import coref.model.features.IdentifierScope;
 import coref.model.features.ParsedName;
 import coref.model.features.ReadingRules;
 import coref.model.mentions.Mention;
@@ -160,7 +161,8 @@ final class IdentifierKeyEstimator {
     return value.indexOf(';') < 0 ? value : value.substring(0, value.indexOf(';'));
   }
 
-  private static boolean looksLikeCode(String text) {
+  private static boolean looksLikeCode(String written) {
+    String text = IdentifierScope.writtenNumber(written);
     long digits = text.length() > MAX_LENGTH ? 0 : text.chars().filter(Character::isDigit).count();
     if (digits < MIN_DIGITS || 3 * digits < text.length()) {
       return false;

@@ -2,6 +2,7 @@ package coref.model.fitting;
 
 import coref.model.features.AttributeKeys;
 import coref.model.features.DateLayout;
+import coref.model.features.FeedDateOrders;
 import coref.model.features.IdentifierParser;
 import coref.model.features.NameEndingEstimator;
 import coref.model.features.NameEndings;
@@ -10,6 +11,7 @@ import coref.model.features.ReadingRules;
 import coref.model.fitting.DateFrequencyEstimator.WrittenDates;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +36,10 @@ public final class ReadingRulesEstimator {
   /** Each family counts once for a date, however many mentions it has. */
   private final Set<WrittenDates> birthDates = new LinkedHashSet<>();
 
+  private final Map<Long, Set<String>> datesByFeed = new HashMap<>();
+
+  private final PlaceholderNameEstimator names = new PlaceholderNameEstimator();
+
   private final Set<String> codes = new HashSet<>();
 
   private ReadingRulesEstimator() {}
@@ -53,7 +59,9 @@ public final class ReadingRulesEstimator {
               mention -> {
                 keys.survey(source, mention);
                 own.survey(mention, person);
+                own.names.survey(mention);
               });
+      sample.others().get().forEach(own.names::survey);
     }
     NameEndings endings = nameEndings(sources);
     List<ReadingRules> rules = new ArrayList<>();
@@ -92,6 +100,9 @@ public final class ReadingRulesEstimator {
               if (person && key.equals("birth_date")) {
                 List<String> dates =
                     Stream.of(value.split(";")).limit(MAX_LISTED_DATES).map(String::strip).toList();
+                datesByFeed
+                    .computeIfAbsent(FeedDateOrders.hashOf(mention), feed -> new HashSet<>())
+                    .addAll(dates);
                 birthDates.add(new WrittenDates(ParsedName.of(mention).surname(true), dates));
               } else if (key.equals(ReadingRules.IDENTIFIER)) {
                 Stream.ofNullable(IdentifierParser.codeOrWord(value)).forEach(codes::add);
@@ -108,6 +119,8 @@ public final class ReadingRulesEstimator {
         DateFrequencyEstimator.placeholders(birthDates, layout),
         identifierKinds,
         words > MAX_FILLER_WORDS && 4 * words > codes.size(),
-        endings);
+        endings,
+        FeedDateOrders.infer(layout, datesByFeed),
+        names.placeholders(identifierKinds.keySet()));
   }
 }

@@ -56,7 +56,15 @@ final class IdentifyingValuesTest {
         "PENDING27",
         "inconnu17",
         "NOT GIVEN 48213",
-        "TBD-4821"
+        "TBD-4821",
+        "Passport 4821A",
+        "Licence No. 482 K",
+        "48214 (TBC)",
+        "48214 [tbc]",
+        "TMP-48213-A",
+        "48213 provisional",
+        "48213 (to be confirmed)",
+        "4821 [Denmark]"
       })
   void aMaskOrAPlaceholderIdentifiesNobody(String text) {
     assertThat(IdentifyingValues.isIdentifier(IdentifierParser.code(text))).isFalse();
@@ -84,7 +92,8 @@ final class IdentifyingValuesTest {
         "TBARRT85T10A562S",
         "549300UNK7TBD2Q8XR41",
         "Amtsgericht Kiel HRB 4821",
-        "NWBKGB22"
+        "NWBKGB22",
+        "48151623 [DK/CVR]"
       })
   void anOrdinaryCodeDoes(String text) {
     assertThat(IdentifyingValues.isIdentifier(IdentifierParser.code(text))).isTrue();

@@ -3,6 +3,9 @@ package coref.query.index;
 import coref.dataflow.codec.Hashes;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
+import coref.model.features.FeedDateOrders;
+import coref.model.features.MentionAttributes;
+import coref.model.mentions.Mention;
 import coref.query.names.NameSpelling;
 import coref.query.names.TypeBit;
 import coref.query.postings.TermFilter;
@@ -10,10 +13,12 @@ import coref.query.postings.TermFilter.Condition;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * A term stands for one form of an {@link AttributeValue}: it is a hash of the key and the form.
@@ -50,10 +55,22 @@ public final class AttributeTerms {
   }
 
   /** What a mention is indexed under. */
+  public static long[] indexed(Mention mention) {
+    return indexed(
+        MentionAttributes.withParts(mention),
+        value -> value.indexedForms(() -> FeedDateOrders.hashOf(mention)));
+  }
+
+  /** The same for values of no known feed. */
   public static long[] indexed(Map<String, String> attrs) {
+    return indexed(attrs, AttributeValue::indexedForms);
+  }
+
+  private static long[] indexed(
+      Map<String, String> attrs, Function<AttributeValue, Set<String>> forms) {
     LongList terms = new LongArrayList();
     BiConsumer<String, AttributeValue> add =
-        (key, value) -> terms.addElements(terms.size(), hashes(key, value, value.indexedForms()));
+        (key, value) -> terms.addElements(terms.size(), hashes(key, value, forms.apply(value)));
     forEachValue(attrs, add);
     attrs.forEach(
         (sent, value) -> {
@@ -72,10 +89,15 @@ public final class AttributeTerms {
     List<Condition> conditions = new ArrayList<>();
     forEachValue(
         attrs,
-        (key, value) ->
-            conditions.add(
-                new Condition(
-                    hashes(key, value, value.soughtForms(dateLayouts)), value.formsOverlap())));
+        (key, value) -> {
+          Set<String> forms = value.soughtForms(dateLayouts);
+          long[][] exceptions =
+              forms.stream()
+                  .map(form -> hashes(key, value, AttributeValue.misreadings(form, dateLayouts)))
+                  .toArray(long[][]::new);
+          conditions.add(
+              new Condition(hashes(key, value, forms), exceptions, value.formsOverlap()));
+        });
     return new TermFilter(conditions);
   }
 
@@ -122,7 +144,7 @@ public final class AttributeTerms {
         });
   }
 
-  private static long[] hashes(String key, AttributeValue value, Set<String> forms) {
+  private static long[] hashes(String key, AttributeValue value, Collection<String> forms) {
     List<String> lookups = value.lookupForms();
     long[] terms = new long[forms.size()];
     int at = 0;

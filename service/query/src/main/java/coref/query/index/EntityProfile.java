@@ -89,7 +89,7 @@ public final class EntityProfile {
   }
 
   public boolean hasAll(TermFilter wanted) {
-    return wanted.isMet(term -> terms.count(term) > 0);
+    return wanted.conditions().stream().allMatch(it -> it.count(terms::count) > 0);
   }
 
   /** A mention that repeats a value counts twice, but no count exceeds the entity's size. */

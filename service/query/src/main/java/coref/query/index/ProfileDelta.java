@@ -40,7 +40,7 @@ record ProfileDelta(
     return new ProfileDelta(
         NameSpelling.allOf(mention),
         1,
-        AttributeTerms.indexed(MentionAttributes.withParts(mention)),
+        AttributeTerms.indexed(mention),
         null,
         PreviewAttribute.of(MentionAttributes.of(mention)),
         NONE,
@@ -51,7 +51,7 @@ record ProfileDelta(
     return new ProfileDelta(
         NameSpelling.allOf(mention),
         -1,
-        AttributeTerms.indexed(MentionAttributes.withParts(mention)),
+        AttributeTerms.indexed(mention),
         null,
         List.of(),
         PreviewAttribute.of(MentionAttributes.of(mention)).stream()

@@ -2,8 +2,11 @@ package coref.query.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.codec.Hashes;
 import coref.model.features.AttributeValue;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import coref.model.features.FeedDateOrders;
+import coref.model.mentions.Mention;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Timeout;
@@ -20,7 +23,7 @@ final class AttributeTermsTest {
           mandate      | UK-2019                    | uk2019               | FR-2019
           birth_date   | 19/04/1971                 | 1971-04-19T12:34:56Z | 1971-04-18
           birth_date   | 19/04/1971                 | 19710419103000       | 1972
-          birth_date   | 09/04/1971                 | 1971-04              | 1971-09-04
+          birth_date   | 09/04/1971                 | 1971-04              | 1971-09-05
           filingDate   | 1971-04-19                 | 19 April 1971        | 19 May 1971
           filingdate   | 2019-05-01                 | Wed 2019-05-01       | Thu 2019-05-02
           filing_date  | 24/09/19                   | 2019                 | 1919
@@ -111,6 +114,8 @@ final class AttributeTermsTest {
           address      | 종로구 을지로 3            | jonglogu euljilo 3   | 종노구 을지로 3
           region       | 경상북도 백암              | Gyeongsangbuk-do Baegam | Gyeongsangnam-do Baegam
           city         | Mokpo Gangneung Sillim     | 목포 강릉 신림       | 목포 강릉 신촌
+          national_id  | 048151623 [DK/CVR]         | 48151623             | 48151624
+          licence      | D1234567 [US-CA]           | d 1234567            | D1234568
           associates   | 王伟; 李娜                 | Li Na                | 王威
           """)
   void aValueIsFoundByAnotherSpellingAndNotByAnotherValue(
@@ -129,9 +134,11 @@ final class AttributeTermsTest {
     "YYMMDD, 710409, 1971-04-09, 1971-09-04"
   })
   void aDateIsReadInTheLearnedLayout(String layout, String stored, String same, String other) {
-    assertThat(finds("dob", stored, stored, Set.of(layout))).isTrue();
-    assertThat(finds("dob", stored, same, Set.of(layout))).isTrue();
-    assertThat(finds("dob", stored, other, Set.of(layout))).isFalse();
+    String unused = layout.equals("DAY") ? "MONTH" : "DAY";
+    Set<String> layouts = Set.of(layout, FeedDateOrders.ruledOut(unused, Hashes.of("feed")));
+    assertThat(finds("dob", stored, stored, layouts)).isTrue();
+    assertThat(finds("dob", stored, same, layouts)).isTrue();
+    assertThat(finds("dob", stored, other, layouts)).isFalse();
   }
 
   @ParameterizedTest
@@ -161,8 +168,12 @@ final class AttributeTermsTest {
 
   /** The key is stored in another spelling than it is sought in. */
   private static boolean finds(String key, String stored, String sought, Set<String> layouts) {
-    long[] indexed = AttributeTerms.indexed(Map.of(key.replace("_", ""), stored));
-    return AttributeTerms.required(Map.of(key, sought), layouts)
-        .isMet(LongArrayList.wrap(indexed)::contains);
+    Map<String, String> attrs = Map.of(key.replace("_", ""), stored);
+    long[] indexed =
+        AttributeTerms.indexed(
+            new Mention("feed:1", null, Mention.Type.PERSON, "Al Bo", attrs, null));
+    return AttributeTerms.required(Map.of(key, sought), layouts).conditions().stream()
+        .allMatch(
+            it -> it.count(term -> Arrays.stream(indexed).filter(own -> own == term).count()) > 0);
   }
 }
