@@ -46,6 +46,9 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Mixed sources: weights for each](mixed-sources.md)
 - [Namesakes with serial numbers](serial-numbers.md)
 - [Keys that identify, and dates as a source writes them](keys-that-identify.md)
+- [The order of dates belongs to a feed](date-order-by-feed.md)
+- [Names that stand for nobody](names-that-stand-for-nobody.md)
+- [A number with its issuer, and a number within a number](numbers-and-their-issuers.md)
 - [Recall in a vast corpus](recall-in-a-vast-corpus.md) *(partly overtaken)*
 - [What the model gets wrong in a billion mentions](errors-in-a-billion.md)
 - [Keys that survive crowding](keys-that-survive-crowding.md)

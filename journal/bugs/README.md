@@ -16,6 +16,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - ["-" was the rarest of names](accuracy/nameless.md)
 - [New columns merged people with different names](accuracy/new-columns.md)
 - [Two companies that share only an identifier are merged](accuracy/one-number-across-sources.md)
+- [Two registers in one source share their numbers](accuracy/two-registers-share-their-numbers.md)
+- ["X c/o Y" joins two people](accuracy/care-of-joins-two-people.md)
 - [A person without an identifier stopped growing](accuracy/person-stops-growing.md)
 - [A placeholder at the head of a list hid the birth date after it](accuracy/placeholder-hides-a-date.md)
 - [A placeholder in lists of dates made its whole year count as none](accuracy/placeholder-spoils-its-year.md)
@@ -405,6 +407,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [Changes since a time skipped an epoch whose time could not be recorded](queries/unrecorded-time-skips-an-epoch.md)
 - [The labelled end of a code passed for a code of a series](queries/labelled-end-of-a-code-is-a-match.md)
 - [A twin whose name is a nickname of the other's is a match](queries/twin-passes-for-a-nickname.md)
+- [A filter that cannot work answers an exact 0](queries/narrowing-misses-a-kept-out-value.md)
+- [Lookalike letters, commas and provisional numbers](queries/lookalike-letters-hide-a-name.md)
 - [Lists of aliases used up the room of later names](queries/whole-alias-lists-crowd-out-names.md)
 - [Short English names passed for syllables, and some syllables did not](queries/middle-name-passes-for-a-syllable.md)
 

@@ -11,6 +11,7 @@ import coref.query.SearchPage;
 import coref.query.SearchRequest;
 import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.EntityListing;
+import coref.query.UnsupportedFilters;
 import coref.query.index.EntityPreview;
 import coref.query.results.Conflict;
 import coref.query.results.PageCursor;
@@ -121,6 +122,7 @@ public final class QueryEndpoints {
               reader ->
                   withDateLayouts(query, snapshot)
                       .thenCompose(it -> reader.search(it, cursor))
+                      .thenApply(page -> cursor == null ? checked(page, query) : page)
                       .thenApply(Optional::of);
           return reading(request, query.limit(), question, QueryEndpoints::writeHits)
               .apply(snapshot);
@@ -128,6 +130,13 @@ public final class QueryEndpoints {
     return cursor == null
         ? epochs.readLatest(reading)
         : epochs.readWholeAt(cursor.epoch(), reading);
+  }
+
+  private static SearchPage checked(SearchPage first, SearchRequest query) {
+    if (first.results().isEmpty() && first.next() == null) {
+      UnsupportedFilters.checkEmptyResult(query.attrs());
+    }
+    return first;
   }
 
   /** A model that is being upgraded cannot be read, so dates may then be in either order. */
@@ -251,6 +260,7 @@ public final class QueryEndpoints {
                 attrs.put(key.substring(ATTRIBUTE.length()), value);
               }
             });
+    UnsupportedFilters.checkBeforeSearch(attrs);
     String type = request.parameter("type");
     return new SearchRequest(
         request.parameter("name"),

@@ -1,0 +1,112 @@
+package coref.query;
+
+import coref.model.features.AttributeKeys;
+import coref.model.features.AttributeValue;
+import coref.model.features.MentionAttributes;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.query.index.AttributeTerms;
+import coref.query.names.NameSpelling;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.regex.Pattern;
+
+/**
+ * Refuses the filters of a search that ask for more than an attribute's equal value. Taken
+ * literally they would find nobody, or the wrong entities, and the answer would look exact.
+ */
+public final class UnsupportedFilters {
+  /** What "attr.city!=Leeds" and "attr.dob[gte]=1970" leave in the key. */
+  private static final Pattern OPERATOR_IN_KEY =
+      Pattern.compile(
+          "(?i)(?:[!<>~]|\\[(?:[gl]te?|ne|in)]|__(?:[gl]te?|ne|in|range|contains))\\s*$");
+
+  /** The parser of dates would skip these, and seek the one year beside them. */
+  private static final Pattern OPEN_PERIOD =
+      Pattern.compile(
+          "(?i)\\.\\.|[<>≤≥…]|\\d\\*|^\\s*(?:before|after|since|until)\\b|\\b\\d{3}0'?s\\b");
+
+  private static final Pattern TWO_YEARS =
+      Pattern.compile("(?<!\\d)(?:1[89]|20)\\d\\d(?!\\d).*(?<!\\d)(?:1[89]|20)\\d\\d(?!\\d)");
+
+  private static final Pattern RANGE = Pattern.compile("\\d ?\\.\\.|\\.\\. ?\\d|^[<>≤≥]=? ?\\d");
+  private static final Pattern WILDCARD = Pattern.compile("\\*(?![* -]*\\d)|^%|\\p{L}%$");
+
+  private static final Set<String> FIELDS = Set.of("id", "doc", "name", "context", "revision");
+  private static final Set<String> TYPES = Set.of("person", "company");
+
+  private static final String NO_PERIODS =
+      "a date cannot be a range or a comparison; give one year, month or day, such as 1971-04";
+
+  private UnsupportedFilters() {}
+
+  /** Throws {@link BadInputException} for a filter that no stored value could answer rightly. */
+  public static void checkBeforeSearch(Map<String, String> attrs) {
+    check(attrs, UnsupportedFilters::neverWorks);
+  }
+
+  /**
+   * The same for a filter that is probably meant otherwise, but may be a true attribute's literal
+   * value. Such a filter is refused only if the search has found nobody.
+   */
+  public static void checkEmptyResult(Map<String, String> attrs) {
+    check(attrs, UnsupportedFilters::worksOnlyLiterally);
+  }
+
+  private static void check(Map<String, String> attrs, BinaryOperator<String> reasons) {
+    attrs.forEach(
+        (key, value) -> {
+          String reason = reasons.apply(key, NameSpelling.shorten(value));
+          if (reason != null) {
+            throw new BadInputException(
+                "cannot narrow by \"attr." + NameSpelling.shorten(key) + "\": " + reason);
+          }
+        });
+  }
+
+  private static String neverWorks(String key, String value) {
+    if (key.isBlank()) {
+      return "the key is missing; write it as in attr.city=Leeds";
+    }
+    if (MentionAttributes.isMarkedPrivate(key)) {
+      return "a key that begins with \"_\" is stored and shown, but not indexed; to search by it,"
+          + " send it without the underscore";
+    }
+    if (OPERATOR_IN_KEY.matcher(key).find()) {
+      return "a filter can only ask for an equal value; write it as in attr.city=Leeds";
+    }
+    return holdsDates(key) && OPEN_PERIOD.matcher(value).find() ? NO_PERIODS : null;
+  }
+
+  private static String worksOnlyLiterally(String key, String value) {
+    String identity = AttributeKeys.identity(key);
+    if (Mention.isDateField(key)) {
+      return "a mention's \"date\" is not indexed; to search by it, also send it as an attribute"
+          + " such as \"filing_date\"";
+    }
+    if (FIELDS.contains(identity)
+        || (identity.equals("type") && TYPES.contains(value.toLowerCase(Locale.ROOT)))) {
+      return "that is a field of a mention, and no attribute; use name= or type= in a search, or"
+          + " /v1/mentions/{id} or /v1/documents/{id}";
+    }
+    if (holdsDates(key)) {
+      for (String item : AttributeTerms.partsOf(key, value)) {
+        if (TWO_YEARS.matcher(item).find()) {
+          return NO_PERIODS;
+        }
+        if (identity.equals("birth_date") && !new AttributeValue(identity, item).isDate()) {
+          return "the value is no date; write it as 1971, 1971-04 or 1971-04-19";
+        }
+      }
+    }
+    return RANGE.matcher(value).find() || WILDCARD.matcher(value).find()
+        ? "a filter has no ranges or wildcards; give the whole value"
+        : null;
+  }
+
+  private static boolean holdsDates(String key) {
+    return AttributeValue.isDateKey(AttributeKeys.identity(key));
+  }
+}

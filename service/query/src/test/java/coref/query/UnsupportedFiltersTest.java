@@ -1,0 +1,72 @@
+package coref.query;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.model.mentions.BadInputException;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class UnsupportedFiltersTest {
+  @ParameterizedTest
+  @CsvSource({
+    "_status, sanctioned, not indexed",
+    "'', Leeds, key is missing",
+    "city!, Leeds, equal value",
+    "birth_date>, 1970, equal value",
+    "dob[gte], 1970, equal value",
+    "birth_date, 1970..1980, range",
+    "DOB, ..1980, range",
+    "filing_date, >2019-01-01, range",
+    "appointed_on, before 2019, range",
+    "birth_date, 1970s, range",
+    "birth_date, 197*, range"
+  })
+  void aFilterThatCannotWorkIsRefusedWithItsReason(String key, String value, String reason) {
+    assertThatThrownBy(() -> UnsupportedFilters.checkBeforeSearch(Map.of(key, value)))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "date, 2020-02-03, filing_date",
+    "name, Ingrid, field of a mention",
+    "doc, d17, field of a mention",
+    "type, Person, field of a mention",
+    "birth_date, 1970-1980, range",
+    "birth_date, 1970-01-01 to 1980-12-31, range",
+    "birth_date, yesterday, no date",
+    "shares, 10..50, ranges",
+    "shares, >50, ranges",
+    "city, Lee*, wildcards"
+  })
+  void aFilterThatMayBeLiteralIsRefusedOnlyIfItFindsNobody(
+      String key, String value, String reason) {
+    UnsupportedFilters.checkBeforeSearch(Map.of(key, value));
+    assertThatThrownBy(() -> UnsupportedFilters.checkEmptyResult(Map.of(key, value)))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "city, Leeds",
+    "type, director",
+    "birth_date, 1971; 1972",
+    "birth_date, 19.04.1971",
+    "filing_date, Q2 2019",
+    "identifier, ***-**-6789",
+    "share, 25%",
+    "email, Ann <a@x.org>"
+  })
+  void anOrdinaryFilterMayFindNobody(String key, String value) {
+    assertThatCode(
+            () -> {
+              UnsupportedFilters.checkBeforeSearch(Map.of(key, value));
+              UnsupportedFilters.checkEmptyResult(Map.of(key, value));
+            })
+        .doesNotThrowAnyException();
+  }
+}
