@@ -109,11 +109,13 @@ final class FileIngest {
   /** Bad lines go to {@code kept}, unless that is null. */
   void send(RejectsFile kept, IngestProgress progress) throws IOException, InterruptedException {
     rejects = kept;
-    sendFiles(progress);
+    sendFiles(baseClient(), progress);
   }
 
-  private void sendFiles(IngestProgress progress) throws IOException, InterruptedException {
-    try (BaseClient baseClient = baseClient()) {
+  /** {@code baseClient} is null unless they are sent as a base. */
+  private void sendFiles(BaseClient baseClient, IngestProgress progress)
+      throws IOException, InterruptedException {
+    try (baseClient) {
       if (baseClient != null || checksLinesFirst() || checksIds()) {
         progress.setActivity("checking the files");
         check(baseClient, progress);
@@ -132,7 +134,7 @@ final class FileIngest {
       files.clear();
       files.addAll(share);
       input.check(part.allFiles(), files);
-      sendFiles(progress);
+      sendFiles(/* baseClient= */ null, progress);
     }
     if (ingestClient.acknowledged() > own) {
       command
@@ -140,7 +142,7 @@ final class FileIngest {
           .println(
               ingestClient.acknowledged()
                   - own
-                  + " more acknowledged for parts that have not begun on these files.");
+                  + " more acknowledged for parts that have not begun on these files, or have died.");
     }
   }
 

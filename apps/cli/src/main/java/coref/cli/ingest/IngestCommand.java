@@ -118,7 +118,8 @@ public final class IngestCommand implements Callable<Integer> {
     requireFittingOptions();
     CorefClient client = service.client(TIMEOUT);
     IngestClient ingestClient = new IngestClient(client, requests, InputPart.countOf(part));
-    try (TableLoad load = readsTopic() ? null : TableLoad.begin(client, input.sharesIds());
+    try (InputPart unused = part;
+        TableLoad load = readsTopic() ? null : TableLoad.begin(client, input.sharesIds());
         Receipts receipts = await ? new Receipts() : null) {
       ingestClient.sendTablesAs(load);
       ingestClient.keepReceiptsIn(receipts);

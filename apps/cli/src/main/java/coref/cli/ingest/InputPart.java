@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
 /** Which of the input this client sends, if there are several clients. */
-final class InputPart {
+final class InputPart implements AutoCloseable {
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
 
   @Option(
@@ -35,9 +35,10 @@ final class InputPart {
       description = "How many clients each send a part. Start those of a base together.")
   int count;
 
-  /** Null in a base, and if no folder is divided. */
+  /** Null if no folder is divided. */
   private PartListings listings;
 
+  private boolean isOfBase;
   private List<InputFile> allFiles;
 
   /** By part, the files that this client leaves to others so far. */
@@ -63,16 +64,15 @@ final class InputPart {
     Set<Integer> shares = new HashSet<>(Set.of(index));
     List<InputFile> divided = all.stream().filter(InputFile::inFolder).toList();
     if (count > 1 && !divided.isEmpty()) {
-      PartListings others = new PartListings(client, this, divided, options);
+      listings = new PartListings(client, this, divided, options);
+      isOfBase = base;
+      allFiles = divided;
       if (base) {
-        shares.addAll(others.awaitOthers());
-      } else {
-        listings = others;
-        allFiles = divided;
-        divided.stream()
-            .filter(file -> partOf(file.shortName()) != index)
-            .forEach(file -> otherShares.put(partOf(file.shortName()), file));
+        shares.addAll(listings.awaitOthers());
       }
+      divided.stream()
+          .filter(file -> !shares.contains(partOf(file.shortName())))
+          .forEach(file -> otherShares.put(partOf(file.shortName()), file));
     }
     return all.stream()
         .filter(file -> !file.inFolder() || shares.contains(partOf(file.shortName())))
@@ -86,7 +86,10 @@ final class InputPart {
   List<InputFile> claimShare() throws IOException, InterruptedException {
     return listings == null
         ? List.of()
-        : listings.claimOneOf(otherShares.keySet()).map(otherShares::removeAll).orElse(List.of());
+        : listings
+            .claimOneOf(otherShares.keySet(), isOfBase)
+            .map(otherShares::removeAll)
+            .orElse(List.of());
   }
 
   /** Those of all parts, if {@link #claimShare} has given any. */
@@ -114,5 +117,12 @@ final class InputPart {
   int partOf(String name) {
     long numbers = NUMBER.matcher(name).results().mapToLong(n -> Long.parseLong(n.group())).sum();
     return Math.floorMod(numbers + NUMBER.matcher(name).replaceAll("").hashCode(), count);
+  }
+
+  @Override
+  public void close() {
+    if (listings != null) {
+      listings.close();
+    }
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
+import coref.cli.ingest.PartHeartbeats.State;
 import coref.client.CorefClient;
 import coref.dataflow.codec.Hashes;
 import coref.inference.batch.InputFile;
@@ -30,7 +31,7 @@ import java.util.stream.IntStream;
  * Tells a client which other parts have listed the files that it has. Only those send their shares
  * of them. See journal/notes-of-senders.md.
  */
-final class PartListings {
+final class PartListings implements AutoCloseable {
   private static final String KIND = "parts";
 
   /** Begins the key of a share that another part sends. */
@@ -44,7 +45,7 @@ final class PartListings {
 
   private static final Pattern KEY = Pattern.compile("([ce]?)(\\d{1,9})\\.(\\d{1,9})\\.(.+)");
 
-  /** A share's checksum, the part that sends it, and when that part listed it. */
+  /** A share's checksum, and the run that sends it: a part, and when that part listed it. */
   private static final Pattern UNDERTAKING = Pattern.compile("([^.]+\\.)(\\d{1,9})\\.(\\d{1,18})");
 
   private static final int SAMPLED_FILES = 5;
@@ -83,10 +84,10 @@ final class PartListings {
   /** What each part has listed in all its runs, the latest last. */
   private final ListMultimap<Integer, Sample> listed = ArrayListMultimap.create();
 
-  /** By part, a checksum of the names, sizes and ETags of its files. */
+  /** By part, a checksum of the names, sizes and ETags of its files, and of the options. */
   private final Map<Integer, Long> shares = new HashMap<>();
 
-  /** By part, a checksum of the versions of its files, and of the options that read them. */
+  /** By part, a checksum of the versions of its files. */
   private final Map<Integer, Long> versions = new HashMap<>();
 
   /** By part, when the newest of its local files was written. */
@@ -94,9 +95,10 @@ final class PartListings {
 
   private final long listedAt = System.currentTimeMillis();
 
-  /** By part, the others that have undertaken to send its share, as this client has listed it. */
+  /** By part, the other runs that have undertaken its share, as this client has listed it. */
   private final SetMultimap<Integer, String> senders = HashMultimap.create();
 
+  private final PartHeartbeats heartbeats;
   private Set<String> notedKeys;
 
   private final long begun = System.nanoTime();
@@ -114,19 +116,24 @@ final class PartListings {
       long name = Hashes.of(file.shortName());
       long version = Hashes.of(name, Hashes.of(file.version()));
       // Copies of a local folder differ in their times, but an object's ETag is the same for all.
-      shares.merge(
-          index, Hashes.of(file instanceof LocalFile ? name : version, file.size()), Long::sum);
-      versions.merge(index, Hashes.of(version, Hashes.of(options)), Long::sum);
+      long content = Hashes.of(file instanceof LocalFile ? name : version, file.size());
+      shares.merge(index, Hashes.of(content, Hashes.of(options)), Long::sum);
+      versions.merge(index, version, Long::sum);
       if (file instanceof LocalFile local) {
         writtenAt.merge(index, local.writtenAt(), Math::max);
       }
     }
+    heartbeats = new PartHeartbeats(client, KIND, keyOf(part.index), run(), part.count);
     read(client.note(KIND, keyOf(part.index), undertaking(part.index), /* replaces= */ true));
+  }
+
+  private String run() {
+    return part.index + "." + listedAt;
   }
 
   /** The value of a note that says that this client sends that part's share. */
   private String undertaking(int index) {
-    return checksumOf(index) + part.index + "." + listedAt;
+    return checksumOf(index) + run();
   }
 
   private String checksumOf(int index) {
@@ -150,12 +157,14 @@ final class PartListings {
     listed.clear();
     senders.clear();
     notedKeys = notes.keySet();
+    heartbeats.observe(notes);
     String ownKey = keyOf(part.index);
     boolean isEarlier = true;
     for (Map.Entry<String, String> note : notes.entrySet()) {
       isEarlier &= !note.getKey().equals(ownKey);
       read(note.getKey(), note.getValue(), isEarlier);
     }
+    senders.values().removeIf(run -> heartbeats.stateOf(run) == State.DEAD);
   }
 
   /** {@code isEarlier} if it was noted before this run began. */
@@ -174,50 +183,57 @@ final class PartListings {
     }
     if (!words.group(1).equals(END)) {
       Matcher noted = UNDERTAKING.matcher(value);
-      // That run may have been killed, so it stands for no file that was written since it began.
+      // A run stands for no file that was written since it began.
       if (noted.matches()
           && noted.group(1).equals(checksumOf(index))
           && Integer.parseInt(noted.group(2)) != part.index
           && Long.parseLong(noted.group(3)) >= writtenAt.getOrDefault(index, 0L)) {
-        senders.put(index, noted.group(2));
+        senders.put(index, noted.group(2) + "." + noted.group(3));
       }
     } else if (index == part.index) {
       senders.clear();
     } else if (isEarlier && !value.equals(versionsOf(index))) {
       // Files have been written since that run ended, perhaps under the same names and sizes.
-      String sender = Integer.toString(index);
+      String sender = index + ".";
       boolean isShareUnchanged = value.startsWith(versionsOfShare(index));
       senders
           .entries()
           .removeIf(
-              it -> it.getValue().equals(sender) && !(it.getKey() == index && isShareUnchanged));
+              it ->
+                  it.getValue().startsWith(sender) && !(it.getKey() == index && isShareUnchanged));
     }
   }
 
   /**
    * Undertakes to send the share of one of these parts that nobody else sends, even after a wait.
-   * Empty if there is none, which ends this run.
+   * Empty if there is none, which ends this run. The parts of a base may name different files.
    */
-  Optional<Integer> claimOneOf(Set<Integer> others) throws IOException, InterruptedException {
+  Optional<Integer> claimOneOf(Set<Integer> others, boolean base)
+      throws IOException, InterruptedException {
     while (true) {
       read(client.notes(KIND));
-      requireNoOtherFolder();
+      if (!base) {
+        requireNoOtherFolder();
+      }
+      if (others.stream().allMatch(this::hasReliableSender)) {
+        heartbeats.finish();
+        if (!base) {
+          client.note(KIND, END + keyOf(part.index), versionsOf(part.index), /* replaces= */ true);
+        }
+        return Optional.empty();
+      }
       Optional<Integer> open =
           others.stream().filter(it -> !senders.containsKey(it)).min(Comparator.naturalOrder());
-      if (open.isEmpty()) {
-        read(
-            client.note(
-                KIND, END + keyOf(part.index), versionsOf(part.index), /* replaces= */ true));
-        return open;
-      }
-      if (System.nanoTime() - begun < START_TIMEOUT.toNanos()) {
+      if (open.isEmpty() || System.nanoTime() - begun < START_TIMEOUT.toNanos()) {
         pause();
-        continue;
-      }
-      if (claim(open.get())) {
+      } else if (claim(open.get())) {
         return open;
       }
     }
+  }
+
+  private boolean hasReliableSender(int index) {
+    return senders.get(index).stream().anyMatch(run -> heartbeats.stateOf(run) == State.RELIABLE);
   }
 
   /** False if another part has been first. */
@@ -277,5 +293,10 @@ final class PartListings {
                 .formatted(part.index, other));
       }
     }
+  }
+
+  @Override
+  public void close() {
+    heartbeats.close();
   }
 }

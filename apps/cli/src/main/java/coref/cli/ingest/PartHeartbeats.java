@@ -1,0 +1,121 @@
+package coref.cli.ingest;
+
+import coref.client.CorefClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Tells the runs of other parts that have finished or still run from those that were killed. Each
+ * run renews a note until it has sent all that it undertook. Only changes of the notes are timed,
+ * so the clients' clocks need not agree. See journal/notes-of-senders.md.
+ */
+final class PartHeartbeats implements AutoCloseable {
+  private static final String KEY_PREFIX = "h";
+  private static final String FINISHED = "finished";
+
+  /** A run's name, and then its count of heartbeats or {@link #FINISHED}. */
+  private static final Pattern VALUE = Pattern.compile("(.+)\\.([^.]+)");
+
+  private static final int MISSED_BEFORE_DEAD = 6;
+
+  enum State {
+    /** It has finished, or its note was seen to change of late. */
+    RELIABLE,
+    /** Its note is from before this run, and has not been watched for long enough. */
+    UNKNOWN,
+    DEAD
+  }
+
+  private record Heartbeat(String value, long seenAt, boolean seenToChange) {}
+
+  private final CorefClient client;
+  private final String kind;
+  private final String key;
+  private final String run;
+  private final Duration interval;
+  private final Thread renewer = new Thread(this::renew, "part-heartbeat");
+
+  /** By run. */
+  private Map<String, Heartbeat> latest;
+
+  /** Notes the first heartbeat of this run. {@code key} is the same for all runs of its part. */
+  PartHeartbeats(CorefClient client, String kind, String key, String run, int parts)
+      throws IOException, InterruptedException {
+    this.client = client;
+    this.kind = kind;
+    this.key = KEY_PREFIX + key;
+    this.run = run;
+    // All parts write one document, which takes only so many writes a second.
+    this.interval = Duration.ofMillis(3_000 + 100L * parts);
+    note("0");
+    renewer.setDaemon(true);
+    renewer.start();
+  }
+
+  private void renew() {
+    try {
+      for (long count = 1; ; count++) {
+        Thread.sleep(interval.toMillis());
+        try {
+          note(Long.toString(count));
+        } catch (IOException e) {
+          // Another part may then send this share too, which only costs time.
+        }
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void note(String heartbeat) throws IOException, InterruptedException {
+    observe(client.note(kind, key, run + "." + heartbeat, /* replaces= */ true));
+  }
+
+  /** Takes all notes of the kind, as they have just been read. */
+  synchronized void observe(Map<String, String> notes) {
+    Map<String, Heartbeat> seen = new HashMap<>();
+    notes.forEach(
+        (noted, value) -> {
+          Matcher parts = VALUE.matcher(value);
+          if (noted.startsWith(KEY_PREFIX) && parts.matches()) {
+            Heartbeat last = latest == null ? null : latest.get(parts.group(1));
+            seen.put(
+                parts.group(1),
+                last != null && last.value.equals(parts.group(2))
+                    ? last
+                    : new Heartbeat(parts.group(2), System.nanoTime(), latest != null));
+          }
+        });
+    latest = seen;
+  }
+
+  synchronized State stateOf(String otherRun) {
+    Heartbeat last = latest.get(otherRun);
+    if (last == null) {
+      return State.DEAD;
+    }
+    if (last.value.equals(FINISHED)) {
+      return State.RELIABLE;
+    }
+    if (System.nanoTime() - last.seenAt > MISSED_BEFORE_DEAD * interval.toNanos()) {
+      return State.DEAD;
+    }
+    return last.seenToChange ? State.RELIABLE : State.UNKNOWN;
+  }
+
+  /** Notes that all that this run undertook is acknowledged. */
+  void finish() throws IOException, InterruptedException {
+    close();
+    renewer.join();
+    note(FINISHED);
+  }
+
+  @Override
+  public void close() {
+    renewer.interrupt();
+  }
+}
