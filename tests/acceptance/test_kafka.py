@@ -288,3 +288,14 @@ def test_a_stranger_behind_a_higher_revision_is_reported_once(broker: Broker, se
 def test_a_service_that_is_down_hides_no_bad_address_from_a_wait():
     options = ["--wait", "--url", f"http://127.0.0.1:{free_port()}"]
     assert "kafka://HOST" in coref("ingest", "kafka://no-topic", *options, expect=2, COREF_TOKEN="any").stderr
+
+
+def test_a_long_timeout_for_requests_is_taken_and_a_missing_login_class_is_explained(
+    broker: Broker, service: Service, tmp_path: Path
+):
+    settings = tmp_path / "kafka.properties"
+    ingest = ["ingest", broker.create("settings"), "--until-end", "--kafka-properties", settings, "--retry-for", 30]
+    settings.write_text("request.timeout.ms=305000\n")
+    service.run(*ingest)
+    settings.write_text("security.protocol=SASL_PLAINTEXT\nsasl.mechanism=PLAIN\nsasl.jaas.config=a.Login required;\n")
+    assert "COREF_CLASSPATH" in service.run(*ingest, expect=2).stderr

@@ -10,7 +10,7 @@ final class ConsumerSettings {
   private ConsumerSettings() {}
 
   static Properties of(String brokers, Properties own, Duration timeout) {
-    Properties settings = defaults(timeout);
+    Properties settings = defaults(timeout, own);
     settings.putAll(own);
     if (!settings.getProperty("group.protocol", "").equalsIgnoreCase("consumer")) {
       // A killed member's partitions wait this long for another. The newer protocol has no such
@@ -24,7 +24,7 @@ final class ConsumerSettings {
     return settings;
   }
 
-  private static Properties defaults(Duration timeout) {
+  private static Properties defaults(Duration timeout, Properties own) {
     Properties settings = new Properties();
     settings.put("isolation.level", "read_committed");
     settings.put("allow.auto.create.topics", "false");
@@ -33,6 +33,9 @@ final class ConsumerSettings {
     // A service that is behind may refuse a request for many minutes.
     settings.put("max.poll.interval.ms", "3600000");
     long millis = Math.max(timeout.toMillis(), FIRST_CONTACT_TIMEOUT.toMillis());
+    // Kafka refuses a timeout for a call that is shorter than that for one of its requests.
+    String request = own.getProperty("request.timeout.ms", "").strip();
+    millis = request.matches("[0-9]{1,10}") ? Math.max(millis, Long.parseLong(request)) : millis;
     settings.put("default.api.timeout.ms", (int) Math.min(millis, Integer.MAX_VALUE));
     return settings;
   }

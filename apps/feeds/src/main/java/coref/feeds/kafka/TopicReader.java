@@ -38,6 +38,11 @@ public final class TopicReader implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
   /**
+   * How often the partitions without new records get a newer mark, and an idle topic is checked.
+   */
+  private static final Duration MARK_INTERVAL = Duration.ofSeconds(5);
+
+  /**
    * @param timeout how long a commit is tried while the brokers do not answer, and an open
    *     transaction is waited for
    * @param fromOldest whether a group without valid offsets may start although records may be gone
@@ -78,6 +83,9 @@ public final class TopicReader implements AutoCloseable {
   /** The partitions that the current poll has assigned. */
   private final Set<TopicPartition> newlyAssigned = new HashSet<>();
 
+  private final CommitFilter commits = new CommitFilter();
+  private long markedAt = opened;
+
   private FedService service;
   private ReportedWinners winners;
   private OffsetValidator validator;
@@ -103,6 +111,9 @@ public final class TopicReader implements AutoCloseable {
       StringBuilder message = new StringBuilder(address);
       for (Throwable cause = e; cause != null; cause = cause.getCause()) {
         message.append(": ").append(cause.getMessage());
+      }
+      if (message.toString().matches("(?s).*(No LoginModule found|could not be found).*")) {
+        message.append(". Name the jar of that class in COREF_CLASSPATH");
       }
       throw new BadInputException(message.toString());
     }
@@ -194,6 +205,7 @@ public final class TopicReader implements AutoCloseable {
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
       partitions.forEach(assigned::remove);
+      partitions.forEach(commits::forget);
     }
   }
 
@@ -210,7 +222,7 @@ public final class TopicReader implements AutoCloseable {
       service.renewBarrier();
       if (options.confirms()) {
         // The next run needs the receipt even if this one ends between sending and committing.
-        commit(newlyAssigned, /* isUnconfirmed= */ true);
+        commit(newlyAssigned, /* isUnconfirmed= */ true, /* withMarks= */ true);
       }
     }
     newlyAssigned.clear();
@@ -233,23 +245,30 @@ public final class TopicReader implements AutoCloseable {
 
   /** Marks all that was polled as done. Call it only once all of that is durable elsewhere. */
   public void commit() {
-    commit(assigned.keySet(), options.confirms());
+    boolean marksAreDue = System.nanoTime() - markedAt > MARK_INTERVAL.toNanos();
+    markedAt = marksAreDue ? System.nanoTime() : markedAt;
+    commit(assigned.keySet(), options.confirms(), marksAreDue);
   }
 
-  private void commit(Set<TopicPartition> partitions, boolean isUnconfirmed) {
-    if (!topicId.equals(metadata.id())) {
-      throw new KafkaException(
-          address
-              + " was deleted and created again. Send what was unread of the old topic from another source, and pass --from-oldest once to read the new one.");
-    }
+  private void commit(Set<TopicPartition> partitions, boolean isUnconfirmed, boolean withMarks) {
     String barrier = service.barrier();
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     assigned.forEach(
         (partition, progress) ->
             offsets.put(partition, progress.toCommit(topicId, barrier, isUnconfirmed)));
     offsets.keySet().retainAll(partitions);
+    Map<TopicPartition, OffsetAndMetadata> changed = commits.changed(offsets, withMarks);
+    if ((withMarks || !changed.isEmpty()) && !topicId.equals(metadata.id())) {
+      throw new KafkaException(
+          address
+              + " was deleted and created again. Send what was unread of the old topic from another source, and pass --from-oldest once to read the new one.");
+    }
+    if (changed.isEmpty()) {
+      return;
+    }
     try {
-      consumer.commitSync(offsets);
+      consumer.commitSync(changed);
+      commits.noteCommitted(changed);
     } catch (CommitFailedException | RebalanceInProgressException reassigned) {
       // The next commit covers the partitions that stay. The others' new owners read them again.
     }
@@ -257,7 +276,7 @@ public final class TopicReader implements AutoCloseable {
 
   /** Marks all that was polled as needing no further reading. */
   public void confirm() {
-    commit(assigned.keySet(), /* isUnconfirmed= */ false);
+    commit(assigned.keySet(), /* isUnconfirmed= */ false, /* withMarks= */ true);
   }
 
   /** Notes that the user was told of the conflicts of all that was polled. It comes again. */
@@ -267,7 +286,7 @@ public final class TopicReader implements AutoCloseable {
       return; // The next run reports them as this one has.
     }
     assigned.replaceAll((partition, progress) -> progress.allReported(packed.get()));
-    commit();
+    commit(assigned.keySet(), options.confirms(), /* withMarks= */ true);
   }
 
   /** What the earlier runs have passed to {@link #markReported}. */
