@@ -146,3 +146,11 @@ def test_the_bundled_spark_reads_and_writes_s3(store, tmp_path: Path):
 
     written = store.open_input_stream("filings/spark/out.tsv").read()
     assert sorted(written.splitlines()) == sorted((tmp_path / "out.tsv").read_bytes().splitlines())
+
+
+def test_the_region_may_be_in_either_variable_of_aws(store, tmp_path: Path, monkeypatch: pytest.MonkeyPatch):
+    put(store, "region.ndjson", person("s3-region"))
+    resolve = ["resolve", "s3://filings/region.ndjson", "--out", tmp_path / "out.tsv"]
+    unset = {"AWS_REGION": "", "AWS_CONFIG_FILE": os.devnull, "AWS_EC2_METADATA_DISABLED": "true"}
+    coref(*resolve, **unset, AWS_DEFAULT_REGION="us-east-1")
+    assert "set AWS_REGION" in coref(*resolve, **unset, AWS_DEFAULT_REGION="", expect=1).stderr

@@ -8,14 +8,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
-/** This process's connection to S3. The SDK finds the credentials, the region and the endpoint. */
+/** This process's connection to S3. The SDK finds the credentials and the endpoint. */
 public final class S3Store {
   public static final String SCHEME = "s3://";
 
@@ -46,7 +51,10 @@ public final class S3Store {
                       Apache5HttpClient.builder().maxConnections(MAX_CONNECTIONS).build(),
                       STALL_TIMEOUT))
               .overrideConfiguration(all -> all.addExecutionInterceptor(new ResponseValidator()))
+              .region(region())
               .forcePathStyle(otherStore)
+              // Some refuse to delete objects without Content-MD5, which the SDK no longer sends.
+              .addPlugin(otherStore ? LegacyMd5Plugin.create() : unchanged -> {})
               // Some refuse a checksum that comes after a signed body, so it goes into a header.
               .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(!otherStore))
               // Some stores answer a request for a range with the checksum of the whole object.
@@ -54,6 +62,19 @@ public final class S3Store {
               .build();
     }
     return client;
+  }
+
+  /** AWS's own command also reads AWS_DEFAULT_REGION, after AWS_REGION and before the profile. */
+  private static Region region() {
+    String fallback = System.getenv().getOrDefault("AWS_DEFAULT_REGION", "");
+    if (!fallback.isBlank() && SdkSystemSetting.AWS_REGION.getStringValue().orElse("").isBlank()) {
+      return Region.of(fallback);
+    }
+    try {
+      return new DefaultAwsRegionProviderChain().getRegion();
+    } catch (SdkClientException e) {
+      throw SdkClientException.create("no region is set; set AWS_REGION, such as to us-east-1", e);
+    }
   }
 
   /** Its groups are the bucket and the key. */
