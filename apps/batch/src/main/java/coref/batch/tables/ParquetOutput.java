@@ -24,6 +24,9 @@ import org.apache.parquet.schema.MessageTypeParser;
 
 /** Writes mentions with their entities as Parquet. Several threads may add rows. */
 public final class ParquetOutput implements Closeable {
+  /** The library holds a whole row group in memory. */
+  private static final long ROW_GROUP_BYTES = 32 << 20;
+
   private static final String ASSIGNMENT =
       "required binary id (STRING); required binary entity (STRING);";
   private static final String BODY =
@@ -78,6 +81,9 @@ public final class ParquetOutput implements Closeable {
             .withConf(new PlainParquetConfiguration())
             .withType(schema)
             .withExtraMetaData(metadata)
+            .withRowGroupSize(ROW_GROUP_BYTES)
+            // By default the library looks at its sizes only after 100 rows, each of up to 1 MiB.
+            .withMinRowCountForPageSizeCheck(8)
             .withCompressionCodec(CompressionCodecName.ZSTD)
             .build();
   }

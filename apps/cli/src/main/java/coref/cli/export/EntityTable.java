@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
 
 /**
  * Writes the best record of each entity of a slice. It groups the mentions here, since a snapshot
@@ -25,18 +24,36 @@ import java.util.function.IntFunction;
  * mentions.
  */
 final class EntityTable {
+  /** How many bytes of mentions are held at once: of one file, or of one entity's sample. */
+  private static final long MAX_HELD_BYTES = 16 << 20;
+
+  private static final int MAX_SPLIT = 32;
+
+  /** A file that is still too large then is mostly of one entity, which no split can divide. */
+  private static final int MAX_DEPTH = 3;
+
   private EntityTable() {}
 
   /** An entity's mentions. Of very many it keeps those whose ids have the lowest hashes. */
   private static final class Members {
     private final NavigableMap<Long, byte[]> sample = new TreeMap<>();
     private long size;
+    private long bytes;
+
+    /** No mention above one that was dropped is kept, or the sample would depend on the order. */
+    private long highestKey = Long.MAX_VALUE;
 
     void add(byte[] mention) {
       size++;
-      sample.put(ShardLookup.keyOf(ShardLookup.idOf(mention)), mention);
-      if (sample.size() > BestRecord.MAX_MENTIONS) {
-        sample.pollLastEntry();
+      long key = ShardLookup.keyOf(ShardLookup.idOf(mention));
+      if (key > highestKey) {
+        return;
+      }
+      sample.put(key, mention);
+      bytes += mention.length;
+      while (sample.size() > BestRecord.MAX_MENTIONS || bytes > MAX_HELD_BYTES) {
+        highestKey = sample.lastKey();
+        bytes -= sample.remove(highestKey).length;
       }
     }
   }
@@ -44,24 +61,57 @@ final class EntityTable {
   static void write(ChangeDownload sinceEmpty, int part, int parts, ParquetOutput table)
       throws IOException {
     int files = sinceEmpty.to().streamsPerSlice(parts);
-    IntFunction<Path> file = number -> sinceEmpty.scratch().resolve("entities-" + number);
-    SpillFiles grouped = new SpillFiles(files, file);
+    Path stem = sinceEmpty.scratch().resolve("entities");
+    SpillFiles grouped = new SpillFiles(files, number -> numbered(stem, number));
     sinceEmpty.forEachOfEntities(
         part,
         parts,
         change -> {
           ByteWriter body = new ByteWriter();
-          change.mention().writeTo(body);
+          withoutContext(change.mention()).writeTo(body);
           grouped.add(Hashes.of(change.entity()), out -> out.string(change.entity()).bytes(body));
         });
     grouped.finish();
     for (int number = 0; number < files; number++) {
+      writeEntitiesOf(numbered(stem, number), /* depth= */ 0, table);
+    }
+  }
+
+  private static Path numbered(Path stem, int number) {
+    return stem.resolveSibling(stem.getFileName() + "-" + number);
+  }
+
+  /** A best record has none, and it may be most of a mention. */
+  private static Mention withoutContext(Mention it) {
+    return new Mention(
+        it.id(), it.doc(), it.type(), it.name(), it.attrs(), null, it.revision(), it.extra());
+  }
+
+  /** The mentions' sizes are not known beforehand, so a file that has turned out large is split. */
+  private static void writeEntitiesOf(Path file, int depth, ParquetOutput table)
+      throws IOException {
+    long bytes = Files.size(file);
+    if (bytes <= MAX_HELD_BYTES || depth == MAX_DEPTH) {
       Map<String, Members> entities = new TreeMap<>();
       SpillFiles.read(
-          file.apply(number),
-          in -> entities.computeIfAbsent(in.string(), id -> new Members()).add(in.bytes()));
+          file, in -> entities.computeIfAbsent(in.string(), id -> new Members()).add(in.bytes()));
+      Files.delete(file);
       entities.forEach((id, members) -> table.add(row(id, members)));
-      Files.delete(file.apply(number));
+      return;
+    }
+    int pieces = (int) Math.min(MAX_SPLIT, 1 + 2 * bytes / MAX_HELD_BYTES);
+    SpillFiles split = new SpillFiles(pieces, number -> numbered(file, number));
+    SpillFiles.read(
+        file,
+        in -> {
+          String entity = in.string();
+          byte[] mention = in.bytes();
+          split.add(Hashes.of(Hashes.of(entity), depth), out -> out.string(entity).bytes(mention));
+        });
+    split.finish();
+    Files.delete(file);
+    for (int number = 0; number < pieces; number++) {
+      writeEntitiesOf(numbered(file, number), depth + 1, table);
     }
   }
 
