@@ -3,6 +3,8 @@
 import base64
 import gzip
 import json
+import os
+import subprocess
 import urllib.request
 from dataclasses import replace
 from pathlib import Path
@@ -10,7 +12,7 @@ from pathlib import Path
 import pytest
 from coref import Client, NotFound
 from feeding import entries, ids_of, person
-from running import Service, coref
+from running import ENVIRONMENT, LAUNCHER, Service, coref
 
 
 def filing(doc: str, *mentions: object, **fields: object) -> str:
@@ -134,3 +136,39 @@ def test_each_part_reads_its_files_as_one_client_of_the_folder_would(service: Se
         service.run("ingest", tmp_path, "--type", "person", "--part", part, "--parts", 3, "--wait")
 
     assert [client.mention(f"alike-{n}").mention.type for n in range(4)] == ["person", *["company"] * 3]
+
+
+def test_the_share_of_a_part_that_was_killed_before_it_sent_is_sent(service: Service, client: Client, tmp_path: Path):
+    folder, rejects = tmp_path / "in", tmp_path / "pipe"
+    folder.mkdir()
+    for n in range(6):
+        (folder / f"{n}.ndjson").write_text(person(f"orphan-{n}"))
+    os.mkfifo(rejects)  # Opening it holds the part up after it has noted its share.
+    command = [LAUNCHER, "ingest", folder, "--part", "1", "--parts", "7", "--rejects", rejects, "--url", service.url]
+    environment = ENVIRONMENT | {"COREF_TOKEN": service.token}
+    with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as killed:
+        assert "Part 1 has" in killed.stderr.readline()
+        killed.kill()
+
+    service.run("ingest", folder, "--part", 0, "--parts", 7, "--wait")
+
+    assert ids_of(client, "orphan-") == [f"orphan-{n}" for n in range(6)]
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (f"{person('a')}\r{person('b')}\r", "carriage return"),
+        (f'{{"schema":{{}},"payload":{person("a")}}}', "Kafka Connect"),
+        (f"\0\0\0\0\1{person('a')}", "schema registry"),
+        ('{"op":"DEL","entity":{"id":"a"}}', "--format ftm"),
+    ],
+)
+def test_a_wrapping_around_mentions_is_named(service: Service, tmp_path: Path, content: str, cause: str):
+    (tmp_path / "in.ndjson").write_text(content)
+    assert cause in service.run("ingest", tmp_path / "in.ndjson", expect=2).stderr
+
+
+def test_the_profile_does_not_call_a_date_unused(service: Service, tmp_path: Path):
+    (tmp_path / "in.csv").write_text("id,name,city,date\ndated,Ann Quill,Hull,2020-01-02\n")
+    assert "not used" not in service.run("ingest", tmp_path / "in.csv", "--type", "person").stderr

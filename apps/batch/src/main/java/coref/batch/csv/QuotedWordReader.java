@@ -9,6 +9,9 @@ import java.io.Reader;
  * Puts quotes around each value that only begins with a quoted word, as {@code "Bud" Ray} does, for
  * which the parser has no option. Its quotes have to pair up before the next separator, so that it
  * has only one reading. Text that follows RFC 4180 is left as it is.
+ *
+ * <p>It refuses a row such as {@code "Pipes 12", Fittings",Leeds}, in which a value begins with a
+ * quote and a later one ends with an unpaired one. Those may be one value or two.
  */
 public final class QuotedWordReader extends Reader {
   private enum Place {
@@ -25,6 +28,14 @@ public final class QuotedWordReader extends Reader {
   private final StringBuilder ready = new StringBuilder();
   private int given;
   private Place place = Place.BEFORE_VALUE;
+  private boolean rowHasQuotedValue;
+
+  // Of the plain value that is being read.
+  private boolean inQuotedWord;
+  private boolean endsInUnpairedQuote;
+
+  /** Is thrown only after the text before it was read, so that the parser is at its row. */
+  private boolean ambiguous;
 
   /** In a {@code spaced} table, a value begins after its spaces. */
   public QuotedWordReader(BufferedReader text, char separator, boolean spaced) {
@@ -35,7 +46,10 @@ public final class QuotedWordReader extends Reader {
 
   @Override
   public int read(char[] into, int offset, int length) throws IOException {
-    if (given == ready.length() && !fill()) {
+    if (given == ready.length() && (ambiguous || !fill())) {
+      if (ambiguous || endsInUnpairedQuote) {
+        throw new AmbiguousQuoteException();
+      }
       return -1;
     }
     int count = Math.min(length, ready.length() - given);
@@ -50,7 +64,17 @@ public final class QuotedWordReader extends Reader {
     given = 0;
     for (int at = 0; at < lines.length(); ) {
       char c = lines.charAt(at);
-      int end = c == '"' && place == Place.BEFORE_VALUE ? endOfPlainValue(lines, at) : at;
+      if (place == Place.IN_PLAIN_VALUE && rowHasQuotedValue) {
+        if (endsValue(c) && endsInUnpairedQuote) {
+          ambiguous = true;
+          break;
+        }
+        pairQuotes(c, at == 0 ? '_' : lines.charAt(at - 1));
+      }
+      boolean beginsWithQuote = c == '"' && place == Place.BEFORE_VALUE;
+      boolean endsRow = (c == '\n' || c == '\r') && place != Place.IN_QUOTES;
+      rowHasQuotedValue = beginsWithQuote || (rowHasQuotedValue && !endsRow);
+      int end = beginsWithQuote ? endOfPlainValue(lines, at) : at;
       if (end > at) {
         ready.append('"').append(lines.substring(at, end).replace("\"", "\"\"")).append('"');
         at = end;
@@ -60,7 +84,18 @@ public final class QuotedWordReader extends Reader {
         at++;
       }
     }
-    return !lines.isEmpty();
+    return !ready.isEmpty();
+  }
+
+  /** A quote opens a word unless it follows one, as an inch mark does. */
+  private void pairQuotes(char c, char previous) {
+    if (c == '"') {
+      endsInUnpairedQuote = !inQuotedWord;
+      inQuotedWord = !inQuotedWord && (previous == ' ' || previous == '(');
+    } else if (c != ' ') {
+      endsInUnpairedQuote = false;
+      inQuotedWord &= !endsValue(c);
+    }
   }
 
   /** They end with a line, unless that is too long to be a row. */

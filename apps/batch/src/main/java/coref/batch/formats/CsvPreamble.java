@@ -3,6 +3,7 @@ package coref.batch.formats;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import coref.batch.csv.AmbiguousQuoteException;
 import coref.batch.csv.CsvQuotes;
 import coref.model.mentions.BadInputException;
 import java.io.BufferedReader;
@@ -103,7 +104,7 @@ final class CsvPreamble {
   private List<String> cells(String row, char between) throws IOException {
     try {
       return cells(row, between, quotes);
-    } catch (JacksonException brokenQuotes) {
+    } catch (JacksonException | AmbiguousQuoteException brokenQuotes) {
       // If it is the header and no title, the table's reader will say what is wrong with it.
       return cells(row, between, CsvQuotes.OFF);
     }

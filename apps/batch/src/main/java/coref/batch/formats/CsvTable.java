@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import coref.batch.csv.AmbiguousQuoteException;
 import coref.batch.csv.CsvQuotes;
 import coref.batch.csv.QuotedWordReader;
 import coref.model.mentions.BadInputException;
@@ -27,6 +28,8 @@ final class CsvTable implements InputTable {
           .build();
 
   private static final CsvFactory SPACED_CSV = CSV.copy().enable(CsvParser.Feature.TRIM_SPACES);
+
+  private static final String DOS_END_OF_FILE = "\u001a";
 
   private final Charset encoding;
   private final CsvQuotes quotes;
@@ -131,11 +134,17 @@ final class CsvTable implements InputTable {
         throw new BadInputException("the row is over 1 MiB; look for a missing line break");
       }
     }
+    if (!cells.isEmpty() && cells.get(cells.size() - 1).endsWith(DOS_END_OF_FILE)) {
+      cells.add(cells.remove(cells.size() - 1).replace(DOS_END_OF_FILE, ""));
+    }
     return cells;
   }
 
   /** Throws if the fault is the file's. */
   private IOException explained(IOException failure) {
+    if (failure instanceof AmbiguousQuoteException) {
+      throw new BadInputException(failure.getMessage() + ", or pass --quotes on or off");
+    }
     if (failure instanceof JacksonException) {
       throw new BadInputException(
           "broken CSV; a value in quotes has to end in one, and a quote inside it is written twice. If quotes are part of the values, pass --quotes off");

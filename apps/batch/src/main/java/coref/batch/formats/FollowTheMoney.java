@@ -1,16 +1,18 @@
 package coref.batch.formats;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.batch.formats.PartyTable.Party;
 import coref.model.mentions.BadInputException;
+import java.lang.Character.UnicodeScript;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Reads an entity of FollowTheMoney, as Aleph and OpenSanctions export it. */
 final class FollowTheMoney {
-  /** A LegalEntity may be either, so it keeps its word, whose meaning the user can change. */
+  /** Any other schema keeps its word, whose meaning the user can change, as of a LegalEntity. */
   private static final Map<String, String> TYPES =
       Map.of(
           "Person",
@@ -20,9 +22,10 @@ final class FollowTheMoney {
           "Organization",
           "company",
           "PublicBody",
-          "company",
-          "LegalEntity",
-          "LegalEntity");
+          "company");
+
+  /** These numbers are issued by the jurisdiction of a company. */
+  private static final Set<String> OF_JURISDICTION = Set.of("registrationNumber", "taxNumber");
 
   private static final List<String> NAME_PARTS =
       List.of("firstName", "secondName", "middleName", "fatherName", "lastName", "nameSuffix");
@@ -31,6 +34,7 @@ final class FollowTheMoney {
       PartyTable.columnsByName(
           """
           name name alias previousName
+          weak_alias weakAlias abbreviation
           birth_date birthDate
           birth_place birthPlace
           gender gender
@@ -53,32 +57,113 @@ final class FollowTheMoney {
           lei leiCode
           duns dunsCode
           npi npiCode
+          okpo okpoCode
+          cik cikCode
+          uscc uscCode
+          imo imoNumber
+          uei uniqueEntityId
+          perm_id permId
+          swift_bic swiftBic
+          wikidata_id wikidataId
           """);
 
   private FollowTheMoney() {}
 
-  static Optional<Party> read(JsonNode entity) {
-    if (!entity.hasNonNull("schema")) {
+  /** A line of a delta file has the entity inside {"op": ..., "entity": ...}. */
+  static Party read(JsonNode line) {
+    if (!line.has("op") || !line.path("entity").isObject()) {
+      return readEntity(line);
+    }
+    JsonNode entity = line.get("entity");
+    return switch (line.get("op").asText().toUpperCase(Locale.ROOT)) {
+      case "ADD", "MOD" -> readEntity(entity);
+      case "DEL" -> Party.deletionOf(entity.path("id").asText(""));
+      default -> throw new BadInputException("a delta's \"op\" has to be ADD, MOD or DEL");
+    };
+  }
+
+  private static Party readEntity(JsonNode entity) {
+    String schema = entity.path("schema").asText("");
+    if (schema.isBlank()) {
       throw new BadInputException(
           "this has no \"schema\", so it is no entity of FollowTheMoney; check --format");
     }
-    String type = TYPES.get(entity.get("schema").asText());
-    if (type == null) {
-      return Optional.empty();
-    }
     JsonNode properties = entity.path("properties");
-    Party party = new Party().add("id", entity.path("id").asText("")).add("type", type);
+    Party party =
+        new Party()
+            .add("id", entity.path("id").asText(""))
+            .add("type", TYPES.getOrDefault(schema, schema));
     List<String> names = values(properties, "name").toList();
     if (names.contains(entity.path("caption").asText())) {
       party.add("name", entity.path("caption").asText());
     } else if (names.isEmpty()) {
-      party.add(
-          "name",
-          PartyTable.joined(NAME_PARTS.stream().flatMap(it -> values(properties, it).limit(1))));
+      namesFromParts(properties).forEach(name -> party.add("name", name));
     }
+    String jurisdiction = schema.equals("Person") ? "" : only(properties, "jurisdiction");
     COLUMNS.forEach(
-        (name, column) -> values(properties, name).forEach(it -> party.add(column, it)));
-    return Optional.of(party);
+        (name, column) -> {
+          String issuer = OF_JURISDICTION.contains(name) ? jurisdiction : "";
+          values(properties, name).forEach(it -> party.addNumber(column, it, issuer, ""));
+        });
+    nested(properties, "addressEntity").forEach(it -> addAddress(it.path("properties"), party));
+    nested(properties, "identification").forEach(it -> addDocument(it, party));
+    return party;
+  }
+
+  /** One name for each script in which both a first and a last name are given, or else just one. */
+  private static List<String> namesFromParts(JsonNode properties) {
+    List<String> names =
+        values(properties, "firstName")
+            .map(FollowTheMoney::scriptOf)
+            .distinct()
+            .filter(script -> values(properties, "lastName").anyMatch(it -> scriptOf(it) == script))
+            .map(script -> nameOf(properties, part -> scriptOf(part) == script))
+            .toList();
+    return names.isEmpty() ? List.of(nameOf(properties, part -> true)) : names;
+  }
+
+  private static String nameOf(JsonNode properties, Predicate<String> fits) {
+    return PartyTable.joined(
+        NAME_PARTS.stream().flatMap(it -> values(properties, it).filter(fits).limit(1)));
+  }
+
+  private static UnicodeScript scriptOf(String text) {
+    return UnicodeScript.of(text.codePoints().filter(Character::isLetter).findFirst().orElse(' '));
+  }
+
+  private static void addAddress(JsonNode address, Party party) {
+    List<String> whole = values(address, "full").toList();
+    if (whole.isEmpty()) {
+      party.add(
+          "address",
+          PartyTable.joined(
+              Stream.of("street", "street2").flatMap(it -> values(address, it).limit(1))));
+    }
+    whole.forEach(it -> party.add("address", it));
+    values(address, "city").forEach(it -> party.add("city", it));
+    values(address, "postalCode").forEach(it -> party.add("postcode", it));
+    values(address, "country").forEach(it -> party.add("country", it));
+  }
+
+  /** A Passport, or any other Identification. */
+  private static void addDocument(JsonNode document, Party party) {
+    JsonNode properties = document.path("properties");
+    String column =
+        document.path("schema").asText().equals("Passport") ? "passport" : "national_id";
+    Stream.of("number", "passportNumber")
+        .flatMap(it -> values(properties, it))
+        .forEach(number -> party.addNumber(column, number, only(properties, "country"), ""));
+  }
+
+  /** Empty unless the property has just one value. */
+  private static String only(JsonNode properties, String name) {
+    List<String> all = values(properties, name).distinct().toList();
+    return all.size() == 1 ? all.get(0) : "";
+  }
+
+  /** The entities that the property holds whole. An id of one says nothing here. */
+  private static Stream<JsonNode> nested(JsonNode properties, String name) {
+    return properties.path(name).valueStream().filter(JsonNode::isObject);
   }
 
   private static Stream<String> values(JsonNode properties, String name) {

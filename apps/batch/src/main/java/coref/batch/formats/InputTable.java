@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -51,6 +52,16 @@ public interface InputTable extends Closeable {
   /** Whether the row last read has only formulas, and nothing that was typed. */
   default boolean isComputed() {
     return false;
+  }
+
+  /** Whether its format has records of other things too, such as vessels, under their own types. */
+  default boolean hasOtherKinds() {
+    return false;
+  }
+
+  /** Why the row last read makes no mention, if its format tells more than its cells do. */
+  default Optional<String> flaw(boolean hasDefaultType) {
+    return Optional.empty();
   }
 
   /** For the user: which parts of the file are not read as rows. */

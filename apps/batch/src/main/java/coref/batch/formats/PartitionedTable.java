@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** A file with the columns that Hive, Spark and Arrow keep in its folders' names: country=GB/. */
@@ -83,6 +84,16 @@ public final class PartitionedTable implements InputTable {
   @Override
   public boolean isComputed() {
     return file.isComputed();
+  }
+
+  @Override
+  public boolean hasOtherKinds() {
+    return file.hasOtherKinds();
+  }
+
+  @Override
+  public Optional<String> flaw(boolean hasDefaultType) {
+    return file.flaw(hasDefaultType);
   }
 
   @Override

@@ -1,7 +1,8 @@
 package coref.batch.formats;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.batch.formats.PartyTable.Party;
 import coref.model.mentions.BadInputException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Reads a record in Senzing's JSON. Its attributes come in groups, such as the parts of one name. A
@@ -48,10 +50,46 @@ final class SenzingRecords {
           other_id OTHER_ID_NUMBER TRUSTED_ID_NUMBER ACCOUNT_NUMBER
           """);
 
+  /** A number is unique only for its issuer and its type. These attributes name them. */
+  private record Scope(String country, String state, String type) {}
+
+  private static final Map<String, Scope> SCOPES =
+      Map.of(
+          "PASSPORT_NUMBER", new Scope("PASSPORT_COUNTRY", "", ""),
+          "NATIONAL_ID_NUMBER", new Scope("NATIONAL_ID_COUNTRY", "", "NATIONAL_ID_TYPE"),
+          "DRIVERS_LICENSE_NUMBER",
+              new Scope("DRIVERS_LICENSE_COUNTRY", "DRIVERS_LICENSE_STATE", ""),
+          "TAX_ID_NUMBER", new Scope("TAX_ID_COUNTRY", "", "TAX_ID_TYPE"),
+          "OTHER_ID_NUMBER", new Scope("OTHER_ID_COUNTRY", "", "OTHER_ID_TYPE"),
+          "TRUSTED_ID_NUMBER", new Scope("", "", "TRUSTED_ID_TYPE"),
+          "ACCOUNT_NUMBER", new Scope("", "", "ACCOUNT_DOMAIN"));
+
+  private static final Scope UNSCOPED = new Scope("", "", "");
+
+  /** No company has any of these. */
+  private static final List<String> OF_PERSONS =
+      List.of(
+          "NAME_FIRST",
+          "NAME_LAST",
+          "DATE_OF_BIRTH",
+          "PLACE_OF_BIRTH",
+          "GENDER",
+          "NATIONALITY",
+          "CITIZENSHIP",
+          "PASSPORT_NUMBER",
+          "SSN_NUMBER",
+          "DRIVERS_LICENSE_NUMBER",
+          "EMPLOYER",
+          "EMPLOYER_NAME");
+
   private static final Pattern LABELLED =
       Pattern.compile(
           "(?:([^_]+)_)??(RECORD_TYPE|NAME_(?:TYPE|FULL|ORG|FIRST|MIDDLE|LAST|SUFFIX)|ADDR_(?:FULL|LINE[1-6])|"
               + String.join("|", COLUMNS.keySet())
+              + SCOPES.values().stream()
+                  .flatMap(it -> Stream.of(it.country, it.state, it.type))
+                  .filter(attribute -> !attribute.isEmpty())
+                  .collect(joining("|", "|", ""))
               + ")(?:_([^_]+))?");
 
   private static final List<String> NAME_PARTS =
@@ -63,7 +101,7 @@ final class SenzingRecords {
 
   private SenzingRecords() {}
 
-  static Optional<Party> read(JsonNode record) {
+  static Party read(JsonNode record) {
     String id = field(record, "RECORD_ID");
     if (id.isBlank()) {
       throw new BadInputException("this has no RECORD_ID; give each record one, or check --format");
@@ -98,12 +136,8 @@ final class SenzingRecords {
     node.valueStream().filter(JsonNode::isContainerNode).forEach(this::addGroups);
   }
 
-  private Optional<Party> toParty(String id) {
-    boolean namesCompany = first("NAME_ORG").isPresent() && first("NAME_LAST").isEmpty();
-    String type = first("RECORD_TYPE").orElse(namesCompany ? "company" : "person");
-    if (type.equalsIgnoreCase("VESSEL") || type.equalsIgnoreCase("AIRCRAFT")) {
-      return Optional.empty();
-    }
+  private Party toParty(String id) {
+    String type = first("RECORD_TYPE").orElseGet(this::impliedType);
     Party party = new Party().add("id", id).add("type", type);
     groups.sort(Comparator.comparing(group -> !group.get("NAME_TYPE").equalsIgnoreCase("PRIMARY")));
     for (Map<String, String> group : groups) {
@@ -111,9 +145,29 @@ final class SenzingRecords {
           type.equalsIgnoreCase("person") ? "org" : "name", group.getOrDefault("NAME_ORG", ""));
       party.add("name", whole(group, "NAME_FULL", NAME_PARTS));
       party.add("address", whole(group, "ADDR_FULL", ADDRESS_LINES));
-      COLUMNS.forEach((name, column) -> party.add(column, group.getOrDefault(name, "")));
+      COLUMNS.forEach((name, column) -> add(group, name, column, party));
     }
-    return Optional.of(party);
+    return party;
+  }
+
+  /** Empty if nothing tells. Senzing's specification has NAME_FULL for a record of unknown type. */
+  private String impliedType() {
+    if (first("NAME_ORG").isPresent() && first("NAME_LAST").isEmpty()) {
+      return "company";
+    }
+    return OF_PERSONS.stream().anyMatch(it -> first(it).isPresent()) ? "person" : "";
+  }
+
+  private static void add(Map<String, String> group, String attribute, String column, Party party) {
+    if (group.containsKey(attribute)) {
+      Scope scope = SCOPES.getOrDefault(attribute, UNSCOPED);
+      String issuer =
+          Stream.of(scope.country, scope.state)
+              .filter(group::containsKey)
+              .map(it -> group.get(it).strip())
+              .collect(joining("-"));
+      party.addNumber(column, group.get(attribute), issuer, group.getOrDefault(scope.type, ""));
+    }
   }
 
   private Optional<String> first(String attribute) {

@@ -129,7 +129,7 @@ public final class InputProfile {
     if (!mention.extra().isEmpty() && unused.size() < MAX_COLUMNS) {
       Predicate<String> isAttribute = MentionAttributes.flatFields(mention);
       mention.extra().keySet().stream()
-          .filter(isAttribute.negate())
+          .filter(isAttribute.negate().and(field -> !Mention.isDateField(field)))
           .limit(MAX_COLUMNS)
           .map(field -> mention.attrs().isEmpty() ? field : field + " (outside attrs)")
           .forEach(unused::add);

@@ -146,6 +146,11 @@ final class ColumnLayout {
     return columns.stream().map(i -> '"' + header.get(i) + '"').collect(joining(" + "));
   }
 
+  /** Whether an option gives the type of a row that has none. */
+  boolean hasDefaultType() {
+    return mapping.type() != null || mapping.untyped() != null;
+  }
+
   boolean hasRevisions() {
     return sources.containsKey("revision");
   }
@@ -177,6 +182,14 @@ final class ColumnLayout {
     return columns.stream().map(header::get).collect(joining(" + "));
   }
 
+  /** The word in the row's column of types, if it means neither a person nor a company. */
+  Optional<String> otherKind(InputTable.InputRow row) {
+    String word = join(row, sources.getOrDefault("type", List.of()));
+    return word.isEmpty() || mapping.typeWords().containsKey(keyOf(word)) || TypeWords.isKnown(word)
+        ? Optional.empty()
+        : Optional.of(word);
+  }
+
   /** Whether the row has neither an id nor a name. */
   boolean namesNobody(InputTable.InputRow row) {
     return Stream.of("id", "name")
@@ -185,6 +198,9 @@ final class ColumnLayout {
 
   /** The row as a mention, which is yet to be checked. An empty cell counts as absent. */
   Mention mention(InputTable.InputRow row, Source source, long number) {
+    if (row.cells().size() == 1 && header.size() > 1 && row.cells().get(0).startsWith("```")) {
+      throw new BadInputException("this line is a Markdown fence (```); remove it");
+    }
     if (row.cells().size() != header.size()) {
       throw new BadInputException(
           "the row has %d values and the header %d; %s"
@@ -276,7 +292,7 @@ final class ColumnLayout {
 
   private Mention.Type type(String word) {
     if (word == null) {
-      return TypeWords.read(null);
+      return mapping.untyped() == null ? TypeWords.read(null) : mapping.untyped();
     }
     Mention.Type own = mapping.typeWords().isEmpty() ? null : mapping.typeWords().get(keyOf(word));
     try {

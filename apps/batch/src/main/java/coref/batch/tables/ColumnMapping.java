@@ -12,6 +12,7 @@ import java.util.Map;
  * @param typeWords what the user's own words in that column mean, by their keys
  * @param numbered whether a row's id is its place in the file
  * @param prefixed whether ids get the file's name in front
+ * @param untyped the type of a row whose cell in the column of types is empty, or null
  */
 public record ColumnMapping(
     Map<String, String> columns,
@@ -19,8 +20,24 @@ public record ColumnMapping(
     Map<String, Mention.Type> typeWords,
     List<String> ignored,
     boolean numbered,
-    boolean prefixed) {
+    boolean prefixed,
+    Mention.Type untyped) {
   /** Every column is taken by its own name. */
   public static final ColumnMapping BY_NAME =
       new ColumnMapping(Map.of(), null, Map.of(), List.of(), false, false);
+
+  public ColumnMapping(
+      Map<String, String> columns,
+      Mention.Type type,
+      Map<String, Mention.Type> typeWords,
+      List<String> ignored,
+      boolean numbered,
+      boolean prefixed) {
+    this(columns, type, typeWords, ignored, numbered, prefixed, /* untyped= */ null);
+  }
+
+  /** The same, but the type is only that of the rows which give none. */
+  public ColumnMapping withTypeAsDefault() {
+    return new ColumnMapping(columns, null, typeWords, ignored, numbered, prefixed, type);
+  }
 }

@@ -1,5 +1,7 @@
 package coref.batch.tables;
 
+import static java.util.stream.Collectors.joining;
+
 import coref.batch.formats.InputTable;
 import coref.batch.profile.InputProfile;
 import coref.inference.batch.InputFile;
@@ -13,11 +15,14 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The mentions in a table. Whatever is wrong is named by its file and line. */
 public final class TableMentionReader implements Closeable {
   private static final int SKIPS_SHOWN = 10;
+  private static final int KINDS_SHOWN = 30;
 
   /** Takes a row that makes no mention, as its cells by their columns. */
   public interface BadRowConsumer {
@@ -37,6 +42,9 @@ public final class TableMentionReader implements Closeable {
 
   /** Rows of totals, and those into which formulas were filled ahead of the data. */
   private long computed;
+
+  /** By their type, how many records are of neither a person nor a company. */
+  private final Map<String, Long> otherKinds = new TreeMap<>();
 
   private TableMentionReader(TableSource source, boolean lenient, Consumer<String> notes)
       throws IOException {
@@ -94,6 +102,15 @@ public final class TableMentionReader implements Closeable {
     if (computed > 0) {
       notes.accept(file + ": rows of formulas without an id and a name are not used: " + computed);
     }
+    if (!otherKinds.isEmpty()) {
+      notes.accept(
+          "%s: records of other types are not used (--type WORD=company would read them): %s"
+              .formatted(
+                  file,
+                  otherKinds.entrySet().stream()
+                      .map(it -> it.getKey() + " " + it.getValue())
+                      .collect(joining(", "))));
+    }
     if (skipped > 0) {
       notes.accept(file + ": rows left out: " + skipped);
     }
@@ -111,6 +128,16 @@ public final class TableMentionReader implements Closeable {
       if (table.isComputed() && layout.namesNobody(row)) {
         computed++;
         return false;
+      }
+      Optional<String> kind = table.hasOtherKinds() ? layout.otherKind(row) : Optional.empty();
+      if (kind.isPresent()) {
+        boolean isShown = otherKinds.size() < KINDS_SHOWN || otherKinds.containsKey(kind.get());
+        otherKinds.merge(isShown ? kind.get() : "others", 1L, Long::sum);
+        return false;
+      }
+      Optional<String> flaw = table.flaw(layout.hasDefaultType());
+      if (flaw.isPresent()) {
+        throw new BadInputException(flaw.get());
       }
       // By way of JSON, so that a row has to meet just the rules that a line does.
       byte[] line = MentionJson.toBytes(layout.mention(row, idPrefix, number()));

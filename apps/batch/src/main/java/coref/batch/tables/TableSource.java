@@ -2,6 +2,7 @@ package coref.batch.tables;
 
 import coref.batch.formats.InputTable;
 import coref.batch.formats.PartitionedTable;
+import coref.batch.formats.TableFormat;
 import coref.batch.formats.TableSyntax;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
@@ -48,7 +49,10 @@ public record TableSource(
 
   ColumnLayout layout(List<String> columns) {
     ColumnNames header = new ColumnNames(columns);
-    return new ColumnLayout(header, mapping.apply(header));
+    ColumnMapping given = mapping.apply(header);
+    boolean hasOwnTypes =
+        syntax.format() == TableFormat.SENZING && !given.ignored().contains("type");
+    return new ColumnLayout(header, hasOwnTypes ? given.withTypeAsDefault() : given);
   }
 
   private boolean isHeader(List<String> row) {

@@ -210,6 +210,42 @@ final class OrdinaryFilesTest {
         .containsExactly("\"Bud\" Ray (\"Junior\")");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'Pipes (12'), Fittings Ltd',Leeds\n",
+        "'Pipes 12', Fittings Ltd' ,Leeds\n",
+        "'Pipes 12' wide, 6' Fittings',Leeds\n",
+        "'Al 'Bud,Ray,Jr'"
+      })
+  void aQuoteThatMayCloseAnEarlierValueIsRefusedWithItsLine(String row) {
+    String table = "id,name,city,phone\n" + "1,Ann Quill,Hull,5\n".repeat(500) + "2," + row;
+    assertThatThrownBy(() -> read("t.csv", table.replace('\'', '"')))
+        .hasMessageContainingAll(":502:", "double quote");
+  }
+
+  @Test
+  void anInchMarkOrAQuotedWordMayEndAValue() throws IOException {
+    String table = "id,name,note\n1,'Quill, Ann',known as 'Nib'\n2,Bo Day,6'\n3,'Day, Al','6'''";
+    assertThat(read("t.csv", table.replace('\'', '"')))
+        .extracting(it -> it.attrs().get("note").replace('"', '\''))
+        .containsExactly("known as 'Nib'", "6'", "6'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\r\n\u001a", "\u001a"})
+  void theEndOfFileByteOfDosIsNoText(String end) throws IOException {
+    assertThat(read("t.csv", "id,name\r\n1,Ann Quill" + end))
+        .extracting(it -> it.name())
+        .containsExactly("Ann Quill");
+  }
+
+  @Test
+  void aMarkdownFenceIsNamed() {
+    assertThatThrownBy(() -> read("t.csv", "```csv\nid,name\n1,Ann Quill\n```\n"))
+        .hasMessageContaining("Markdown");
+  }
+
   @Test
   void aHeaderWithBrokenQuotesIsRefusedForThem() {
     assertThatThrownBy(() -> read("t.csv", "id,name,\"a \"b\", c\"\n1,Ann Quill,Nib\n"))

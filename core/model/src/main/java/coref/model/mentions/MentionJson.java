@@ -62,6 +62,10 @@ public final class MentionJson {
    * @throws BadInputException with what to mend; the caller adds where
    */
   public static Mention parse(byte[] line, int from, int length) {
+    if (length > 5 && line[from] == 0 && line[from + 1] == 0) {
+      throw new BadInputException(
+          "this begins with zero bytes, as after a schema registry's serializer; write plain JSON");
+    }
     CharBuffer text;
     try {
       text = UTF_8.newDecoder().decode(ByteBuffer.wrap(line, from, length));
@@ -99,7 +103,10 @@ public final class MentionJson {
     try (JsonParser json = JSON.createParser(line.array(), 0, line.limit())) {
       Mention mention = parse(json, exactCase);
       if (json.nextToken() != null) {
-        throw new BadInputException("more follows the mention; put each on a line of its own");
+        throw new BadInputException(
+            line.toString().contains("}\r{")
+                ? "the lines end in a carriage return alone; convert them, as with tr '\\r' '\\n'"
+                : "more follows the mention; put each on a line of its own");
       }
       return mention;
     }
@@ -145,6 +152,9 @@ public final class MentionJson {
     if (exactCase && (id == null || type == null || name == null)) {
       return null;
     }
+    if (id == null) {
+      requireNoEnvelope(extra.keySet());
+    }
     return new Mention(
         checkId(id),
         doc,
@@ -154,6 +164,17 @@ public final class MentionJson {
         context,
         revision,
         extra);
+  }
+
+  private static void requireNoEnvelope(Set<String> fields) {
+    if (fields.containsAll(Set.of("schema", "payload"))) {
+      throw new BadInputException(
+          "this is Kafka Connect's envelope of \"schema\" and \"payload\"; set value.converter.schemas.enable=false");
+    }
+    if (fields.containsAll(Set.of("op", "entity"))) {
+      throw new BadInputException(
+          "this has \"op\" and \"entity\", as OpenSanctions' delta files do; pass --format ftm");
+    }
   }
 
   static JsonParser parserAtStartOf(String value) throws IOException {

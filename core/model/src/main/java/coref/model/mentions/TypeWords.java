@@ -49,11 +49,20 @@ public final class TypeWords {
 
   /** The type of a row or a line. Case and punctuation do not count. */
   public static Mention.Type read(String word) {
+    Mention.Type type = find(word);
+    return type == null ? MentionJson.type(word) : type;
+  }
+
+  public static boolean isKnown(String word) {
+    return find(word) != null;
+  }
+
+  private static Mention.Type find(String word) {
     Mention.Type type = TYPES.get(word);
     if (type == null && word != null) {
       String plain = Normalizer.normalize(word, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
       type = TYPES.get(PUNCTUATION.matcher(plain).replaceAll(""));
     }
-    return type == null ? MentionJson.type(word) : type;
+    return type;
   }
 }
