@@ -275,6 +275,59 @@ def test_an_administrator_answers_on_the_page_sees_the_effect_and_undoes_it(page
     eventually(lambda: not client.tuning().learned)
 
 
+def answer(page: Page, numbers: range) -> None:
+    for number in numbers:
+        page.get_by_label("Different").nth(number).check()
+
+
+def test_the_answers_that_were_given_after_a_preview_are_learned_too(page: Page, service: Service) -> None:
+    page.goto(f"{service.url}/#/tuning")
+    answer(page, range(2))
+    page.get_by_role("button", name="See the effect").click()
+    expect(page.get_by_text("Of 2 answers")).to_be_visible()
+    answer(page, range(2, 5))
+    expect(page.get_by_text("Of 5 answers")).to_be_visible()
+
+    page.route("**/v1/tuning", lambda route: route.fulfill(json={}), times=1)
+    with page.expect_request("**/v1/tuning") as sent:
+        page.get_by_role("button", name="Learn from these").click()
+    assert len(sent.value.post_data_json["answers"]) == 5
+
+
+def test_answers_stay_with_the_user_who_gave_them(page: Page, service: Service) -> None:
+    def change_to(name: str, token: str) -> None:
+        page.get_by_role("button", name="Sign out").click()
+        page.get_by_label("Your name").fill(name)
+        page.get_by_label("Token").fill(token)
+        page.keyboard.press("Enter")
+
+    page.goto(f"{service.url}/#/tuning")
+    answer(page, range(3))
+    for name, token in ("Bo", service.token), ("Ana", service.run("token", "read").stdout.strip()):
+        change_to(name, token)
+        expect(page.get_by_text("holds 0 answers")).to_be_visible()
+    change_to("Ana", service.token)
+    expect(page.get_by_text("holds 3 answers")).to_be_visible()
+
+
+def test_the_queue_does_not_offer_an_answered_suggestion_while_its_snapshot_is_the_newest(
+    page: Page, client: Client, service: Service
+) -> None:
+    with page.expect_response("**/v1/suggestions?limit=*") as first:
+        page.goto(f"{service.url}/#/review")
+    queue = first.value.json()
+    page.route("**/v1/suggestions?limit=*", lambda route: route.fulfill(json=queue))
+    row = page.locator("li[data-row]").filter(has_text="The same:").first
+    row.get_by_role("link", name="Decide").click()
+    page.get_by_role("button", name="Different").click()
+    expect(page.get_by_text("Decided so far")).to_be_visible()
+
+    page.go_back()
+    expect(row.locator(".actions")).to_have_text("answered")
+    expect(page.locator(".heading")).not_to_contain_text("Large entities")
+    undo(client, next(client.decisions()).id)
+
+
 def test_resolve_gives_confidences_and_questions_and_learns_from_their_answers(corpus: Path, tmp_path: Path) -> None:
     common = ["resolve", corpus / "base.ndjson", "--shards", 4, "--out", tmp_path / "out.tsv"]
     coref(*common, "--confidence", "--questions", tmp_path / "q.csv", "--save-model", tmp_path / "model")

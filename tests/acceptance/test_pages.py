@@ -6,12 +6,14 @@ import os
 import re
 import signal
 from collections.abc import Iterator
+from contextlib import AbstractContextManager
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
 from coref import Client, Mention
 from playwright.sync_api import Browser, Page, Response, Route, expect
-from running import TIMEOUT_MILLIS, Service, coref, eventually, started
+from running import TIMEOUT_MILLIS, Service, coref, daemon, eventually, started
 
 LEEDS = {"birth_date": "1971-04-09", "city": "Leeds", "identifier": "ZX4471902"}
 YORK = {"birth_date": "1944-12-21", "city": "York", "identifier": "LM9930017"}
@@ -426,3 +428,89 @@ def test_a_range_of_changes_that_ends_before_it_begins_is_refused_beside_the_for
     page.get_by_role("button", name="Show").click()
     expect(page.get_by_text("“Up to” is before “From”")).to_be_hidden()
     expect(page.get_by_role("heading", name=re.compile("Changes since"))).to_be_visible()
+
+
+def test_a_range_of_changes_includes_its_last_minute(page: Page, service: Service, client: Client) -> None:
+    client.ingest([Mention("last-minute", "person", "Minna Lastworthy")], wait=True)
+    created = client.history("last-minute").stays[0].time.astimezone()
+    sign_in(page, service, f"changes?from={client.history('last-minute').stays[0].epoch - 1}")
+    page.get_by_label("From").fill(f"{created - timedelta(days=1):%Y-%m-%dT%H:%M}")
+    page.get_by_label("up to").fill(f"{created:%Y-%m-%dT%H:%M}")
+    with page.expect_response(re.compile(r"/v1/changes\?.*to=\d{4}-")) as listed:
+        page.get_by_role("button", name="Show", exact=True).click()
+    assert listed.value.json()["to"] >= client.history("last-minute").stays[0].epoch
+    expect(page.get_by_label("up to")).to_have_value(f"{created:%Y-%m-%dT%H:%M}")
+
+
+def test_a_timeline_says_which_filings_it_cannot_order(page: Page, service: Service, client: Client) -> None:
+    def filing(id: str, date: str | None) -> Mention:
+        return Mention(id, "person", "Tamsin Undercroft", {"birth_date": "1958-08-18", "identifier": "UD4410"}, date=date)
+
+    client.ingest([filing("undated1", None), filing("undated2", "soon")], wait=True)
+    sign_in(page, service, f"entity?id={client.mention('undated1').entity}&order=date")
+    expect(page.get_by_text("None of these filings has a date")).to_be_visible()
+    client.ingest([filing("undated3", "2020-01-02")], wait=True)
+    page.get_by_role("link", name="Dossier").click()
+    expect(page.get_by_text(re.compile("without a date come last.*2 of 3"))).to_be_visible()
+
+
+def test_all_filings_that_two_entities_share_are_listed(page: Page, service: Service, client: Client) -> None:
+    parties = {"Sabine Sharewell": "SH1002003", "Tobias Twinning": "TW9008007"}
+    client.ingest(
+        [
+            Mention(f"{number}-{n}", "person", name, {"identifier": number}, f"shared-{n}")
+            for name, number in parties.items()
+            for n in range(17)
+        ],
+        wait=True,
+    )
+    sign_in(page, service, f"links?id={client.mention('SH1002003-0').entity}")
+    page.get_by_role("link", name="and 14 more").click()
+    expect(page.get_by_text("Both are named in 17 filings").get_by_role("link")).to_have_count(17)
+
+
+def test_operations_says_so_while_its_node_hangs(page: Page, service: Service) -> None:
+    sign_in(page, service, "operations")
+    expect(page.get_by_text("Kept up to date")).to_be_visible()
+    held: list[Route] = []
+    page.route("**/v1/status", lambda route: held.append(route))
+    expect(page.get_by_role("alert")).to_contain_text("This node has not answered since")
+    assert len(held) == 1, "the warning came only after the first try had been given up"
+    expect(page.locator(".good")).to_have_count(0)
+    expect(page.get_by_text("Kept up to date")).to_have_count(0)
+
+    held[0].continue_()
+    page.unroute("**/v1/status")
+    expect(page.get_by_text("Kept up to date")).to_be_visible()
+    expect(page.get_by_text("has not answered")).to_have_count(0)
+
+
+def added_node(last: dict, folder: Path) -> AbstractContextManager[None]:
+    """One like the cluster's last node, on the next ports."""
+    settings = json.loads(Path(last["command"][-1]).read_text())
+    port = int(settings["address"].split(":")[1]) + 16
+    own = {"id": folder.name, "dir": str(folder), "address": f"127.0.0.1:{port}"}
+    folder.with_suffix(".json").write_text(json.dumps(settings | own))
+    return daemon(port, *last["command"][:-1], folder.with_suffix(".json"))
+
+
+def test_the_advice_for_a_lost_node_of_three_brings_writes_back(page: Page, tmp_path: Path) -> None:
+    with started(tmp_path, nodes=3, options=("--lost-after", 5)) as service:
+        client = Client(service.url, service.token, retry_for=300)
+        client.ingest([Mention("before", "person", "Ann Lee")], wait=True)
+        first, _, lost = json.loads((tmp_path / "cluster.json").read_text())["nodes"]
+        os.killpg(lost["pid"], signal.SIGKILL)
+        sign_in(page, service, "operations")
+        advice = page.get_by_role("alert").filter(has_text="declare-lost")
+        expect(advice).to_be_visible()
+        expect(page.locator("main")).not_to_contain_text("cluster drain")
+
+        with added_node(lost, tmp_path / "spare"):
+            expect(page.get_by_role("row", name=re.compile(r" up "))).to_have_count(3)
+            drain = ("cluster", "drain", "--dir", first["data"], "--id", lost["id"])
+            assert "declare-lost" in coref(*drain, expect=1).stderr.splitlines()[-1]
+            [command] = re.findall("`coref (.*) DIR`", advice.inner_text())
+            coref(*command.split(), first["data"])
+            client.ingest([Mention("after", "person", "Bo Day")], wait=True)
+            coref(*drain)
+            expect(page.get_by_text("The cluster is fully replicated")).to_be_visible()

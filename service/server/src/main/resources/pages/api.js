@@ -4,6 +4,9 @@ const KEY = "coref.user";
 const ATTEMPTS = 3;
 const PATIENCE_MILLIS = 20_000;
 
+/** A request is tried for much longer, but after this a page stops claiming that all is well. */
+export const OVERDUE_MILLIS = 4000;
+
 /** A request that failed. The status is 0 if there was no answer. */
 export class Problem extends Error {
   constructor(status, detail, epoch, erased, earliest) {
@@ -17,7 +20,7 @@ export class Problem extends Error {
 
 let current = null;
 
-/** Who is signed in, as {name, rights, token}, or null. Behind a proxy there is no token. */
+/** Who is signed in, as {name, identity, rights, token}, or null. Behind a proxy there is no token. */
 export function user() {
   return current;
 }
@@ -27,7 +30,9 @@ export async function identify() {
   const { name, token } = JSON.parse(sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY)) ?? {};
   try {
     const me = await call("GET", "me", { token });
-    current = { name: me.user ?? name, rights: me.rights, token };
+    // Several people may have a shared token, and a name that was typed proves nothing without it.
+    const identity = JSON.stringify(me.user ? [me.user] : [name, me.token]);
+    current = { name: me.user ?? name, identity, rights: me.rights, token };
   } catch (problem) {
     // Someone without any right is signed in all the same, and must be able to sign out.
     if (problem.status === 403) current = { name: "", rights: [], token };

@@ -8,6 +8,9 @@ import { badge, card, code, empty, entityLink, field, heading, notice, pager, ta
 const PAGE = 20;
 const PARTS_SHOWN = 3;
 const DAY_MILLIS = 86_400_000;
+
+/** Times are shown to the minute, so “up to 03:40” has to include the rows that say 03:40. */
+const REST_OF_MINUTE_MILLIS = 59_999;
 const TONES = {
   created: "good",
   merged: "accent",
@@ -76,12 +79,12 @@ function nothingWas(kind = "created, merged or split") {
 }
 
 function rangeForm(start, end, kind) {
-  const instant = (local) => (local ? new Date(local).toISOString() : null);
+  const instant = (local, later = 0) => (local ? new Date(new Date(local).getTime() + later).toISOString() : null);
   const problem = h("div", { hidden: true });
 
   function show({ from, to }) {
     problem.hidden = !to || new Date(from) <= new Date(to);
-    if (problem.hidden) go("changes", { from: instant(from), to: instant(to), kind });
+    if (problem.hidden) go("changes", { from: instant(from), to: instant(to, REST_OF_MINUTE_MILLIS), kind });
     else problem.replaceChildren(notice("danger", "“Up to” is before “From”. Choose a later time, or leave it empty."));
   }
 

@@ -152,7 +152,7 @@ function decisionForm(sides, suggestion) {
   const hint = (words) => h("p", { class: "muted small" }, words);
   function submitted({ choice, note, reference }) {
     if (choice === "same" && !together) entitiesBeforeSame.set(JSON.stringify(mentions), entities);
-    decide({ ...bodies[choice], suggestion: suggestion?.id, note: note.trim() || undefined }, outcome, { reference });
+    decide({ ...bodies[choice], suggestion: suggestion?.id, note: note.trim() || undefined }, outcome, { reference, seen: Math.max(...epochs) });
   }
   return form(
     { class: "decide" },

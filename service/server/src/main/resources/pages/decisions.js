@@ -1,5 +1,6 @@
 // The analysts' decisions: listing them, revoking one, and waiting for either to show.
 
+import { noteAnswered, noteRevoked } from "./answered.js";
 import { call, find, firstFilled, get, mayDecide, path, pause, rule, user } from "./api.js";
 import { address, fill, h, refresh, text } from "./dom.js";
 import { ago, count, label } from "./format.js";
@@ -118,7 +119,11 @@ function revokeButton({ id }, outcome) {
     if (!confirm("Revoke this decision? The model will then decide anew.")) return;
     const revoke = () => rule("DELETE", path`decisions/${id}`, { query: { author: user().name } });
     takeEffect(
-      () => revoke().then(() => ({ id })),
+      async () => {
+        await revoke();
+        noteRevoked(id);
+        return { id };
+      },
       ({ status }) => status === "revoked",
       outcome,
     );
@@ -127,13 +132,14 @@ function revokeButton({ id }, outcome) {
 }
 
 /** Makes the decision that the body of a request describes. */
-export function decide(body, outcome, { reference, shown }) {
-  takeEffect(
-    () => rule("POST", "decisions", { body: { ...body, author: user().name }, query: { reference: reference || null } }),
-    ({ status }) => status !== "revoked",
-    outcome,
-    shown,
-  );
+export function decide(body, outcome, { reference, shown, seen = body.epoch }) {
+  async function send() {
+    const query = { reference: reference || null };
+    const decision = await rule("POST", "decisions", { body: { ...body, author: user().name }, query });
+    if (body.suggestion) await noteAnswered(body.suggestion, decision.id, seen);
+    return decision;
+  }
+  takeEffect(send, ({ status }) => status !== "revoked", outcome, shown);
 }
 
 /** Asks the question, and then decides. A reader gets no button. */

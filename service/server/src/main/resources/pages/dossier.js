@@ -5,7 +5,7 @@ import { boundBy, decisionsOn } from "./decisions.js";
 import { h, text } from "./dom.js";
 import { count, label, number } from "./format.js";
 import { linkTable, sampleNotice } from "./links.js";
-import { attributeList, card, code, dateOf, documentLink, heading, inOrder, mentionLink, notice, table } from "./parts.js";
+import { attributeList, card, code, dateOf, documentLink, heading, inOrder, mentionLink, notice, table, undatedNotice } from "./parts.js";
 
 const MOST_MENTIONS = 1000;
 const MOST_LINKS = 25;
@@ -31,7 +31,7 @@ export async function dossier({ id = "" }) {
         linkTable(links),
       ),
     await decisionCard(timeline.mentions.slice(0, MOST_CHECKED_FOR_DECISIONS), profile.size),
-    card("Timeline", table(["Date", "Filing", "Written as", "Attributes"], timeline.mentions.map(timelineRow))),
+    card("Timeline", h("div", {}, undatedNotice(timeline)), table(["Date", "Filing", "Written as", "Attributes"], timeline.mentions.map(timelineRow))),
   ];
   return { title, epoch: profile.epoch, content };
 }

@@ -5,7 +5,7 @@ import { download } from "./csv.js";
 import { address, fill, h, text } from "./dom.js";
 import { filing } from "./filing.js";
 import { count, label, number } from "./format.js";
-import { card, code, heading, inOrder, notice, pager, tabs } from "./parts.js";
+import { card, code, heading, inOrder, notice, pager, tabs, undatedNotice } from "./parts.js";
 import { removal } from "./removal.js";
 import { suggestionsFor } from "./review.js";
 import { compareButton } from "./selection.js";
@@ -43,6 +43,7 @@ export async function entity(parameters) {
     page.id !== id && notice("plain", code(id), " has been merged into this entity."),
     h("div", { class: "toolbar" }, tabs("entity", parameters, "order", ORDERS)),
     page.sampled && notice("warning", "This timeline has only a sample of its mentions."),
+    undatedNotice(page),
     h(
       "div",
       { class: "columns" },

@@ -1,7 +1,7 @@
 // Says which snapshot the view was read from, how old that is, and whether there is a newer one. The
 // view itself stays as it is: rows must not move under someone who is reading them.
 
-import { get, user } from "./api.js";
+import { OVERDUE_MILLIS, get, user } from "./api.js";
 import { fill, go, h } from "./dom.js";
 import { ago, count, number } from "./format.js";
 
@@ -20,9 +20,16 @@ export async function showEpoch(epoch) {
   draw();
 }
 
+export function showOutOfReach() {
+  backlog = null;
+  draw();
+}
+
 async function poll() {
   if (document.hidden || !shown || !user()) return;
+  const overdue = setTimeout(showOutOfReach, OVERDUE_MILLIS);
   backlog = await get("backlog").catch(() => null);
+  clearTimeout(overdue);
   draw();
 }
 

@@ -36,22 +36,26 @@ export function linkTable(page) {
   const row = (link) => [
     [entityLink(link.entity.id, link.entity.name), " ", link.entity.type === "company" && badge("plain", "company")],
     number(link.entity.size),
-    filingLinks(link),
+    filingLinks(link, page.id, link.entity.id),
     link.shared_with
-      ? filingLinks(link.shared_with)
+      ? filingLinks(link.shared_with, page.shared_with.id, link.entity.id)
       : h("a", { class: "actions", href: address("links", { id: page.id, shared_with: link.entity.id }) }, "What they share"),
   ];
   const filings = page.shared_with ? ["Filings with the first", "Filings with the second"] : ["Filings together", ""];
   return table(["Name", "#Mentions", ...filings], page.links.map(row));
 }
 
-function filingLinks({ count: all, documents }, most = SHOWN_FILINGS) {
-  const shown = documents.slice(0, most);
-  return [shown.map((id) => [documentLink(id), " "]), all > shown.length && `and ${number(all - shown.length)} more`];
+/** The first few. The page of what the two entities share has the others. */
+function filingLinks({ count: all, documents }, id, other) {
+  const shown = documents.slice(0, SHOWN_FILINGS);
+  const more = h("a", { href: address("links", { id, shared_with: other }) }, `and ${number(all - shown.length)} more`);
+  return [shown.map((doc) => [documentLink(doc), " "]), all > shown.length && more];
 }
 
-function together(both) {
-  return both.count > 0 && notice("plain", `Both are named in ${count(both.count, "filing")}: `, filingLinks(both, Infinity));
+function together({ count: all, documents }) {
+  const listed = documents.map((doc) => [documentLink(doc), " "]);
+  const more = all > listed.length && `and ${number(all - listed.length)} more`;
+  return all > 0 && notice("plain", `Both are named in ${count(all, "filing")}: `, listed, more);
 }
 
 function secondEntity(id, type) {

@@ -1,7 +1,8 @@
 // Shows the view that the address names. A view is an async function from the address's parameters to
-// {title, epoch, content}. It may add `reloadMillis`, to be kept up to date.
+// {title, epoch, content}. It may add `reloadMillis`, to be kept up to date, and `overdue`, which is called
+// if a reload takes so long that what is shown may no longer hold.
 
-import { Problem, identify, signOut, user } from "./api.js";
+import { OVERDUE_MILLIS, Problem, identify, signOut, user } from "./api.js";
 import { changes } from "./changes.js";
 import { compare } from "./compare.js";
 import { decisions } from "./decisions.js";
@@ -35,6 +36,7 @@ const main = document.getElementById("view");
 const signOuts = new BroadcastChannel("coref.sign-out"); // Each tab keeps the token in its own memory.
 let asked = 0;
 let reload;
+let overdue;
 
 /** A reload is not the user's doing, so it leaves the focus and the scroll where they are. */
 async function show(isReload, instead) {
@@ -44,6 +46,7 @@ async function show(isReload, instead) {
   main.ariaBusy = !isReload;
   const view = instead ?? (await load(name || "search", Object.fromEntries(new URLSearchParams(query))));
   if (mine !== asked) return;
+  clearTimeout(overdue);
 
   const focused = document.activeElement.id;
   document.body.classList.toggle("anonymous", !user());
@@ -64,7 +67,12 @@ async function show(isReload, instead) {
     scrollTo(0, 0);
     (main.querySelector("[autofocus]") ?? main).focus({ preventScroll: true });
   }
-  if (view.reloadMillis) reload = setTimeout(() => show(true), view.reloadMillis);
+  if (view.reloadMillis) reload = setTimeout(() => reloadView(view), view.reloadMillis);
+}
+
+function reloadView(view) {
+  if (view.overdue) overdue = setTimeout(view.overdue, OVERDUE_MILLIS);
+  show(true);
 }
 
 async function load(name, parameters) {

@@ -3,6 +3,7 @@
 import { get, path } from "./api.js";
 import { address, h } from "./dom.js";
 import { bytes, count, duration, number, percent, signed } from "./format.js";
+import { showOutOfReach } from "./freshness.js";
 import { badge, card, code, heading, notice, table } from "./parts.js";
 
 const RELOAD_MILLIS = 3000;
@@ -35,7 +36,20 @@ export async function operations({ epoch }) {
       stageTable(shown.report),
     ),
   ];
-  return { title: "Operations", epoch: newest, content, reloadMillis: RELOAD_MILLIS };
+  const readAt = new Date();
+  return { title: "Operations", epoch: newest, content, reloadMillis: RELOAD_MILLIS, overdue: () => markOutdated(readAt) };
+}
+
+/** The next reload that succeeds replaces all of this. */
+function markOutdated(readAt) {
+  const view = document.getElementById("view");
+  const top = view.querySelector(".heading");
+  const time = readAt.toLocaleTimeString("en-GB");
+  for (const allIsWell of view.querySelectorAll(".notice.good")) allIsWell.remove();
+  for (const state of view.querySelectorAll(".badge.good")) state.replaceWith(badge("plain", "unknown"));
+  top.querySelector("p").textContent = `As of ${time}.`;
+  top.after(notice("danger", `This node has not answered since ${time}, so what follows may no longer hold. Open this page at another node, or run coref status.`));
+  showOutOfReach();
 }
 
 /** What an operator should know first. docs/operations.md says what to do about each. */
@@ -61,18 +75,19 @@ function findings(status) {
     const unwritable = nodes.filter((node) => lacksBookie(node, storage)).map(({ id }) => id);
     const canWrite = storage.bookies.length >= 3;
     const up = nodes.filter(({ live }) => live).length;
+    const ifGone = " If one is gone for good, add a new node, and remove the old one with: coref cluster drain --dir DIR --id NAME";
     note(
       down.length,
-      canWrite ? "warning" : "danger",
-      `Down: ${down.join(", ")}. Read the end of node.log there, and start the node again. If one is gone for good, ` +
-        "add a new node, and remove the old one with: coref cluster drain --dir DIR --id NAME",
+      canWrite && !status.writes_wait ? "warning" : "danger",
+      `Down: ${down.join(", ")}. Read the end of node.log there, and start the node again.${status.writes_wait ? "" : ifGone}`,
     );
+    note(status.writes_wait, "danger", status.writes_wait);
     note(
       !canWrite,
       "danger",
       "Fewer than three bookies can write: ingest and decisions are refused, and epochs wait. Queries go on.",
     );
-    note(!distributor && canWrite, "danger", "No distributor is elected: epochs wait. Ingest and queries go on.");
+    note(!distributor && canWrite && !status.writes_wait, "danger", "No distributor is elected: epochs wait. Ingest and queries go on.");
     note(unwritable.length, "warning", `Bookie down or full: ${unwritable.join(", ")}.`);
     note(
       storage.short_of_copies,
@@ -82,7 +97,7 @@ function findings(status) {
     );
     note(unpurged.length, "warning", `A purge waits for: ${unpurged.join(", ")}.`);
     note(storage.refilling.length, "warning", `Refilling: ${storage.refilling.join(", ")}.`);
-    for (const warning of warnings) note(true, "warning", warning);
+    for (const warning of warnings) note(warning !== status.writes_wait, "warning", warning);
     note(storage.voters.length < Math.min(5, up), "warning", `Only ${count(storage.voters.length, "voter")}.`);
     note(
       found.length === 0,

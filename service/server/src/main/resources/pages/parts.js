@@ -158,6 +158,14 @@ export function dateOf({ date }) {
   return date && typeof date !== "object" ? String(date) : null;
 }
 
+/** For a page of a timeline. */
+export function undatedNotice({ undated, size }) {
+  if (!undated) return null;
+  const some = `Filings without a date come last, in the order of their ids: ${number(undated)} of ${number(size)}.`;
+  const all = "None of these filings has a date, so they are in the order of their ids, and not of time.";
+  return notice("warning", undated === size ? all : some, " A filing's date has to be sent in the field ", code("date"), ".");
+}
+
 export function code(id) {
   return h("code", {}, text(id));
 }

@@ -1,5 +1,6 @@
 // The merges and cuts that are worth an analyst's look: those of one entity, and the queue of all.
 
+import { isAnswered } from "./answered.js";
 import { find, firstFilled, get } from "./api.js";
 import { asPercent } from "./confidence.js";
 import { decisionButton } from "./decisions.js";
@@ -20,7 +21,7 @@ export async function review(parameters) {
   const content = [
     heading(
       "Review",
-      "Where the model is in doubt. Large entities come first.",
+      "Where the model is in doubt. Likely mistakes that concern many mentions tend to come first.",
       h("a", { class: "button", href: address("tuning") }, "Teach the model"),
     ),
     suggestions.length
@@ -112,8 +113,12 @@ function row(suggestion, epoch, known) {
       h(
         "span",
         { class: "actions" },
-        acceptButton(suggestion, epoch, outcome, known === 0),
-        h("a", { class: "button small", href: address("compare", { a, b, suggested: kind }) }, "Decide"),
+        isAnswered(suggestion.id, epoch)
+          ? badge("plain", "answered")
+          : [
+              acceptButton(suggestion, epoch, outcome, known === 0),
+              h("a", { class: "button small", href: address("compare", { a, b, suggested: kind }) }, "Decide"),
+            ],
       ),
     ),
     entities.slice(known).map(described),

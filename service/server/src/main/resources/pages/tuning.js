@@ -8,11 +8,15 @@ import { count, number } from "./format.js";
 import { card, field, heading, notice } from "./parts.js";
 
 const QUESTIONS = 20;
-const KEY = "coref.answers";
+
+/** Each user of this browser has answers of their own, which outlast signing out. */
+function key() {
+  return `coref.answers.${user().identity}`;
+}
 
 /** By question. A question's id says nothing of its mentions, so the browser may keep them. */
 function answers() {
-  return JSON.parse(localStorage.getItem(KEY)) ?? {};
+  return JSON.parse(localStorage.getItem(key())) ?? {};
 }
 
 function listedAnswers() {
@@ -23,8 +27,13 @@ export async function tuning() {
   const [state, { questions, epoch }] = await Promise.all([get("tuning"), get("questions", { limit: QUESTIONS })]);
   const status = h("p", {}, describe(state));
   const tally = h("p");
-  const showTally = () => fill(tally, `This browser holds ${count(listedAnswers().length, "answer")}. About 300 are enough.`);
+  const showTally = () => fill(tally, `This browser holds ${count(listedAnswers().length, "answer")} of yours. About 300 are enough.`);
   showTally();
+  const admin = user().rights.includes("admin") ? controls(status) : null;
+  function answered() {
+    showTally();
+    admin?.updatePreview();
+  }
   const content = [
     heading(
       "Teach the model",
@@ -37,10 +46,10 @@ export async function tuning() {
       card(
         "Are these the same?",
         questions.length
-          ? h("ol", { class: "rows", onchange: showTally }, questions.map(question))
+          ? h("ol", { class: "rows", onchange: answered }, questions.map(question))
           : h("p", { class: "muted" }, "This draw found no close call."),
       ),
-      h("div", { class: "stack" }, card("Your answers", tally, answerButtons()), card("The model", status, user().rights.includes("admin") && controls(status))),
+      h("div", { class: "stack" }, card("Your answers", tally, answerButtons()), card("The model", status, admin?.content)),
     ),
   ];
   return { title: "Teach the model", epoch, content };
@@ -49,7 +58,7 @@ export async function tuning() {
 function question({ id, first, second }) {
   const side = (mentions) => h("div", {}, mentions.map((mention) => filing(mention)));
   function choice(caption, same) {
-    const onchange = () => localStorage.setItem(KEY, JSON.stringify({ ...answers(), [id]: same }));
+    const onchange = () => localStorage.setItem(key(), JSON.stringify({ ...answers(), [id]: same }));
     return h("label", { class: "check" }, h("input", { type: "radio", name: id, checked: answers()[id] === same, onchange }), caption);
   }
   return h(
@@ -66,8 +75,8 @@ function answerButtons() {
     save(["same,question\n", ...rows], "answers.csv");
   }
   function discard() {
-    if (!confirm("Discard the answers that this browser holds?")) return;
-    localStorage.removeItem(KEY);
+    if (!confirm("Discard all your answers?")) return;
+    localStorage.removeItem(key());
     refresh();
   }
   return h("div", { class: "actions inset" }, h("button", { onclick: download }, "Download"), h("button", { onclick: discard }, "Discard"));
@@ -83,25 +92,36 @@ function describe({ in_force: inForce, wanted }) {
 function controls(status) {
   const outcome = h("div");
   const failed = (problem) => fill(outcome, notice("danger", problem.message));
+  let previewed = null; // The request of the preview that is shown or awaited.
   async function change(body) {
-    if (!confirm("Every entity will be scored and reviewed again. Go on?")) return;
+    const learns = body.answers?.length ? `The model will learn from ${count(body.answers.length, "answer")}. ` : "";
+    if (!confirm(`${learns}Every entity will be scored and reviewed again. Go on?`)) return;
+    previewed = null;
     try {
       await call("POST", "tuning", { body });
-      fill(outcome, notice("good", "Saved."));
+      fill(outcome, notice("good", "Saved. ", learns));
       fill(status, describe(await get("tuning")));
     } catch (problem) {
       failed(problem);
     }
   }
-  function preview() {
-    const body = { answers: listedAnswers() };
-    const apply = h("button", { class: "primary", onclick: () => change(body) }, "Learn from these answers alone");
-    call("POST", "tuning", { body, query: { preview: true } }).then(
-      ({ effect }) => fill(outcome, notice("plain", describeEffect(effect)), effect.answers > 0 && apply),
-      failed,
-    );
+  /** More answers may have been given since the preview, also in another tab. */
+  function learn() {
+    const given = listedAnswers();
+    if (given.length > 0) change({ answers: given });
+    else preview();
   }
-  return [
+  async function preview() {
+    const body = (previewed = { answers: listedAnswers() });
+    try {
+      const { effect } = await call("POST", "tuning", { body, query: { preview: true } });
+      const apply = h("button", { class: "primary", onclick: learn }, "Learn from these answers alone");
+      if (previewed === body) fill(outcome, notice("plain", describeEffect(effect)), effect.answers > 0 && apply);
+    } catch (problem) {
+      if (previewed === body) failed(problem);
+    }
+  }
+  const content = [
     form(
       { class: "narrow inset" },
       ({ strictness }) => change({ strictness: Number(strictness) }),
@@ -117,6 +137,7 @@ function controls(status) {
     ),
     outcome,
   ];
+  return { content, updatePreview: () => previewed && preview() };
 }
 
 function describeEffect({ answers: all, before, after }) {

@@ -1,12 +1,17 @@
 package coref.cli.service;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
+import coref.config.NodeAddress;
 import coref.config.NodeConfig;
+import coref.coordination.zookeeper.VoterEnsemble;
 import coref.replication.storage.NodeDrain;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -18,6 +23,9 @@ import picocli.CommandLine.Spec;
     description = "Moves a node's data and duties to the others. Returns when it may be stopped.")
 final class ClusterDrainCommand implements Callable<Integer> {
   private static final long POLL_MILLIS = 2_000;
+
+  /** Time for a voter that was declared lost to be replaced, or for one that restarts to return. */
+  private static final Duration ABSENT_VOTER_TIMEOUT = Duration.ofSeconds(45);
 
   @Spec CommandSpec spec;
 
@@ -52,7 +60,16 @@ final class ClusterDrainCommand implements Callable<Integer> {
   private void await(NodeDrain drain, String node) throws IOException, InterruptedException {
     PrintWriter progress = spec.commandLine().getErr();
     ProgressDeadline deadline = new ProgressDeadline(Ticker.systemTicker());
+    Stopwatch voterIsAbsent = Stopwatch.createStarted();
     while (true) {
+      Optional<NodeAddress> awaited = drain.awaitedVoter();
+      if (awaited.isEmpty()) {
+        voterIsAbsent.reset().start();
+      } else if (voterIsAbsent.elapsed().compareTo(ABSENT_VOTER_TIMEOUT) > 0) {
+        throw new IOException(
+            "%s is down, and is one of three voters, so no drain can move its vote. %s Then run this again."
+                .formatted(node, VoterEnsemble.adviceWhileAwaiting(List.of(awaited.get()))));
+      }
       String cause;
       try {
         List<String> duties = drain.remainingWork();
@@ -70,7 +87,8 @@ final class ClusterDrainCommand implements Callable<Integer> {
         cause = "Waiting for the cluster: " + e.getMessage();
       }
       deadline.check(cause);
-      progress.println(cause);
+      progress.println(
+          awaited.map(it -> VoterEnsemble.adviceWhileAwaiting(List.of(it))).orElse(cause));
       progress.flush();
       Thread.sleep(POLL_MILLIS);
     }

@@ -1,5 +1,6 @@
 package coref.coordination.zookeeper;
 
+import com.google.common.base.Joiner;
 import com.google.common.collect.Maps;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
@@ -188,7 +189,7 @@ public record VoterEnsemble(
   /** For the operator, while one of three voters is away. */
   public static String adviceWhileAwaiting(Collection<NodeAddress> absent) {
     return ("Writes wait for the voter on %s. Start its node. If its disk is gone for good, start an"
-            + " empty node at its address, or add a node and run `coref cluster declare-lost`.")
-        .formatted(absent);
+            + " empty node at its address, or add a node and run `coref cluster declare-lost %s --dir DIR`.")
+        .formatted(absent, Joiner.on(',').join(absent));
   }
 }

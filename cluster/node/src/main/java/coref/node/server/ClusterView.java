@@ -128,6 +128,7 @@ final class ClusterView {
     description.put("distributor", DistributorStatus.read(curator).orElse(null));
     description.put("node_tls", tls.isPresent());
     description.put("warnings", warnings(storage, tls));
+    description.put("writes_wait", adviceOnAbsentVoter(storage).orElse(null));
     return description;
   }
 
@@ -148,13 +149,7 @@ final class ClusterView {
     List<String> warnings =
         new ArrayList<>(ZoneWarnings.of(members(), placements.current(), storage.poorlySpread()));
     warnings.addAll(storage.warnings());
-    List<NodeAddress> absent =
-        members().voters().stream()
-            .filter(it -> !storage.voters().contains(it.toString()))
-            .toList();
-    if (members().voters().size() == NodeConfig.REPLICATION_FACTOR && absent.size() == 1) {
-      warnings.add(VoterEnsemble.adviceWhileAwaiting(absent));
-    }
+    adviceOnAbsentVoter(storage).ifPresent(warnings::add);
     tls.flatMap(it -> it.expiryWarning(Instant.now())).ifPresent(warnings::add);
     Set<String> down = new TreeSet<>(DownServers.read(curator));
     if (!down.isEmpty()) {
@@ -164,6 +159,16 @@ final class ClusterView {
       warnings.add("The cluster has outgrown this node's timeouts. Run `coref cluster restart`.");
     }
     return warnings;
+  }
+
+  private Optional<String> adviceOnAbsentVoter(StorageHealth storage) {
+    List<NodeAddress> absent =
+        members().voters().stream()
+            .filter(it -> !storage.voters().contains(it.toString()))
+            .toList();
+    return members().voters().size() == NodeConfig.REPLICATION_FACTOR && absent.size() == 1
+        ? Optional.of(VoterEnsemble.adviceWhileAwaiting(absent))
+        : Optional.empty();
   }
 
   ClusterHealth health(StorageHealth storage, Optional<NodeTls> tls) throws IOException {

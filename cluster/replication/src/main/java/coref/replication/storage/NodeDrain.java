@@ -123,6 +123,18 @@ public final class NodeDrain implements AutoCloseable {
     return membership.isInService(id);
   }
 
+  /**
+   * The node's address if it is one of three voters and is down. Its vote then moves only once it
+   * returns or is declared lost. See journal/no-vote-moves-unasked.md.
+   */
+  public Optional<NodeAddress> awaitedVoter() {
+    List<NodeAddress> voters = membership.get().voters();
+    boolean isUp = membership.get().get(id).filter(ClusterMember::live).isPresent();
+    return Optional.of(address)
+        .filter(
+            it -> !isUp && voters.contains(it) && voters.size() == NodeConfig.REPLICATION_FACTOR);
+  }
+
   /** What the cluster still needs the node for, in words. Once it is empty the node may go. */
   public List<String> remainingWork() throws IOException {
     List<String> duties = new ArrayList<>();

@@ -13,8 +13,9 @@ import java.util.List;
  * A page of an entity's mentions by their dates, the earliest first and the undated last.
  *
  * @param sampled whether the pages together have only some of the entity's mentions
+ * @param undated how many mentions of all pages have no date that can be read
  */
-public record Timeline(EntityListing listing, boolean sampled) {
+public record Timeline(EntityListing listing, boolean sampled, long undated) {
   private record Dated(String date, Mention mention) {}
 
   /** {@code cursor} is null for the first page. */
@@ -25,9 +26,12 @@ public record Timeline(EntityListing listing, boolean sampled) {
       throw PageCursor.refused();
     }
     long from = cursor == null ? 0 : cursor.position();
-    List<Mention> page =
+    List<Dated> all =
         sample.mentions().stream()
             .map(mention -> new Dated(FilingDate.of(mention), mention))
+            .toList();
+    List<Mention> page =
+        all.stream()
             .sorted(
                 Comparator.comparing(
                         Dated::date, Comparator.nullsLast(Comparator.<String>naturalOrder()))
@@ -38,6 +42,8 @@ public record Timeline(EntityListing listing, boolean sampled) {
             .toList();
     PageCursor next = from + limit < size ? new PageCursor(epoch, listing, from + limit) : null;
     return new Timeline(
-        new EntityListing(sample.entity(), new ResultPage<>(page, next)), sample.isPartial());
+        new EntityListing(sample.entity(), new ResultPage<>(page, next)),
+        sample.isPartial(),
+        all.stream().filter(it -> it.date == null).count());
   }
 }

@@ -21,6 +21,11 @@ import java.util.concurrent.Executor;
 public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
   private static final int LISTED_FILINGS = 10;
 
+  /**
+   * The filings of both entities come once in an answer, so they have the room of this many links.
+   */
+  private static final int LISTED_TOGETHER = 40;
+
   /** For the ids in one list of filings. One long id, repeated for each link, could fill a heap. */
   private static final int LISTED_CHARACTERS = 4096;
 
@@ -76,7 +81,7 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
     if (page.other() != null) {
       json.writeObjectFieldStart("shared_with");
       json.writeStringField("id", page.other());
-      writeFilings(page.together(), json);
+      writeFilings(page.together(), LISTED_TOGETHER, json);
       json.writeEndObject();
     }
     json.writeArrayFieldStart("links");
@@ -85,10 +90,10 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
       json.writeObjectFieldStart("entity");
       QueryEndpoints.writeEntity(link.entity(), json);
       json.writeEndObject();
-      writeFilings(link.filings(), json);
+      writeFilings(link.filings(), 1, json);
       if (page.other() != null) {
         json.writeObjectFieldStart("shared_with");
-        writeFilings(link.filingsWithOther(), json);
+        writeFilings(link.filingsWithOther(), 1, json);
         json.writeEndObject();
       }
       json.writeEndObject();
@@ -97,11 +102,13 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
     QueryEndpoints.writeNext(page.links(), json);
   }
 
-  private static void writeFilings(Set<String> filings, JsonGenerator json) throws IOException {
+  /** Lists as many filings as so many links may have. */
+  private static void writeFilings(Set<String> filings, int links, JsonGenerator json)
+      throws IOException {
     json.writeNumberField("count", filings.size());
     json.writeArrayFieldStart("documents");
-    int room = LISTED_CHARACTERS;
-    for (String doc : filings.stream().limit(LISTED_FILINGS).toList()) {
+    int room = links * LISTED_CHARACTERS;
+    for (String doc : filings.stream().limit((long) links * LISTED_FILINGS).toList()) {
       if (doc.length() <= room) {
         json.writeString(doc);
         room -= doc.length();

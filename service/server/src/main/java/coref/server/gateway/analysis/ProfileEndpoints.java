@@ -52,6 +52,7 @@ public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
                 sample -> Timeline.of(sample, reader.shards().epoch(), limit, cursor)),
         (timeline, json) -> {
           json.writeBooleanField("sampled", timeline.sampled());
+          json.writeNumberField("undated", timeline.undated());
           QueryEndpoints.writeListing(timeline.listing(), json);
         });
   }
