@@ -27,7 +27,12 @@ import java.util.stream.LongStream;
  */
 public final class EntityCuts {
   /** What the score would lose if these units left. They have at most half of the mentions. */
-  private record Cut(BitSet units, long size, long loss) {}
+  private record Cut(BitSet units, long size, long loss) {
+    /** Two large groups of namesakes share more by chance, so their loss proves less. */
+    long scaledLoss() {
+      return (long) (loss / Math.sqrt((double) size));
+    }
+  }
 
   /** The units that may be of somebody else, and the others. */
   public record Split(List<MoveUnit> apart, List<MoveUnit> rest, Doubt doubt) {}
@@ -127,7 +132,7 @@ public final class EntityCuts {
     LongStream inGroup =
         cuts.stream()
             .filter(cut -> cut.size > 1 && cut.units.get(unit))
-            .mapToLong(Cut::loss)
+            .mapToLong(Cut::scaledLoss)
             .min()
             .stream();
     return ofStaying(odds, LongStream.concat(LongStream.of(lossOf(mention)), inGroup));
