@@ -199,8 +199,7 @@ public final class SuperEntityWorker {
         id,
         predecessor,
         StoredEntity.row(collapsed, unpacked.summary(), published, context.epoch()));
-    if (hasNewContradictions(predecessor, unpacked)
-        && SubEntityExpander.hidesContradictions(collapsed)) {
+    if (mayHideFalseMerge(predecessor, unpacked, collapsed)) {
       markForExpansion(collapsed);
     }
     BlockingKeyUpdates keyUpdates = keyUpdates(id, group.center(), unpacked.summary().signature());
@@ -234,15 +233,20 @@ public final class SuperEntityWorker {
   }
 
   /**
-   * Whether the count of contradictions has passed a power of two in an entity with collapsed
-   * units. The doubling keeps a correct entity from being expanded again and again.
+   * Whether an entity that had collapsed units should be expanded. It is asked only when a count
+   * passes a power of two, which keeps a correct entity from being expanded again and again.
    */
-  private boolean hasNewContradictions(StoredEntity before, UnpackedEntity after) {
-    return !context.rescoring()
-        && before != null
-        && after.summary().size() > after.units().size()
-        && Long.highestOneBit(after.summary().conflictingMentions())
-            > before.summary().conflictingMentions();
+  private boolean mayHideFalseMerge(
+      StoredEntity before, UnpackedEntity after, List<MoveUnit> collapsed) {
+    Summary summary = after.summary();
+    if (context.rescoring() || before == null || summary.size() == after.units().size()) {
+      return false;
+    }
+    boolean moreConflicts =
+        Long.highestOneBit(summary.conflictingMentions()) > before.summary().conflictingMentions();
+    boolean grew = Long.highestOneBit(summary.size()) > before.size();
+    return (moreConflicts && SubEntityExpander.hidesContradictions(collapsed))
+        || ((moreConflicts || grew) && summary.hasRivalName());
   }
 
   private ProbeScope probeScope(StoredEntity before, UnpackedEntity after, boolean shrank) {

@@ -109,8 +109,11 @@ public final class SubEntityExpander {
    * its sub-entities show. A very large entity always has the most sub-entities allowed, so their
    * number says nothing.
    */
-  public static boolean isDoubtfulAfterRefit(List<MoveUnit> units) {
-    return isFull(units) || (size(units) > SubEntityCollapser.MAX_UNITS && isContradictory(units));
+  public static boolean isDoubtfulAfterRefit(StoredEntity entity) {
+    List<MoveUnit> units = entity.units();
+    return isFull(units)
+        || (entity.size() > SubEntityCollapser.MAX_UNITS
+            && (isContradictory(units) || entity.summary().hasRivalName()));
   }
 
   /**

@@ -29,6 +29,8 @@ public final class SingleValuedFactor {
   /** More than any merge gains. */
   private static final long UNBOUNDED_GAIN = 1L << 48;
 
+  private static final int MIN_RIVAL_MENTIONS = 4;
+
   final CostsBySource costs;
 
   /** The commonest value; null if there is none. */
@@ -234,6 +236,13 @@ public final class SingleValuedFactor {
     unrelatedRates = delta.unrelatedRates;
     topValue = valueCounts.topValues == 0 ? null : valueCounts.values[0];
     valueCounts = valueCounts.distinct > 1 ? valueCounts : null;
+  }
+
+  /** Whether a top value that is repeated too often for an error conflicts with the commonest. */
+  public boolean hasRival() {
+    return conflictingMentions >= MIN_RIVAL_MENTIONS
+        && IntStream.range(1, topValues())
+            .anyMatch(rank -> isIndependentValue(rank) && count(rank) >= MIN_RIVAL_MENTIONS);
   }
 
   /** Tells how each value but the commonest is explained. */

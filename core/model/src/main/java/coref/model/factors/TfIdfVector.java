@@ -44,7 +44,8 @@ public final class TfIdfVector {
   public static TopicFactor of(Features features, WeightedValue name, Weights weights) {
     if (weights.ambiguity(name) == 0
         || features.hasDateOrIdentifier()
-        || weights.idfTable().get(IdfKeys.LONG_TEXTS, 0) == 0) {
+        || weights.idfTable().get(IdfKeys.LONG_TEXTS, 0) == 0
+        || weights.followsDocument(features)) {
       return null;
     }
     LongArrayList rarestFirst = new LongArrayList();

@@ -87,6 +87,11 @@ public final class DeclaredNames {
         (name, maiden) -> add(name, maiden, mention.type(), main, names);
     forEachInName(ExportArtifacts.repair(mention.name()), mention.type(), MAX_NAMES, add);
     forEachInAttributes(attrs, KEYS::contains, value -> value.split(";", MAX_NAMES + 1), add);
+    String written = mention.name();
+    if (mention.context() != null && (written.endsWith("'s") || written.endsWith("’s"))) {
+      // Taggers keep a possessive, but the ending may also belong to the name, as in "Moody's".
+      add.accept(written.substring(0, written.length() - 2), false);
+    }
     return names;
   }
 

@@ -61,9 +61,7 @@ public final class NameEndingEstimator {
     double seen = words.size() * Math.min(1, (double) sampled / Math.max(1, corpusSize));
     stems.values().removeIf(own -> own.size() < Math.max(MIN_STEMS, MIN_SHARE * seen));
     int touched = stems.values().stream().mapToInt(Set::size).sum();
-    return touched < MIN_SHARE_OF_ALL * seen
-        ? NameEndings.NONE
-        : new NameEndings(Set.copyOf(stems.keySet()));
+    return touched < MIN_SHARE_OF_ALL * seen ? NameEndings.NONE : NameEndings.of(stems.keySet());
   }
 
   private static void addStems(Set<String> alike, Map<String, Set<String>> stemsByEnding) {

@@ -1,5 +1,6 @@
 package coref.model.features;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -11,6 +12,23 @@ public record NameEndings(Set<String> endings) {
   public static final int MAX_LENGTH = 3;
 
   private static final int MIN_STEM = 3;
+
+  /**
+   * These endings, and the beginning of each that ends in another. With "a" and "na" but no "n",
+   * "Exxona" would lose a letter that "Exxon" keeps.
+   */
+  static NameEndings of(Set<String> found) {
+    Set<String> endings = new HashSet<>(found);
+    for (boolean grew = true; grew; ) {
+      grew = false;
+      for (String ending : List.copyOf(endings)) {
+        for (int at = 1; at < ending.length(); at++) {
+          grew |= endings.contains(ending.substring(at)) && endings.add(ending.substring(0, at));
+        }
+      }
+    }
+    return new NameEndings(Set.copyOf(endings));
+  }
 
   /** The name with the stem of each word. */
   ParsedName strip(ParsedName name) {

@@ -123,6 +123,11 @@ public record ParsedName(
     return words.get(person ? words.size() - 1 : 0);
   }
 
+  /** Whether it is one word without a legal form, as "Baker" and "Bank" are. */
+  public boolean isOneBareWord() {
+    return words.size() == 1 && qualifier == null;
+  }
+
   /** Whether a company's name is long and has no legal form. */
   public boolean mayBeDescriptive() {
     return qualifier == null && words.size() >= MIN_DESCRIPTION;

@@ -155,10 +155,14 @@ final class NameFrequencyEstimator {
     // confirm its own estimate.
     double unvouched =
         weights.person() ? WeightEstimator.identifierScarcity(counts.coded / counts.mentions) : 0;
+    // Articles part a company by subject, and the next estimate would take the parts for namesakes.
+    boolean partedBySubject = !weights.person() && weights.namesPartiesAgain();
     double found =
-        Math.max(
-            unvouched * counts.ambiguity * FLOOR * (Math.sqrt(counts.mentions) - 1),
-            counts.mentions / drawn / size - 1);
+        partedBySubject
+            ? 0
+            : Math.max(
+                unvouched * counts.ambiguity * FLOOR * (Math.sqrt(counts.mentions) - 1),
+                counts.mentions / drawn / size - 1);
     double expected = population.entities() * StrictMath.exp(-counts.byWords);
     double namesakes =
         (counts.mentions * found + PSEUDO_COUNT * expected) / (counts.mentions + PSEUDO_COUNT);

@@ -29,6 +29,10 @@ final class NameEndingsTest {
       mentions.add(named(stem, "d" + doc, attrs));
       mentions.add(named(stem + ending, "d" + doc, attrs));
     }
+    return rules(mentions);
+  }
+
+  private static ReadingRules rules(List<Mention> mentions) {
     WrittenSample sample =
         new WrittenSample(mentions::stream, List.<Mention>of()::stream, mentions.size());
     ByteWriter out = new ByteWriter();
@@ -43,6 +47,20 @@ final class NameEndingsTest {
       assertThat(Features.of(named(name, null, Map.of()), rules).name().words())
           .containsExactly("marcin", "nowak");
     }
+  }
+
+  @Test
+  void aStemKeepsOrLosesItsLastLetterInAllOfItsCases() {
+    List<Mention> mentions = new ArrayList<>();
+    Random random = new Random(1);
+    for (int doc = 0; doc < 200; doc++) {
+      String stem = "K" + new String(random.ints(5, 'a', 'z').toArray(), 0, 5) + "k";
+      mentions.add(named(stem, "d" + doc, Map.of()));
+      mentions.add(named(stem + (doc % 2 == 0 ? "ie" : "zie"), "d" + doc, Map.of()));
+    }
+    ReadingRules rules = rules(mentions);
+    assertThat(Features.of(named("Ortizie", null, Map.of()), rules).name())
+        .isEqualTo(Features.of(named("Ortiz", null, Map.of()), rules).name());
   }
 
   @Test

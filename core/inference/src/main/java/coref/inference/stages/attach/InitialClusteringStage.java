@@ -223,7 +223,7 @@ public record InitialClusteringStage(
           new LongOpenHashSet(BlockingKeyUpdates.writtenOut(keys, entity.units()))::contains);
       return;
     }
-    if (review != null && SubEntityExpander.isDoubtfulAfterRefit(entity.units())) {
+    if (review != null && SubEntityExpander.isDoubtfulAfterRefit(entity)) {
       worker.markForExpansion(entity.units());
     }
     if (keys == REVIEW) {

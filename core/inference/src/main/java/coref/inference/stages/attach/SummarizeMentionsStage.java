@@ -50,9 +50,12 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
             NewSourceDetector.count(handle, mention, model, counters);
             newMentions.add(NewMention.chargedTo(handle, summary, exchange.budget()));
             if (context.attaching()) {
-              queries.add(
-                  new BlockingProbe(
-                      MoveUnit.newMention(handle, summary).keys(), summary.signature()));
+              // A short form waits for the rounds, when its document's fuller name has a place.
+              long[] keys =
+                  summary.followsDocument()
+                      ? new long[0]
+                      : MoveUnit.newMention(handle, summary).keys();
+              queries.add(new BlockingProbe(keys, summary.signature()));
             }
           }
           return true;
