@@ -75,6 +75,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Rejecting candidates without reading them](fewer-offers.md)
 - [Searching while nothing arrives, and where Metropolis-Hastings beats greedy search](idle-search.md)
 - [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)
+- [Typed channels: mail that no stage reads fails the pass](typed-channels.md)
 - [Sealing a large entity into a few summaries](sealed-sub-entities.md)
 - [Taking a sealed entity apart](taking-entities-apart.md)
 - [Refitting without stopping](refit-beside-the-epochs.md), and [the model that a load ends with](loading-a-base.md)

@@ -11,11 +11,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import coref.dataflow.Exchange;
 import coref.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import java.io.IOException;
 import java.io.Serializable;
 import java.lang.reflect.Field;
@@ -118,17 +116,13 @@ final class ArchitectureTest {
   }
 
   @Test
-  void noTwoTablesOrChannelsShareANumber() throws IllegalAccessException {
+  void noTwoTablesShareANumber() throws IllegalAccessException {
     List<Table> tables = constants(InferenceTables.class, Table.class);
     tables.addAll(constants(IndexTables.class, Table.class));
     for (InferenceTables of : List.of(InferenceTables.of(0), InferenceTables.of(1))) {
       tables.addAll(List.of(of.assignments(), of.entities(), of.pages(), of.keys(), of.holders()));
     }
     assertThat(tables).contains(IndexTables.HISTORY).extracting(Table::id).doesNotHaveDuplicates();
-    assertThat(constants(MessageChannels.class, Integer.class))
-        .isNotEmpty()
-        .doesNotHaveDuplicates()
-        .allMatch(channel -> channel < Exchange.CHANNELS);
   }
 
   private static <T> List<T> constants(Class<?> owner, Class<T> type)

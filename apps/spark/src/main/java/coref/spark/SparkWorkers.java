@@ -6,6 +6,7 @@ import coref.dataflow.Counters;
 import coref.dataflow.Packet;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
+import coref.dataflow.StageOrder;
 import coref.dataflow.Workers;
 import coref.spark.ShuffleLayout.Delivery;
 import java.io.Serializable;
@@ -42,6 +43,7 @@ public final class SparkWorkers implements Workers {
   private final JavaSparkContext spark;
   private final RDD<ShardRunner> runners;
   private final ShuffleLayout layout;
+  private final StageOrder order = new StageOrder();
   private final TaskFailureListener failures = new TaskFailureListener();
   private final List<CompletedStage> completed = new ArrayList<>();
 
@@ -78,6 +80,7 @@ public final class SparkWorkers implements Workers {
    */
   @Override
   public Counters run(Stage stage) {
+    order.advanceTo(stage);
     TaskReportAccumulator accumulator = new TaskReportAccumulator(layout.shards());
     spark.sc().register(accumulator);
     reports.add(accumulator);

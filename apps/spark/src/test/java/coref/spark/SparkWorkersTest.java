@@ -3,8 +3,12 @@ package coref.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.dataflow.Channel;
+import coref.dataflow.ChannelException;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.MemoryBudget;
 import coref.dataflow.Packet;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
@@ -42,6 +46,8 @@ import scala.Tuple2;
 final class SparkWorkersTest {
   private static final int TWO_HOPS_ABOVE = 4;
   private static final int STAGES = 5;
+  private static final Channel<Long> NUMBERS = Channel.ofLong("numbers");
+  private static final Channel<byte[]> FILLER = Channel.ofBytes("filler");
   private static final Stage NOTHING = (shard, exchange, counters) -> {};
 
   /** Counts the runs of a stage on any shard. */
@@ -59,18 +65,25 @@ final class SparkWorkersTest {
     public Result run(Stage stage, List<byte[]> earlierWrites, List<Packet> received) {
       long[] digest = {shard};
       earlierWrites.forEach(writes -> digest[0] = 31 * digest[0] + Arrays.hashCode(writes));
-      Exchange exchange = new Exchange(shard, new Sharding(shards), received);
-      exchange.forEach(0, (key, in) -> digest[0] = 31 * digest[0] + in.fixed64());
-      SplittableRandom random = new SplittableRandom(digest[0]);
-      for (int i = 0; i < (shard % 2 == 1 ? 2_000 : shard % 4 == 0 ? 20 : 5); i++) {
-        exchange.send(0, Sharding.key(random.nextLong())).fixed64(random.nextLong());
-      }
+      SplittableRandom[] random = {null};
+      Stage digesting =
+          Stage.of(
+              new Channels().reads(NUMBERS).discards(FILLER).sends(NUMBERS),
+              (rows, exchange, counters) -> {
+                exchange.forEach(NUMBERS, (key, number) -> digest[0] = 31 * digest[0] + number);
+                random[0] = new SplittableRandom(digest[0]);
+                for (int i = 0; i < (shard % 2 == 1 ? 2_000 : shard % 4 == 0 ? 20 : 5); i++) {
+                  exchange.send(NUMBERS, Sharding.key(random[0].nextLong()), random[0].nextLong());
+                }
+                counters.add("digest of " + shard, digest[0]);
+              });
       Counters counters = new Counters();
-      counters.add("digest of " + shard, digest[0]);
-      stage.run(null, exchange, counters);
+      List<Packet> sent =
+          new Exchange(shard, new Sharding(shards), received, new MemoryBudget())
+              .run(digesting.then(stage), null, counters);
       byte[] writes =
-          random.nextBoolean() ? new byte[0] : new ByteWriter().fixed64(digest[0]).toBytes();
-      return new Result(writes, exchange.close(), counters);
+          random[0].nextBoolean() ? new byte[0] : new ByteWriter().fixed64(digest[0]).toBytes();
+      return new Result(writes, sent, counters);
     }
   }
 
@@ -156,11 +169,21 @@ final class SparkWorkersTest {
   @Test
   void aStageThatIsNotPureFailsTheEpochWhenItRunsAgain() throws IOException {
     Stage impure =
-        (shard, exchange, counters) -> exchange.send(1, 0).bytes(new byte[TASKS.incrementAndGet()]);
+        Stage.of(
+            new Channels().maySend(FILLER),
+            (shard, exchange, counters) ->
+                exchange.send(FILLER, 0, new byte[TASKS.incrementAndGet()]));
     SparkWorkers workers = workers(2);
     workers.run(impure);
     deleteShuffleFiles();
     assertThatThrownBy(() -> workers.run(NOTHING)).hasMessageContaining("not deterministic");
+  }
+
+  @Test
+  void aStageThatDoesNotReadWhatTheOneBeforeDeclaresIsRefused() {
+    SparkWorkers workers = workers(2);
+    workers.run(Stage.of(new Channels().sends(FILLER), NOTHING));
+    assertThatThrownBy(() -> workers.run(NOTHING)).isInstanceOf(ChannelException.class);
   }
 
   @Test

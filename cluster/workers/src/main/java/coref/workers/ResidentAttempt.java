@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
+import coref.dataflow.StageOrder;
 import coref.dataflow.codec.ByteWriter;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
@@ -53,6 +54,7 @@ final class ResidentAttempt implements EpochWorkers {
   private final ExchangeSettings settings;
   private final StragglerPolicy stragglers;
   private final List<PastStage> past = new ArrayList<>();
+  private final StageOrder stageOrder = new StageOrder();
   private BitSet mailed = new BitSet();
   private long bytesSent;
   private View view;
@@ -76,6 +78,7 @@ final class ResidentAttempt implements EpochWorkers {
 
   @Override
   public Counters run(Stage stage) {
+    stageOrder.advanceTo(stage);
     long began = scheduler.nanoTime();
     byte[] code = encode(stage);
     StageFailures failures = new StageFailures(registry, runners, stage.name());

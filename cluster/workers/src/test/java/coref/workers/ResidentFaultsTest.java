@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import coref.dataflow.ChannelException;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -270,6 +272,24 @@ class ResidentFaultsTest {
     assertThat(failure.isBug()).isTrue();
     assertThat(failure).cause().isInstanceOf(ArithmeticException.class).hasMessage("planted");
     assertThat(engine.hasSharedFault()).isTrue();
+  }
+
+  @Test
+  void mailThatAStageLeavesUnreadFailsTheAttemptAsSuch() {
+    start(6);
+    Stage deaf = (shard, exchange, counters) -> {};
+
+    assertThat(ChannelException.isCauseOf(failureOf(underWay(), deaf))).isTrue();
+  }
+
+  @Test
+  void aStageThatDoesNotReadWhatTheOneBeforeDeclaresIsRefused() {
+    start(3);
+    Stage nothing = (shard, exchange, counters) -> {};
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      attempt.run(Stage.of(new Channels().sends(Scatter.NUMBERS), nothing));
+      assertThatThrownBy(() -> attempt.run(nothing)).isInstanceOf(ChannelException.class);
+    }
   }
 
   @Test

@@ -85,7 +85,11 @@ class ResidentSimulationTest {
     List<Stage> stages = new ArrayList<>();
     for (int number = 0, count = 2 + random.nextInt(8); number < count; number++) {
       int messages = oneOf(random, -7, 1, 5, 40);
-      stages.add(new Scatter(number, messages, 16, true, random.nextInt(3) == 0));
+      boolean needsMail = random.nextInt(3) == 0;
+      stages.add(
+          number == 0 && needsMail
+              ? new Scatter.NeverMailed()
+              : new Scatter(number, messages, 16, true, needsMail));
     }
     stages.add(new Scatter.ListRows());
     List<String> expected;

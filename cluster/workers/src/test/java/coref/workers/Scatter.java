@@ -1,5 +1,7 @@
 package coref.workers;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -19,15 +21,23 @@ record Scatter(int number, int messages, int bytes, boolean remembers, boolean n
     implements Stage {
   private static final Table STATE = new Table(1, "state", Table.Kind.SCRATCH);
 
+  /** A number, and filler after it that is not decoded. */
+  static final Channel<Long> NUMBERS = Channel.ofLong("scattered_numbers");
+
+  @Override
+  public Channels channels() {
+    return new Channels().reads(NUMBERS).maySend(NUMBERS);
+  }
+
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     long key = shard.sharding().firstKey(shard.index());
     byte[] row = remembers ? shard.get(STATE, key) : null;
     long[] state = {row == null ? key + number : new ByteReader(row).fixed64(), 0};
     exchange.forEach(
-        0,
-        (to, in) -> {
-          state[0] = state[0] * 31 + in.fixed64();
+        NUMBERS,
+        (to, received) -> {
+          state[0] = state[0] * 31 + received;
           state[1]++;
         });
     if (needsMail && state[1] == 0) {
@@ -41,15 +51,34 @@ record Scatter(int number, int messages, int bytes, boolean remembers, boolean n
         needsMail ? state[1] : messages >= 0 ? messages : shard.index() % -messages == 0 ? 1 : 0;
     byte[] filler = new byte[bytes];
     for (int i = 0; i < count; i++) {
-      exchange.send(0, random.nextLong() >>> 1).fixed64(random.nextLong()).raw(filler, 0, bytes);
+      exchange
+          .begin(NUMBERS, random.nextLong() >>> 1)
+          .fixed64(random.nextLong())
+          .raw(filler, 0, bytes);
     }
     counters.add("received", state[1]);
     counters.add("sent", count);
     counters.add("state", state[0]);
   }
 
+  /** What a first stage that needs mail comes to. One that read would be refused. */
+  record NeverMailed() implements Stage.MailDriven {
+    @Override
+    public Channels channels() {
+      return new Channels().maySend(NUMBERS);
+    }
+
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {}
+  }
+
   /** Reports each shard's rows as a payload. */
   record ListRows() implements Stage {
+    @Override
+    public Channels channels() {
+      return new Channels().discards(NUMBERS);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       byte[] row = shard.get(STATE, shard.sharding().firstKey(shard.index()));

@@ -2,19 +2,19 @@ package coref.dataflow;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Set;
 
 /**
  * One task's view of the shuffle: the messages that its shard received from the stage before, and
- * those that it sends to the stage after. Channels keep kinds of message apart; {@code
- * MessageChannels} lists them.
+ * those that it sends to the stage after. It holds the stage to its {@link Channels}.
  */
 public final class Exchange {
-  public static final int CHANNELS = 128;
 
   private static final int PACKET_BYTES = 1 << 20;
 
@@ -31,10 +31,12 @@ public final class Exchange {
   private final Sharding sharding;
   private final List<Packet> received;
   private final List<Packet> sent = new ArrayList<>();
-  private final Int2ObjectMap<ByteWriter> open = new Int2ObjectLinkedOpenHashMap<>();
+  private final Long2ObjectMap<ByteWriter> open = new Long2ObjectLinkedOpenHashMap<>();
   private final ByteWriter draft = new ByteWriter();
   private final MemoryBudget budget;
   private final long[] bytesTo;
+  private final IntSet unread = new IntArraySet();
+  private Running running;
   private int draftChannel = -1;
   private long draftKey;
 
@@ -42,10 +44,12 @@ public final class Exchange {
   @SuppressWarnings("UnusedVariable")
   private int touched;
 
-  public Exchange(int shard, Sharding sharding, List<Packet> received) {
-    this(shard, sharding, received, new MemoryBudget());
-  }
+  /**
+   * The part of a fused stage that is running, with the numbers of the channels that it may use.
+   */
+  private record Running(Stage stage, IntSet readable, IntSet sendable) {}
 
+  /** The list of packets is copied. */
   public Exchange(int shard, Sharding sharding, List<Packet> received, MemoryBudget budget) {
     this.budget = budget;
     this.shard = shard;
@@ -53,7 +57,52 @@ public final class Exchange {
     this.received = new ArrayList<>(received);
     this.received.sort(Packet.ORDER);
     this.bytesTo = new long[sharding.shards()];
-    received.forEach(packet -> budget.reserve(packet.bytes().length));
+    for (Packet packet : received) {
+      budget.reserve(packet.bytes().length);
+      unread.add(packet.channel());
+    }
+  }
+
+  /**
+   * Runs the stage on the shard's rows, and returns what it sent.
+   *
+   * @throws ChannelException if it leaves mail unread that it does not discard
+   */
+  public List<Packet> run(Stage stage, Shard rows, Counters counters) {
+    runPart(stage, rows, counters);
+    unread.removeAll(numbersOf(stage.channels().discarded()));
+    // A task that was stopped for its memory has failed the pass already.
+    if (!unread.isEmpty() && !budget.wasExceeded()) {
+      throw new ChannelException(
+          "%s has mail on %s, which it neither reads nor discards"
+              .formatted(
+                  stage.name(), unread.intStream().mapToObj(Channel::nameOf).sorted().toList()));
+    }
+    flush();
+    open.long2ObjectEntrySet().forEach(entry -> seal(entry.getLongKey(), entry.getValue()));
+    open.clear();
+    return sent;
+  }
+
+  /** Each part of a fused stage may use only its own channels. */
+  void runPart(Stage part, Shard rows, Counters counters) {
+    Running outer = running;
+    Channels channels = part.channels();
+    running = new Running(part, numbersOf(channels.read()), numbersOf(channels.outgoing()));
+    part.run(rows, this, counters);
+    running = outer;
+  }
+
+  private static IntSet numbersOf(Set<String> names) {
+    IntSet numbers = new IntArraySet(names.size());
+    names.forEach(name -> numbers.add(Channel.numberOf(name)));
+    return numbers;
+  }
+
+  private ChannelException undeclared(String use, Channel<?> channel) {
+    return new ChannelException(
+        "%s %s %s, which its channels() do not declare"
+            .formatted(running.stage.name(), use, channel));
   }
 
   /**
@@ -69,24 +118,45 @@ public final class Exchange {
     return bytesTo[shard];
   }
 
+  /** Sends a message about a key, to the shard that holds the key. */
+  public <T> void send(Channel<T> channel, long key, T message) {
+    channel.encoder.accept(message, begin(channel, key));
+  }
+
+  public void send(Channel<Void> channel, long key) {
+    begin(channel, key);
+  }
+
   /**
-   * Begins a message about a key, to the shard that holds it. Finish it before beginning another.
+   * Begins a message, for a sender that is too hot to make an object of each. Only the class that
+   * declares the channel may write one so. Finish it before beginning another.
    */
-  public ByteWriter send(int channel, long key) {
+  public ByteWriter begin(Channel<?> channel, long key) {
+    if (!running.sendable.contains(channel.number)) {
+      throw undeclared("sends on", channel);
+    }
     flush();
-    draftChannel = channel;
+    draftChannel = channel.number;
     draftKey = key;
     return draft.clear();
   }
 
   /** Reads the messages on the channel one by one, in the order of their senders. */
-  public void forEach(int channel, MessageReader reader) {
+  public <T> void forEach(Channel<T> channel, Receiver<T> receiver) {
+    forEachPacked(channel, (key, in) -> receiver.receive(key, channel.decoder.apply(in)));
+  }
+
+  private void forEachPacked(Channel<?> channel, Receiver<ByteReader> receiver) {
+    if (!running.readable.contains(channel.number)) {
+      throw undeclared("reads", channel);
+    }
+    unread.remove(channel.number);
     for (Packet packet : received) {
-      if (packet.channel() == channel) {
+      if (packet.channel() == channel.number) {
         for (ByteReader in = new ByteReader(packet.bytes()); in.hasMore(); ) {
           long key = in.key();
           int end = in.count() + in.position();
-          reader.read(key, in);
+          receiver.receive(key, in);
           in.seek(end);
         }
       }
@@ -94,18 +164,18 @@ public final class Exchange {
   }
 
   /** Takes one message, and the key that it is about. */
-  public interface MessageReader {
-    void read(long key, ByteReader message);
+  public interface Receiver<T> {
+    void receive(long key, T message);
   }
 
   /**
    * Visits the messages on the channel by ascending key, which is the order in which rows are
    * cheapest to read. A message is decoded only when its turn comes.
    */
-  public <T> void forEachKey(int channel, Function<ByteReader, T> decoder, Visitor<T> visitor) {
+  public <T> void forEachKey(Channel<T> channel, Visitor<T> visitor) {
     List<ByteReader> readers = new ArrayList<>();
     MessageSorter places = new MessageSorter();
-    forEach(
+    forEachPacked(
         channel,
         (key, in) -> {
           if (readers.isEmpty() || readers.get(readers.size() - 1) != in) {
@@ -125,7 +195,7 @@ public final class Exchange {
       for (; next < places.size() && places.key(next) == key; next++) {
         long place = places.offset(next);
         ByteReader in = readers.get((int) (place >>> Integer.SIZE)).seek((int) place);
-        group.add(decoder.apply(in));
+        group.add(channel.decoder.apply(in));
         long bytes = (long) EXPANSION * (in.position() - (int) place);
         budget.reserve(bytes);
         decoded += bytes;
@@ -162,7 +232,8 @@ public final class Exchange {
     if (draftChannel < 0) {
       return;
     }
-    int address = sharding.shardOf(draftKey) * CHANNELS + draftChannel;
+    int to = sharding.shardOf(draftKey);
+    long address = (long) to << Integer.SIZE | draftChannel;
     ByteWriter out = open.get(address);
     if (out == null) {
       out = new ByteWriter();
@@ -173,20 +244,13 @@ public final class Exchange {
     int start = out.size();
     out.key(draftKey).bytes(draft);
     draftChannel = -1;
-    bytesTo[address / CHANNELS] += out.size() - start;
+    bytesTo[to] += out.size() - start;
     budget.reserve(out.size() - start);
   }
 
-  /** Ends the stage's sending, and returns what it sent. */
-  public List<Packet> close() {
-    flush();
-    open.int2ObjectEntrySet().forEach(entry -> seal(entry.getIntKey(), entry.getValue()));
-    open.clear();
-    return sent;
-  }
-
-  private void seal(int address, ByteWriter out) {
-    sent.add(new Packet(shard, address / CHANNELS, address % CHANNELS, sent.size(), out.toBytes()));
+  private void seal(long address, ByteWriter out) {
+    int to = (int) (address >>> Integer.SIZE);
+    sent.add(new Packet(shard, to, (int) address, sent.size(), out.toBytes()));
     out.clear();
   }
 }

@@ -12,7 +12,6 @@ public final class FusingWorkers implements Workers {
   private final Workers workers;
   private final List<Counters> accounts = new ArrayList<>();
   private Stage deferred;
-  private Stage following;
 
   public FusingWorkers(Workers workers) {
     this.workers = workers;
@@ -28,9 +27,14 @@ public final class FusingWorkers implements Workers {
     deferred = deferred == null ? stage : deferred.then(stage);
   }
 
-  /** Defers the stage once the next task has run, so that it gets that one's messages. */
-  public void deferAfterNext(Stage stage) {
-    following = following == null ? stage : following.then(stage);
+  /** Lets whichever stage runs next leave its mail on these channels unread. */
+  public void discard(Channel<?>... channels) {
+    defer(new DiscardStage(new Channels().discards(channels)));
+  }
+
+  private record DiscardStage(Channels channels) implements Stage.MailDriven {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {}
   }
 
   /** The counters include those of the stages that were deferred. */
@@ -56,8 +60,7 @@ public final class FusingWorkers implements Workers {
   /** Runs what was deferred, if anything. */
   public Counters flush() {
     Stage stage = deferred;
-    deferred = following;
-    following = null;
+    deferred = null;
     if (stage == null) {
       return new Counters();
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 public final class InMemoryWorkers implements BatchWorkers, AutoCloseable {
   private final Sharding sharding;
   private final ExecutorService pool;
+  private final StageOrder order = new StageOrder();
   private final List<InMemoryShard> shards = new ArrayList<>();
 
   public InMemoryWorkers(int shards, int threads) {
@@ -32,6 +33,7 @@ public final class InMemoryWorkers implements BatchWorkers, AutoCloseable {
 
   @Override
   public Counters run(Stage stage) {
+    order.advanceTo(stage);
     List<Callable<Counters>> tasks = new ArrayList<>();
     shards.forEach(shard -> tasks.add(() -> shard.run(stage)));
     Counters total = new Counters();
@@ -62,7 +64,15 @@ public final class InMemoryWorkers implements BatchWorkers, AutoCloseable {
 
   @Override
   public void endEpoch() {
-    shards.forEach(shard -> shard.scratch.forEach(shard::clear));
+    run(new EndEpochStage());
+  }
+
+  /** As a stage, it fails if the epoch's last one has left mail. */
+  private record EndEpochStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      ((InMemoryShard) shard).scratch.forEach(shard::clear);
+    }
   }
 
   @Override
@@ -85,11 +95,10 @@ public final class InMemoryWorkers implements BatchWorkers, AutoCloseable {
     }
 
     Counters run(Stage stage) {
-      Exchange exchange = new Exchange(index, sharding, received);
+      Exchange exchange = new Exchange(index, sharding, received, new MemoryBudget());
       received.clear();
       Counters counters = new Counters();
-      stage.run(this, exchange, counters);
-      sent = exchange.close();
+      sent = exchange.run(stage, this, counters);
       return counters;
     }
 

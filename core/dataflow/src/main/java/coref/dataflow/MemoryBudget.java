@@ -8,6 +8,7 @@ public final class MemoryBudget {
   private long limit = Long.MAX_VALUE;
   private long held;
   private long peak;
+  private boolean exceeded;
 
   /** Stops a task that holds more than its limit. */
   public static final class BudgetExceededException extends RuntimeException {
@@ -24,8 +25,13 @@ public final class MemoryBudget {
     held += bytes;
     peak = Math.max(peak, held);
     if (held > limit) {
+      exceeded = true;
       throw new BudgetExceededException();
     }
+  }
+
+  boolean wasExceeded() {
+    return exceeded;
   }
 
   /** The most that was ever held. */

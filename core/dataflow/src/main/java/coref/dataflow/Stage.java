@@ -10,6 +10,11 @@ import java.io.Serializable;
 public interface Stage extends Serializable {
   void run(Shard shard, Exchange exchange, Counters counters);
 
+  /** The channels that it reads and sends on. Using any other fails the pass. */
+  default Channels channels() {
+    return new Channels();
+  }
+
   /** Whether it does nothing on a shard that has no mail, so that it need not be run there. */
   default boolean needsMail() {
     return false;
@@ -31,6 +36,42 @@ public interface Stage extends Serializable {
     }
   }
 
+  /** A stage that runs another, and is scheduled, checked and named as that one. */
+  interface Wrapper extends Stage {
+    Stage stage();
+
+    @Override
+    default Channels channels() {
+      return stage().channels();
+    }
+
+    @Override
+    default boolean needsMail() {
+      return stage().needsMail();
+    }
+
+    @Override
+    default boolean waitsForStorage() {
+      return stage().waitsForStorage();
+    }
+
+    @Override
+    default String name() {
+      return stage().name();
+    }
+  }
+
+  /** A lambda as a stage with these channels. */
+  static Stage of(Channels channels, Stage body) {
+    record LambdaStage(Channels channels, Stage body) implements Stage {
+      @Override
+      public void run(Shard shard, Exchange exchange, Counters counters) {
+        body.run(shard, exchange, counters);
+      }
+    }
+    return new LambdaStage(channels, body);
+  }
+
   /** What reports call it. */
   default String name() {
     return getClass().getSimpleName();
@@ -45,8 +86,13 @@ public interface Stage extends Serializable {
   record FusedStage(Stage first, Stage second) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      first.run(shard, exchange, counters);
-      second.run(shard, exchange, counters);
+      exchange.runPart(first, shard, counters);
+      exchange.runPart(second, shard, counters);
+    }
+
+    @Override
+    public Channels channels() {
+      return first.channels().and(second.channels());
     }
 
     @Override

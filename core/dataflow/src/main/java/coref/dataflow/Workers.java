@@ -4,6 +4,10 @@ package coref.dataflow;
 public interface Workers {
   Sharding sharding();
 
-  /** Runs the stage everywhere. What it sends is received by the next stage, and by no other. */
+  /**
+   * Runs the stage everywhere. What it sends is received by the next stage, and by no other.
+   *
+   * @throws ChannelException or a failure that it has caused, if mail would be lost
+   */
   Counters run(Stage stage);
 }

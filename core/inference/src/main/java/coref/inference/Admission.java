@@ -2,6 +2,7 @@ package coref.inference;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Stage;
+import coref.inference.blocking.BlockingKeyUpdates;
 import coref.inference.context.InferenceSettings.PlacementStrategy;
 import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.context.RoundContext.BlockingMode;
@@ -22,6 +23,8 @@ import coref.inference.stages.refit.ModelAmender;
 import coref.inference.stages.refit.ModelState;
 import coref.inference.stages.refit.RefitPolicy;
 import coref.inference.stages.refit.RefitRunner;
+import coref.inference.superentities.NewMention;
+import coref.inference.updates.SummaryRevision;
 import coref.model.Model;
 import java.util.Optional;
 
@@ -88,12 +91,12 @@ final class Admission {
       pass.model = chooseModel();
     }
     ModelRef chosen = pass.model.model();
-    boolean recounted = !spec.isRecovery() && amendModel(stored);
+    boolean amended = !spec.isRecovery() && amendModel(stored, fused);
     // With no entities, none is stored under another model.
     SendRevisionsStage revisions = revisions(read, known == null ? pass.model.model() : chosen);
     Counters summarized = stored;
-    if (!fused || recounted || !pass.model.model().equals(chosen)) {
-      // This replaces the messages and rows of an earlier SummarizeMentionsStage.
+    if (!fused || amended) {
+      // This replaces the rows of an earlier SummarizeMentionsStage.
       summarized = pass.workers.run(summarizeStage(revisions));
       pass.totals.add(summarized);
     }
@@ -165,18 +168,24 @@ final class Admission {
   }
 
   /**
-   * Adds the values that have turned common. Returns whether the list was also recounted, as it is
-   * for a model that has just taken over.
+   * Adds the values that have turned common, and recounts the list of a model that has just taken
+   * over. Returns whether it did either. Any summaries that were sent are then discarded.
    */
-  private boolean amendModel(Counters stored) {
+  private boolean amendModel(Counters stored, boolean summariesWereSent) {
+    ModelRef chosen = pass.model.model();
     ModelAmender amender = new ModelAmender(pass.workers, pass.models, pass.settings, pass.epoch());
     boolean takesOver = pass.model.predecessor() != null;
     pass.model = amender.addCommonValues(pass.model, DetectCommonValuesStage.reported(stored));
     boolean recounts = takesOver && pass.context().model().commonValues().size() > 0;
+    boolean amends = recounts || !pass.model.model().equals(chosen);
+    if (amends && summariesWereSent) {
+      pass.workers.discard(
+          NewMention.CHANNEL, SummaryRevision.CHANNEL, BlockingKeyUpdates.KeyUpdate.CHANNEL);
+    }
     if (recounts) {
       pass.model = amender.recountCommonValues(pass.model);
     }
-    return recounts;
+    return amends;
   }
 
   private SendRevisionsStage revisions(long read, ModelRef storedUnder) {

@@ -7,6 +7,7 @@ import coref.dataflow.KeyRange;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
@@ -156,7 +157,10 @@ final class CommonValuesTest {
     Map<String, Long> scanned = new ConcurrentHashMap<>();
     resolver.intercept(
         stage ->
-            (shard, exchange, counters) -> stage.run(counting(shard, scanned), exchange, counters));
+            Stage.of(
+                stage.channels(),
+                (shard, exchange, counters) ->
+                    stage.run(counting(shard, scanned), exchange, counters)));
     List<Mention> day = new ArrayList<>(some(200, i -> withPlaceholderNumber("n" + i)));
     day.addAll(people.mentions("day", 100, 4000));
 

@@ -5,6 +5,7 @@ import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.FusingWorkers;
 import coref.dataflow.InMemoryWorkers;
@@ -23,7 +24,6 @@ import coref.inference.pass.PassKind;
 import coref.inference.pass.PassSpec;
 import coref.inference.pass.RefitAllowance;
 import coref.inference.sampler.SamplerSettings;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
@@ -324,16 +324,17 @@ final class EpochResolverTest {
             public Counters run(Stage stage) {
               Set<Long> owned = ConcurrentHashMap.newKeySet();
               return local.run(
-                  (shard, exchange, counters) -> {
-                    exchange.forEachKey(
-                        MessageChannels.SUPER_ENTITY_MEMBERS,
-                        SuperEntityMember::read,
-                        (host, group) -> {
-                          visits.addAndGet(group.size());
-                          assertThat(group).allMatch(member -> owned.add(member.entity()));
-                        });
-                    stage.run(shard, exchange, counters);
-                  });
+                  Stage.of(
+                          new Channels().reads(SuperEntityMember.CHANNEL),
+                          (shard, exchange, counters) ->
+                              exchange.forEachKey(
+                                  SuperEntityMember.CHANNEL,
+                                  (host, group) -> {
+                                    visits.addAndGet(group.size());
+                                    assertThat(group)
+                                        .allMatch(member -> owned.add(member.entity()));
+                                  }))
+                      .then(stage));
             }
           };
       InferenceSettings settings =
@@ -386,16 +387,16 @@ final class EpochResolverTest {
       AtomicInteger most = new AtomicInteger();
       resolver.intercept(
           stage ->
-              (shard, exchange, counters) -> {
-                exchange.forEachKey(
-                    MessageChannels.REVISIONS,
-                    SummaryRevision::read,
-                    (home, sent) -> {
-                      sent.removeIf(SummaryRevision::isRemoval);
-                      most.accumulateAndGet(sent.size(), Math::max);
-                    });
-                stage.run(shard, exchange, counters);
-              });
+              Stage.of(
+                      new Channels().reads(SummaryRevision.CHANNEL),
+                      (shard, exchange, counters) ->
+                          exchange.forEachKey(
+                              SummaryRevision.CHANNEL,
+                              (home, sent) -> {
+                                sent.removeIf(SummaryRevision::isRemoval);
+                                most.accumulateAndGet(sent.size(), Math::max);
+                              }))
+                  .then(stage));
       resolver.advance(send(revised), true);
       InvariantChecker.of(resolver, corpus);
       resolver.resolve(source(List.of()));

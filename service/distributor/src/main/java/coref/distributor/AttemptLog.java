@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.dataflow.ChannelException;
 import coref.dataflow.WorkerFailure;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
@@ -80,7 +81,7 @@ final class AttemptLog {
       lastFailure = failure;
       withoutRoom =
           DiskReserve.isLackOfSpace(failure) && isTryingTheCut() ? attempts.onTrial() : null;
-      if (isOfStorage(failure) || withoutRoom != null) {
+      if (isOfNoShare(failure) || withoutRoom != null) {
         attempts = attempts.running(null);
       }
       String cause = EpochAttempts.causeOf(failure);
@@ -120,8 +121,15 @@ final class AttemptLog {
         || (failure.getCause() != null && mayBeOfMachine(failure.getCause()));
   }
 
-  /** Such a failure is blamed on no share: the control reads too little to meet it as well. */
-  static boolean isOfStorage(Throwable failure) {
+  /**
+   * Whether the failure is blamed on no share of the mentions, although the control has not met it.
+   * The control reads too little to meet a bad blob, and runs too few stages to meet lost mail.
+   */
+  static boolean isOfNoShare(Throwable failure) {
+    return isOfStorage(failure) || ChannelException.isCauseOf(failure);
+  }
+
+  private static boolean isOfStorage(Throwable failure) {
     return failure instanceof BlobStore.UnreadableBlobException
         || failure instanceof CorruptSegmentException
         || (failure.getCause() != null && isOfStorage(failure.getCause()));

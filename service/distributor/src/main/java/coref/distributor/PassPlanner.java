@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * <p>A lost executor looks the same whether a mention killed it or its node died. So a share is
  * blamed only for a failure that follows a successful <i>control</i>: a pass that reads the log and
  * writes to the storage, but resolves no mention. An outage fails the control, and shrinks nothing.
- * Nor does a stored blob that cannot be read: that ends the attempt.
+ * Nor does a stored blob that cannot be read, or mail that no stage reads: those end the attempt.
  *
  * <p>A share on trial that finds no room ends the attempt too, since only that frees the files of
  * failed passes. No mention is blamed for it. Parts need less room for their messages and leave out
@@ -178,7 +178,7 @@ final class PassPlanner {
       if ((!onTrial && completed < PASSES_WORTH_KEEPING)
           || (onTrial && DiskReserve.isLackOfSpace(e))
           || e instanceof CancellationException
-          || AttemptLog.isOfStorage(e)
+          || AttemptLog.isOfNoShare(e)
           || Thread.currentThread().isInterrupted()) {
         throw e;
       }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
+import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.dataflow.Workers;
 import coref.distributor.disk.GarbageCollector;
@@ -62,6 +65,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The loop and the collector, with stages that only store each mention's id. */
 @Timeout(120)
 final class EpochLoopTest {
+  private static final Channel<String> READ_IDS = Channel.ofString("epoch_loop_test_ids");
+
   private static final Table IDS = new Table(0, "ids", Table.Kind.TEXT);
   private static final EpochLoop.Settings SETTINGS =
       new EpochLoop.Settings(Duration.ofHours(1), Duration.ofMillis(2), Duration.ZERO);
@@ -109,21 +114,25 @@ final class EpochLoopTest {
     refits.add(spec.refitRequested());
     duringAnEpoch.run();
     workers.run(
-        (shard, exchange, counters) ->
-            input.read(
-                shard.index(),
-                shard.sharding().shards(),
-                mention -> exchange.send(0, ShardLookup.keyOf(mention.id())).string(mention.id())));
+        Stage.of(
+            new Channels().sends(READ_IDS),
+            (shard, exchange, counters) ->
+                input.read(
+                    shard.index(),
+                    shard.sharding().shards(),
+                    mention ->
+                        exchange.send(READ_IDS, ShardLookup.keyOf(mention.id()), mention.id()))));
     Counters totals =
         workers.run(
-            (shard, exchange, counters) ->
-                exchange.forEach(
-                    0,
-                    (key, in) -> {
-                      String id = in.string();
-                      shard.put(IDS, key, id.getBytes(StandardCharsets.UTF_8));
-                      counters.add("read", 1);
-                    }));
+            Stage.of(
+                new Channels().reads(READ_IDS),
+                (shard, exchange, counters) ->
+                    exchange.forEach(
+                        READ_IDS,
+                        (key, id) -> {
+                          shard.put(IDS, key, id.getBytes(StandardCharsets.UTF_8));
+                          counters.add("read", 1);
+                        })));
     long restless = Math.max(0, unsettledEpochs.getAndDecrement());
     ResolutionState next =
         new ResolutionState(

@@ -3,9 +3,10 @@ package coref.distributor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteReader;
 import coref.inference.context.ShardOverflowException;
 import coref.inference.schema.InferenceTables;
 import coref.store.worker.MemoryBoundedWorkers;
@@ -18,8 +19,11 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Four shards, whose tasks may hold 100 KB each. */
 final class MemoryBoundedWorkersTest {
+  private static final Channel<byte[]> FILLER = Channel.ofBytes("filler");
   private static final Stage DECODE =
-      (shard, exchange, counters) -> exchange.forEachKey(0, ByteReader::bytes, (key, group) -> {});
+      Stage.of(
+          new Channels().reads(FILLER),
+          (shard, exchange, counters) -> exchange.forEachKey(FILLER, (key, group) -> {}));
 
   @TempDir Path folder;
   private LocalTestEnvironment local;
@@ -39,12 +43,14 @@ final class MemoryBoundedWorkersTest {
 
   /** Each shard sends so many KB, to so many keys of itself or of the first shard. */
   private static Stage send(int kilobytes, int keys, boolean toFirst) {
-    return (shard, exchange, counters) -> {
-      long first = shard.sharding().firstKey(toFirst ? 0 : shard.index());
-      for (int i = 0; i < kilobytes; i++) {
-        exchange.send(0, first + i % keys).bytes(new byte[1000]);
-      }
-    };
+    return Stage.of(
+        new Channels().discards(FILLER).sends(FILLER),
+        (shard, exchange, counters) -> {
+          long first = shard.sharding().firstKey(toFirst ? 0 : shard.index());
+          for (int i = 0; i < kilobytes; i++) {
+            exchange.send(FILLER, first + i % keys, new byte[1000]);
+          }
+        });
   }
 
   private static Stage write(int kilobytes) {

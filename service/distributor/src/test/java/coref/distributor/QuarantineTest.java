@@ -3,6 +3,9 @@ package coref.distributor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.dataflow.Channel;
+import coref.dataflow.ChannelException;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
@@ -66,6 +69,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 final class QuarantineTest {
   private static final String POISON = "poison";
+  private static final Channel<Void> UNREAD = Channel.ofKeys("unread_in_quarantine_test");
 
   /** Always the same instance, as the JVM's OutOfMemoryError is. */
   @SuppressWarnings("StaticAssignmentOfThrowable")
@@ -291,6 +295,32 @@ final class QuarantineTest {
     assertThat(failuresLeft[0]).isNegative();
     assertThat(after.quarantine().mentions()).isZero();
     assertThat(pointer.latest().report().totals()).containsEntry("passes", 1L);
+  }
+
+  /** The control pass has no round, so it succeeds each time, as it would with a bad mention. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mailThatNoStageReadsIsBlamedOnNoMentionAndNothingIsPublished(boolean isDeclared)
+      throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    Manifest before = pointer.latest();
+    send(60, 120, id -> false);
+    buggyStage = "SelectCandidatesStage";
+    bug =
+        Stage.of(
+            isDeclared ? new Channels().sends(UNREAD) : new Channels().maySend(UNREAD),
+            (shard, exchange, counters) -> exchange.send(UNREAD, 7));
+    Cut cut = local.storage.log().cut(before.cut());
+    for (int attempt = 0; attempt < 15; attempt++) {
+      builder.attempts().startEpoch(before.epoch() + 1);
+      assertThatThrownBy(() -> builder.build(before, cut, 0)).isInstanceOf(ChannelException.class);
+    }
+    assertThat(pointer.progress().attempts().error()).contains(UNREAD.name());
+    assertThat(pointer.progress().attempts().blamed()).isEmpty();
+
+    buggyStage = "none";
+    assertThat(publish().quarantine().mentions()).isZero();
   }
 
   /** The worst flapping: the machine is back for each control, and gone for each pass after it. */

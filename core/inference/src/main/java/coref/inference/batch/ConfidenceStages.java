@@ -1,5 +1,7 @@
 package coref.inference.batch;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.RowReader;
@@ -13,7 +15,6 @@ import coref.inference.entities.StoredEntity;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.inference.subentities.MoveUnit;
@@ -23,6 +24,10 @@ import coref.model.tuning.Odds;
 
 /** Fills {@link InferenceTables#CONFIDENCES} after a batch job. */
 final class ConfidenceStages {
+  /** A mention's confidence, in hundredths. */
+  private static final Channel<Integer> CONFIDENCES =
+      Channel.of("confidences", (hundredths, out) -> out.varint(hundredths), ByteReader::count);
+
   private ConfidenceStages() {}
 
   static void run(Workers workers, ModelStore models, ResolutionState resolution) {
@@ -40,9 +45,11 @@ final class ConfidenceStages {
 
   /** A mention of an entity. It has a summary only if the entity's row has none for it. */
   private record Member(long handle, long page, byte[] packed) {
-    static Member read(ByteReader in) {
-      return new Member(in.fixed64(), in.fixed64(), in.bytes());
-    }
+    static final Channel<Member> CHANNEL =
+        Channel.of(
+            "members_to_judge",
+            (it, out) -> out.fixed64(it.handle).fixed64(it.page).bytes(it.packed),
+            in -> new Member(in.fixed64(), in.fixed64(), in.bytes()));
 
     Summary summary(StoredEntity entity, Model model) {
       return page == EntityIds.NONE
@@ -59,6 +66,11 @@ final class ConfidenceStages {
   private record SendMembersStage(int generation, ModelStore models, String modelAddress)
       implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().sends(Member.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       Model model = models.load(modelAddress);
@@ -70,11 +82,7 @@ final class ConfidenceStages {
                 at.page() == EntityIds.NONE
                     ? new byte[0]
                     : MoveUnit.pack(model.summarize(lookup.effectiveMention(handle)));
-            exchange
-                .send(MessageChannels.CONFIDENCES, at.entity())
-                .fixed64(handle)
-                .fixed64(at.page())
-                .bytes(packed);
+            exchange.send(Member.CHANNEL, at.entity(), new Member(handle, at.page(), packed));
             return true;
           });
     }
@@ -84,12 +92,16 @@ final class ConfidenceStages {
   private record CutEntitiesStage(int generation, ModelStore models, String modelAddress)
       implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(Member.CHANNEL).sends(CONFIDENCES);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Model model = models.load(modelAddress);
       InferenceTables tables = InferenceTables.of(generation);
       exchange.forEachKey(
-          MessageChannels.CONFIDENCES,
-          Member::read,
+          Member.CHANNEL,
           (id, members) -> {
             if (members.size() == 1) {
               return;
@@ -99,9 +111,8 @@ final class ConfidenceStages {
             for (Member member : members) {
               double probability =
                   cuts.probability(member.handle, member.page, member.summary(entity, model));
-              exchange
-                  .send(MessageChannels.CONFIDENCES, member.handle)
-                  .varint(Math.round(100 * Odds.confidence(probability)));
+              exchange.send(
+                  CONFIDENCES, member.handle, (int) Math.round(100 * Odds.confidence(probability)));
             }
           });
     }
@@ -109,11 +120,16 @@ final class ConfidenceStages {
 
   private record StoreConfidencesStage() implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(CONFIDENCES);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
-          MessageChannels.CONFIDENCES,
-          in -> new byte[] {(byte) in.count()},
-          (handle, rows) -> shard.put(InferenceTables.CONFIDENCES, handle, rows.get(0)));
+          CONFIDENCES,
+          (handle, sent) ->
+              shard.put(InferenceTables.CONFIDENCES, handle, new byte[] {sent.get(0).byteValue()}));
     }
   }
 }

@@ -1,5 +1,7 @@
 package coref.inference.batch;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -9,7 +11,6 @@ import coref.dataflow.codec.ByteReader;
 import coref.inference.context.ModelStore;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.model.Model;
@@ -38,6 +39,20 @@ final class FalseMergeDetector {
   /** Two mentions contradict each other if, alone, they would lose this much by being together. */
   private static final long CONTRADICTION_LOSS = 5L * FixedPoint.NAT;
 
+  /** Tells a mention the entity for which it was drawn. */
+  private static final Channel<Long> SAMPLED_HANDLES = Channel.ofLong("sampled_handles");
+
+  private static final Channel<byte[]> SAMPLED_BODIES = Channel.ofBytes("sampled_bodies");
+
+  /** Tells a page the place of a mention that was drawn. */
+  private record SampledPlace(long entity, int place) {
+    static final Channel<SampledPlace> CHANNEL =
+        Channel.of(
+            "sampled_places",
+            (it, out) -> out.fixed64(it.entity).varint(it.place),
+            in -> new SampledPlace(in.fixed64(), in.count()));
+  }
+
   private FalseMergeDetector() {}
 
   /** The most suspect entities, the worst first. */
@@ -60,6 +75,11 @@ final class FalseMergeDetector {
   /** At an entity's home: draws members of the shard's largest entities. */
   private record SampleMembersStage(int generation) implements Stage {
     private record LargeEntity(long id, EntityMembers members) {}
+
+    @Override
+    public Channels channels() {
+      return new Channels().sends(SAMPLED_HANDLES, SampledPlace.CHANNEL);
+    }
 
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -91,13 +111,13 @@ final class FalseMergeDetector {
     private static void request(LargeEntity entity, long place, Exchange exchange) {
       long[] handles = entity.members.handles();
       if (place < handles.length) {
-        exchange.send(MessageChannels.SAMPLED_HANDLES, handles[(int) place]).fixed64(entity.id);
+        exchange.send(SAMPLED_HANDLES, handles[(int) place], entity.id);
         return;
       }
       place -= handles.length;
       for (EntityMembers.MemberPage page : entity.members.pages()) {
         if (place < page.size()) {
-          exchange.send(MessageChannels.SAMPLED_PAGES, page.id()).fixed64(entity.id).varint(place);
+          exchange.send(SampledPlace.CHANNEL, page.id(), new SampledPlace(entity.id, (int) place));
           return;
         }
         place -= page.size();
@@ -108,33 +128,35 @@ final class FalseMergeDetector {
   /** At a page's shard: turns positions on the page into handles. */
   private record ReadPagesStage(int generation) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(SAMPLED_HANDLES, SampledPlace.CHANNEL).sends(SAMPLED_HANDLES);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       exchange.forEach(
-          MessageChannels.SAMPLED_HANDLES,
-          (handle, in) ->
-              exchange.send(MessageChannels.SAMPLED_HANDLES, handle).fixed64(in.fixed64()));
+          SAMPLED_HANDLES, (handle, entity) -> exchange.send(SAMPLED_HANDLES, handle, entity));
       exchange.forEach(
-          MessageChannels.SAMPLED_PAGES,
-          (page, in) -> {
-            long entity = in.fixed64();
-            exchange
-                .send(MessageChannels.SAMPLED_HANDLES, lookup.page(page)[(int) in.varint()])
-                .fixed64(entity);
-          });
+          SampledPlace.CHANNEL,
+          (page, drawn) ->
+              exchange.send(SAMPLED_HANDLES, lookup.page(page)[drawn.place], drawn.entity));
     }
   }
 
   /** At a mention's shard: sends its body to its entity's home. */
   private record FetchMentionsStage() implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(SAMPLED_HANDLES).sends(SAMPLED_BODIES);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEach(
-          MessageChannels.SAMPLED_HANDLES,
-          (handle, in) ->
-              exchange
-                  .send(MessageChannels.SAMPLED_BODIES, in.fixed64())
-                  .bytes(shard.get(InferenceTables.MENTIONS, handle)));
+          SAMPLED_HANDLES,
+          (handle, entity) ->
+              exchange.send(SAMPLED_BODIES, entity, shard.get(InferenceTables.MENTIONS, handle)));
     }
   }
 
@@ -142,14 +164,19 @@ final class FalseMergeDetector {
   private record CompareMentionsStage(
       int generation, ModelStore models, String modelAddress, int limit) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(SAMPLED_BODIES);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       Model model = models.load(modelAddress);
       List<SuspectedFalseMerge> suspects = new ArrayList<>();
       exchange.forEachKey(
-          MessageChannels.SAMPLED_BODIES,
-          in -> ShardLookup.mentionOf(in.bytes()),
-          (entity, mentions) -> {
+          SAMPLED_BODIES,
+          (entity, bodies) -> {
+            List<Mention> mentions = bodies.stream().map(ShardLookup::mentionOf).toList();
             double discord = contradictionRate(mentions.stream().map(model::summarize).toList());
             if (discord > 0) {
               List<String> names =

@@ -1,11 +1,12 @@
 package coref.inference.blocking;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
-import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
 import coref.model.factors.EntitySignature;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -61,12 +62,26 @@ public record BlockingKeyUpdates(
 
   /** One entity's update for one key. */
   public record KeyUpdate(long entity, int flags, int signature, int centerHash) {
+    public static final Channel<KeyUpdate> CHANNEL =
+        Channel.of(
+            "key_updates",
+            (it, out) -> write(it.entity, it.flags, it.signature, it.centerHash, out),
+            KeyUpdate::read);
+
     /** An entity that the index lists already, and that has not changed. */
     static KeyUpdate stored(long entity, int rank, int signature) {
       return new KeyUpdate(entity, rank << FLAGS | Operation.UPSERT.ordinal(), signature, 0);
     }
 
-    public static KeyUpdate read(ByteReader in) {
+    private static void write(
+        long entity, int flags, int signature, int centerHash, ByteWriter out) {
+      out.key(entity).varint(flags).fixed(signature, EntitySignature.BYTES);
+      if ((flags & PROBE_IF_RARE) != 0) {
+        out.fixed32(centerHash);
+      }
+    }
+
+    private static KeyUpdate read(ByteReader in) {
       long entity = in.key();
       int flags = in.count();
       return new KeyUpdate(
@@ -175,13 +190,19 @@ public record BlockingKeyUpdates(
   }
 
   private void send(long key, Operation operation, int probes, int rank) {
-    if (context.settings().placement() == InferenceSettings.PlacementStrategy.EDGES) {
-      ByteWriter out = exchange.send(MessageChannels.KEY_UPDATES, key).key(entity);
-      out.varint(operation.ordinal() | probes | rank << FLAGS)
-          .fixed(signature, EntitySignature.BYTES);
-      if (probes != 0) {
-        out.fixed32(Long.hashCode(center));
-      }
+    if (usesIndex(context)) {
+      int flags = operation.ordinal() | probes | rank << FLAGS;
+      KeyUpdate.write(
+          entity, flags, signature, Long.hashCode(center), exchange.begin(KeyUpdate.CHANNEL, key));
     }
+  }
+
+  /** What a stage that sends key updates has to declare. */
+  public static Channels channels(RoundContext context) {
+    return usesIndex(context) ? new Channels().sends(KeyUpdate.CHANNEL) : new Channels();
+  }
+
+  private static boolean usesIndex(RoundContext context) {
+    return context.settings().placement() == InferenceSettings.PlacementStrategy.EDGES;
   }
 }

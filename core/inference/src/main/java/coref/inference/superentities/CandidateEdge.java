@@ -1,8 +1,7 @@
 package coref.inference.superentities;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
-import coref.dataflow.codec.ByteReader;
-import coref.inference.schema.MessageChannels;
 import coref.model.comparison.FixedPoint;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Comparator;
@@ -17,6 +16,17 @@ import java.util.List;
  *     #NEAR_MISS}
  */
 public record CandidateEdge(long satellite, long center, int centerRank, long[] keys, long gain) {
+  public static final Channel<CandidateEdge> CHANNEL =
+      Channel.of(
+          "edges",
+          (it, out) ->
+              out.key(it.satellite)
+                  .key(it.center)
+                  .varint(it.centerRank)
+                  .keys(it.keys)
+                  .signed(it.gain),
+          in -> new CandidateEdge(in.key(), in.key(), in.count(), in.keys(), in.signed()));
+
   /** They lose only a little, so they are worth another look if either changes. */
   public static final long NEAR_MISS = -2L * FixedPoint.NAT;
 
@@ -55,16 +65,6 @@ public record CandidateEdge(long satellite, long center, int centerRank, long[] 
 
   /** Tells one of the two ends. */
   public void send(long end, Exchange exchange) {
-    exchange
-        .send(MessageChannels.EDGES, end)
-        .key(satellite)
-        .key(center)
-        .varint(centerRank)
-        .keys(keys)
-        .signed(gain);
-  }
-
-  public static CandidateEdge read(ByteReader in) {
-    return new CandidateEdge(in.key(), in.key(), in.count(), in.keys(), in.signed());
+    exchange.send(CHANNEL, end, this);
   }
 }

@@ -1,5 +1,6 @@
 package coref.inference.superentities;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -7,7 +8,6 @@ import coref.dataflow.Stage;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
-import coref.inference.schema.MessageChannels;
 import coref.inference.updates.SubEntityExpander;
 import java.util.Collections;
 import java.util.List;
@@ -26,11 +26,19 @@ import java.util.List;
  */
 public record FormSuperEntitiesStage(RoundContext context) implements Stage.MailDriven {
   @Override
+  public Channels channels() {
+    return new Channels()
+        .reads(CandidateEdge.CHANNEL)
+        .sends(
+            SuperEntityMember.CHANNEL,
+            SubEntityExpander.PageMark.CHANNEL,
+            SubEntityExpander.MENTION_MARKS);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     exchange.forEachKey(
-        MessageChannels.EDGES,
-        CandidateEdge::read,
-        (entity, edges) -> place(entity, edges, shard, exchange, counters));
+        CandidateEdge.CHANNEL, (entity, edges) -> place(entity, edges, shard, exchange, counters));
   }
 
   private void place(

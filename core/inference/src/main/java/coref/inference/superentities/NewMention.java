@@ -1,15 +1,21 @@
 package coref.inference.superentities;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.MemoryBudget;
-import coref.dataflow.codec.ByteReader;
-import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
 import coref.model.Summary;
 
 /** A new mention on its way to its first home. Its summary stays packed until it is sampled. */
 public record NewMention(long handle, long nameKey, long secondaryKey, byte[] summary) {
+  /** The keys were needed only to choose the shard, and are not sent. */
+  public static final Channel<NewMention> CHANNEL =
+      Channel.of(
+          "new_mentions",
+          (it, out) -> out.key(it.handle).bytes(it.summary),
+          in -> new NewMention(in.key(), in.bytes()));
+
   public NewMention(long handle, byte[] summary) {
     this(handle, 0, 0, summary);
   }
@@ -24,12 +30,7 @@ public record NewMention(long handle, long nameKey, long secondaryKey, byte[] su
   }
 
   public void send(long home, Exchange exchange) {
-    exchange.send(MessageChannels.NEW_MENTIONS, home).key(handle).bytes(summary);
-  }
-
-  /** The keys were needed only to choose the shard, and are not sent. */
-  public static NewMention read(ByteReader in) {
-    return new NewMention(in.key(), in.bytes());
+    exchange.send(CHANNEL, home, this);
   }
 
   public MoveUnit toUnit(Model model) {

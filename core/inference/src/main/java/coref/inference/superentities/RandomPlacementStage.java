@@ -1,5 +1,6 @@
 package coref.inference.superentities;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -10,6 +11,11 @@ import coref.inference.updates.EntityUpdates;
 
 /** The paper's placement, as a baseline: every entity goes to a random worker in every round. */
 public record RandomPlacementStage(RoundContext context) implements Stage {
+  @Override
+  public Channels channels() {
+    return EntityUpdates.APPLYING.sends(SuperEntityMember.CHANNEL);
+  }
+
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     EntityUpdates.apply(context, shard, exchange);

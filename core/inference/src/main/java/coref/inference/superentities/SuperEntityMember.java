@@ -1,12 +1,12 @@
 package coref.inference.superentities;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.codec.ByteReader;
 import coref.inference.context.CounterNames;
 import coref.inference.schema.EntityMembers;
-import coref.inference.schema.MessageChannels;
 
 /**
  * An entity that goes to the owner of a super-entity for one round.
@@ -18,14 +18,15 @@ import coref.inference.schema.MessageChannels;
  * @param otherKeys the keys of its other edges, which are looked at again in the next round
  */
 public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain, long[] otherKeys) {
+  public static final Channel<SuperEntityMember> CHANNEL =
+      Channel.of(
+          "super_entity_members",
+          (it, out) ->
+              out.key(it.entity).bytes(it.row).keys(it.keys).varint(it.gain).keys(it.otherKeys),
+          in -> new SuperEntityMember(in.key(), in.bytes(), in.keys(), in.varint(), in.keys()));
+
   public void send(long center, Exchange exchange) {
-    exchange
-        .send(MessageChannels.SUPER_ENTITY_MEMBERS, center)
-        .key(entity)
-        .bytes(row)
-        .keys(keys)
-        .varint(gain)
-        .keys(otherKeys);
+    exchange.send(CHANNEL, center, this);
   }
 
   /** Sends it, and counts its mentions as moved if the center is on another shard. */
@@ -34,10 +35,6 @@ public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain,
     if (home.sharding().shardOf(center) != home.index()) {
       counters.add(CounterNames.MOVED_MENTIONS, EntityMembers.readFrom(new ByteReader(row)).size());
     }
-  }
-
-  public static SuperEntityMember read(ByteReader in) {
-    return new SuperEntityMember(in.key(), in.bytes(), in.keys(), in.varint(), in.keys());
   }
 
   /** Of a new mention. */

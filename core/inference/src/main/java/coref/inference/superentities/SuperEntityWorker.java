@@ -1,5 +1,6 @@
 package coref.inference.superentities;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -58,6 +59,17 @@ public final class SuperEntityWorker {
     this.tables = context.tables();
     this.shard = shard;
     this.exchange = exchange;
+  }
+
+  /** What a stage that samples or stores entities has to declare. */
+  public static Channels channels(RoundContext context) {
+    return BlockingKeyUpdates.channels(context)
+        .sends(
+            EntityUpdates.EntityRow.CHANNEL,
+            EntityUpdates.ASSIGNMENTS,
+            EntityUpdates.PAGE_MOVES,
+            EntityUpdates.PENDING_PROBES,
+            SubEntityExpander.PageMark.CHANNEL);
   }
 
   public Model model() {

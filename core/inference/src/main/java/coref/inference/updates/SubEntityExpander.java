@@ -1,5 +1,6 @@
 package coref.inference.updates;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.codec.ByteReader;
@@ -9,7 +10,6 @@ import coref.inference.entities.StoredEntity;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers.MemberPage;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.SubEntityCollapser;
@@ -56,6 +56,18 @@ public final class SubEntityExpander {
 
   /** The row of a mark. That of a mention to be transferred is the id of its target instead. */
   private static final byte[] EXPAND = new byte[1];
+
+  /** A mention's row in {@link InferenceTables#MENTIONS_TO_EXPAND}. */
+  public static final Channel<byte[]> MENTION_MARKS = Channel.ofBytes("mention_marks");
+
+  /** The same for the first so many mentions of a page. */
+  public record PageMark(long count, byte[] mark) {
+    public static final Channel<PageMark> CHANNEL =
+        Channel.of(
+            "page_marks",
+            (it, out) -> out.varint(it.count).bytes(it.mark),
+            in -> new PageMark(in.varint(), in.bytes()));
+  }
 
   private SubEntityExpander() {}
 
@@ -155,10 +167,7 @@ public final class SubEntityExpander {
     for (MoveUnit unit : units.stream().sorted(mostDividedFirst).toList()) {
       for (MemberPage page : unit.pages()) {
         if (marked + page.size() <= MAX_MENTIONS) {
-          exchange
-              .send(MessageChannels.PAGES_TO_EXPAND, page.id())
-              .varint(page.size())
-              .bytes(EXPAND);
+          exchange.send(PageMark.CHANNEL, page.id(), new PageMark(page.size(), EXPAND));
           marked += page.size();
         }
       }
@@ -173,13 +182,13 @@ public final class SubEntityExpander {
     long marked = 0;
     for (MoveUnit unit : entity.units()) {
       if (!unit.isCollapsed() && marked < most) {
-        exchange.send(MessageChannels.MENTIONS_TO_EXPAND, unit.handle()).bytes(mark);
+        exchange.send(MENTION_MARKS, unit.handle(), mark);
         marked++;
       }
       for (int i = 0; i < unit.pages().size() && marked < most; i++) {
         MemberPage page = unit.pages().get(i);
         long count = Math.min(page.size(), most - marked);
-        exchange.send(MessageChannels.PAGES_TO_EXPAND, page.id()).varint(count).bytes(mark);
+        exchange.send(PageMark.CHANNEL, page.id(), new PageMark(count, mark));
         marked += count;
       }
     }
@@ -259,17 +268,13 @@ public final class SubEntityExpander {
   /** Passes marks on from pages to their mentions, and stores those that have arrived. */
   public static void apply(ShardLookup lookup, Shard shard, Exchange exchange) {
     exchange.forEach(
-        MessageChannels.PAGES_TO_EXPAND,
-        (page, in) -> {
-          long count = in.varint();
-          byte[] mark = in.bytes();
-          Arrays.stream(lookup.page(page))
-              .limit(count)
-              .forEach(
-                  handle -> exchange.send(MessageChannels.MENTIONS_TO_EXPAND, handle).bytes(mark));
-        });
+        PageMark.CHANNEL,
+        (page, marked) ->
+            Arrays.stream(lookup.page(page))
+                .limit(marked.count)
+                .forEach(handle -> exchange.send(MENTION_MARKS, handle, marked.mark)));
     exchange.forEach(
-        MessageChannels.MENTIONS_TO_EXPAND,
-        (handle, in) -> shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, in.bytes()));
+        MENTION_MARKS,
+        (handle, mark) -> shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, mark));
   }
 }

@@ -1,13 +1,12 @@
 package coref.inference.updates;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers.MemberPage;
-import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Model;
@@ -23,6 +22,13 @@ import java.util.List;
  * @param handle or {@link EntityIds#NONE} if {@code summary} is a row of collapsed sub-entities
  */
 public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] summary) {
+  public static final Channel<SummaryRevision> CHANNEL =
+      Channel.of(
+          "revisions",
+          (it, out) ->
+              out.varint(it.isRemoval ? 1 : 0).fixed64(it.handle).signed(it.page).bytes(it.summary),
+          in -> new SummaryRevision(in.varint() == 1, in.fixed64(), in.signed(), in.bytes()));
+
   /** In place of a page. */
   private static final long TRANSFERRED = -2;
 
@@ -52,12 +58,7 @@ public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] 
   private static void send(
       long entity, boolean withdraws, long handle, long page, byte[] summary, Exchange exchange) {
 
-    ByteWriter out = exchange.send(MessageChannels.REVISIONS, entity);
-    out.varint(withdraws ? 1 : 0).fixed64(handle).signed(page).bytes(summary);
-  }
-
-  public static SummaryRevision read(ByteReader in) {
-    return new SummaryRevision(in.varint() == 1, in.fixed64(), in.signed(), in.bytes());
+    exchange.send(CHANNEL, entity, new SummaryRevision(withdraws, handle, page, summary));
   }
 
   /**

@@ -13,7 +13,6 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.attach.InitialClusteringStage;
 import coref.inference.subentities.MoveUnit;
@@ -158,32 +157,32 @@ final class SubEntityExpanderTest {
   }
 
   private static Stage fusing(InitialClusteringStage real, Long entity) {
-    return (shard, exchange, counters) -> {
-      // A new entity does not look for candidates, so that no round samples it.
-      RoundContext context =
-          real.context()
-              .with(
-                  entity == null
-                      ? RoundContext.BlockingMode.RESCORING
-                      : RoundContext.BlockingMode.INDEXING);
-      SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
-      List<StoredEntity> before = entity == null ? List.of() : List.of(worker.load(entity));
-      List<MoveUnit> parts = new ArrayList<>();
-      for (StoredEntity old : before) {
-        worker.subtractScore(old);
-        parts.addAll(old.units());
-      }
-      exchange.forEach(
-          MessageChannels.NEW_MENTIONS,
-          (home, in) -> parts.add(NewMention.read(in).toUnit(worker.model())));
-      exchange.forEach(
-          MessageChannels.SUPER_ENTITY_MEMBERS,
-          (host, in) ->
-              parts.add(SuperEntityMember.read(in).toNewMention().toUnit(worker.model())));
-      List<UnpackedEntity> all = List.of(UnpackedEntity.of(parts, worker.model()));
-      worker.storeUnchanged(new SuperEntity(0, before, all, true, SuperEntityWorker.NO_KEYS));
-      worker.report(counters);
-    };
+    return Stage.of(
+        real.channels(),
+        (shard, exchange, counters) -> {
+          // A new entity does not look for candidates, so that no round samples it.
+          RoundContext context =
+              real.context()
+                  .with(
+                      entity == null
+                          ? RoundContext.BlockingMode.RESCORING
+                          : RoundContext.BlockingMode.INDEXING);
+          SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
+          List<StoredEntity> before = entity == null ? List.of() : List.of(worker.load(entity));
+          List<MoveUnit> parts = new ArrayList<>();
+          for (StoredEntity old : before) {
+            worker.subtractScore(old);
+            parts.addAll(old.units());
+          }
+          exchange.forEach(
+              NewMention.CHANNEL, (home, mention) -> parts.add(mention.toUnit(worker.model())));
+          exchange.forEach(
+              SuperEntityMember.CHANNEL,
+              (host, member) -> parts.add(member.toNewMention().toUnit(worker.model())));
+          List<UnpackedEntity> all = List.of(UnpackedEntity.of(parts, worker.model()));
+          worker.storeUnchanged(new SuperEntity(0, before, all, true, SuperEntityWorker.NO_KEYS));
+          worker.report(counters);
+        });
   }
 
   private List<Mention> strangers(int from, int to) {

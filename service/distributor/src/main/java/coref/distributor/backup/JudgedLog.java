@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -10,7 +11,6 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.stages.admission.PastVerdicts;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.inference.stages.admission.SentBody;
@@ -161,6 +161,11 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
     }
 
     @Override
+    public Channels channels() {
+      return new Channels().reads(SentBody.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       PastVerdicts verdicts =
           new PastVerdicts(shard, otherRuleUpTo, loggedSince, mark -> mark, isSalvaged);
@@ -172,8 +177,7 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
             ReplayedLog.store(
                 out ->
                     exchange.forEachKey(
-                        MessageChannels.MENTIONS,
-                        SentBody::readFrom,
+                        SentBody.CHANNEL,
                         (key, sent) ->
                             verdicts
                                 .judge(

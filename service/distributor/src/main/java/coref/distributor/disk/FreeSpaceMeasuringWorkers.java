@@ -1,5 +1,6 @@
 package coref.distributor.disk;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -90,6 +91,11 @@ public final class FreeSpaceMeasuringWorkers implements Workers {
       counters.add(FREE_BYTES + THIS_PROCESS, TaskEnvironment.current().segments().freeBytes());
       counters.add(SHARDS + THIS_PROCESS, 1);
       stage.run(shard, exchange, counters);
+    }
+
+    @Override
+    public Channels channels() {
+      return stage.channels();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package coref.distributor.rebuild;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -10,7 +12,6 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
-import coref.inference.schema.MessageChannels;
 import coref.query.index.EntityProfile;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Set;
@@ -23,6 +24,9 @@ final class EntityLosses {
   /** Counts the listed mentions. Some may survive in other entities. */
   static final String MISSING = "missing_members";
 
+  /** One message to an entity for each mention that it still has. */
+  private static final Channel<Void> SURVIVING_MEMBERS = Channel.ofKeys("surviving_members");
+
   private EntityLosses() {}
 
   /** For the entities of these shards, which have to have their profiles. */
@@ -33,13 +37,18 @@ final class EntityLosses {
 
   private record CountMembersStage(int generation, Set<Integer> homes) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().sends(SURVIVING_MEMBERS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
           InferenceTables.of(generation).assignments(),
           (handle, row) -> {
             long entity = Assignment.fromRow(row).entity();
             if (homes.contains(shard.sharding().shardOf(entity))) {
-              exchange.send(MessageChannels.REPAIR_MEMBERS, entity);
+              exchange.send(SURVIVING_MEMBERS, entity);
             }
             return !homes.isEmpty();
           });
@@ -48,12 +57,17 @@ final class EntityLosses {
 
   private record CompareSizesStage(Set<Integer> homes) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(SURVIVING_MEMBERS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       if (!homes.contains(shard.index())) {
         return;
       }
       Long2LongOpenHashMap left = new Long2LongOpenHashMap();
-      exchange.forEach(MessageChannels.REPAIR_MEMBERS, (entity, in) -> left.addTo(entity, 1));
+      exchange.forEach(SURVIVING_MEMBERS, (entity, none) -> left.addTo(entity, 1));
       LossList lost = new LossList();
       shard.scan(
           IndexTables.PROFILES,

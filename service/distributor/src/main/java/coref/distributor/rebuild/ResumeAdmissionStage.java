@@ -2,6 +2,7 @@ package coref.distributor.rebuild;
 
 import static coref.inference.schema.InferenceTables.MENTIONS;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -11,7 +12,6 @@ import coref.distributor.backup.ArrivalOrder;
 import coref.distributor.rebuild.OlderRecords.OlderSnapshot;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.LossList;
-import coref.inference.schema.MessageChannels;
 import coref.inference.stages.admission.PastVerdicts;
 import coref.inference.stages.admission.ResumedAdmission;
 import coref.inference.stages.admission.ResumedAdmission.Baseline;
@@ -43,6 +43,11 @@ record ResumeAdmissionStage(
     long loggedSince)
     implements Stage.MailDriven {
   @Override
+  public Channels channels() {
+    return new Channels().reads(SentBody.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     LossList list = new LossList();
     try (SurvivingRows rows = rewritten.open(shard.index())) {
@@ -59,7 +64,7 @@ record ResumeAdmissionStage(
                   ArrivalOrder::epochOf,
                   /* isSalvaged= */ false),
               list);
-      exchange.forEachKey(MessageChannels.MENTIONS, SentBody::readFrom, admission::admit);
+      exchange.forEachKey(SentBody.CHANNEL, admission::admit);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,7 @@
 package coref.distributor.rebuild;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -10,7 +12,6 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerIds;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
@@ -35,10 +36,79 @@ final class RowImporter {
   /** The load of every restored row of a table. Any new load outranks it. */
   static final long RESTORED_LOAD = 1;
 
+  private static final Channel<byte[]> REDIRECTS = Channel.ofBytes("imported_redirects");
+
+  private static final Channel<byte[]> ID_HISTORIES = Channel.ofBytes("imported_id_histories");
+
+  private static final Channel<byte[]> DECISION_STATES =
+      Channel.ofBytes("imported_decision_states");
+
   private RowImporter() {}
+
+  private record ImportedAssignment(String mention, long entity) {
+    static final Channel<ImportedAssignment> CHANNEL =
+        Channel.of(
+            "imported_assignments",
+            (it, out) -> out.string(it.mention).fixed64(it.entity),
+            in -> new ImportedAssignment(in.string(), in.fixed64()));
+  }
+
+  private record ImportedFormerIds(String mention, byte[] row) {
+    static final Channel<ImportedFormerIds> CHANNEL =
+        Channel.of(
+            "imported_former_ids",
+            (it, out) -> out.string(it.mention).bytes(it.row),
+            in -> new ImportedFormerIds(in.string(), in.bytes()));
+  }
+
+  private record ImportedQuarantine(String mention, String error) {
+    static final Channel<ImportedQuarantine> CHANNEL =
+        Channel.of(
+            "imported_quarantine",
+            (it, out) -> out.string(it.mention).string(it.error),
+            in -> new ImportedQuarantine(in.string(), in.string()));
+  }
+
+  private record ImportedBindings(String mention, long[] ends) {
+    static final Channel<ImportedBindings> CHANNEL =
+        Channel.of(
+            "imported_bindings",
+            (it, out) -> out.string(it.mention).longs(it.ends),
+            in -> new ImportedBindings(in.string(), in.longs()));
+  }
+
+  private record ImportedLoad(
+      String mention, boolean guarded, boolean revisioned, boolean substitute) {
+    static final Channel<ImportedLoad> CHANNEL =
+        Channel.of(
+            "imported_loads",
+            (it, out) ->
+                out.string(it.mention)
+                    .varint(it.guarded ? 1 : 0)
+                    .varint(it.revisioned ? 1 : 0)
+                    .varint(it.substitute ? 1 : 0),
+            in ->
+                new ImportedLoad(
+                    in.string(), in.varint() == 1, in.varint() == 1, in.varint() == 1));
+  }
 
   /** Sends each line to the shard of its key. */
   record SendRowsStage(ExportFile kind, StagedChunkInput chunks) implements Stage {
+    @Override
+    public Channels channels() {
+      return kind == ExportFile.LOADED
+          ? new Channels().sends(ImportedLoad.CHANNEL)
+          : new Channels()
+              .sends(
+                  ImportedAssignment.CHANNEL,
+                  ImportedQuarantine.CHANNEL,
+                  ImportedBindings.CHANNEL,
+                  ImportedFormerIds.CHANNEL,
+                  REDIRECTS,
+                  ID_HISTORIES,
+                  DECISION_STATES);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       chunks.forEachLine(shard.index(), shard.sharding().shards(), in -> send(in, exchange));
@@ -48,49 +118,42 @@ final class RowImporter {
       switch (kind) {
         case ASSIGNMENTS -> {
           String id = in.string();
-          exchange
-              .send(MessageChannels.IMPORTED_ASSIGNMENTS, ShardLookup.keyOf(id))
-              .string(id)
-              .fixed64(in.fixed64());
+          exchange.send(
+              ImportedAssignment.CHANNEL,
+              ShardLookup.keyOf(id),
+              new ImportedAssignment(id, in.fixed64()));
         }
         case QUARANTINE -> {
           String id = in.string();
-          exchange
-              .send(MessageChannels.IMPORTED_QUARANTINE, ShardLookup.keyOf(id))
-              .string(id)
-              .string(in.string());
+          exchange.send(
+              ImportedQuarantine.CHANNEL,
+              ShardLookup.keyOf(id),
+              new ImportedQuarantine(id, in.string()));
         }
         case BINDINGS -> {
           String id = in.string();
-          exchange
-              .send(MessageChannels.BOUND_MENTIONS, ShardLookup.keyOf(id))
-              .string(id)
-              .longs(in.longs());
+          exchange.send(
+              ImportedBindings.CHANNEL,
+              ShardLookup.keyOf(id),
+              new ImportedBindings(id, in.longs()));
         }
         case LOADED -> {
           String id = in.string();
-          exchange
-              .send(MessageChannels.MENTIONS, ShardLookup.keyOf(id))
-              .string(id)
-              .varint(in.varint())
-              .varint(in.varint())
-              .varint(in.varint());
+          exchange.send(
+              ImportedLoad.CHANNEL,
+              ShardLookup.keyOf(id),
+              new ImportedLoad(id, in.varint() == 1, in.varint() == 1, in.varint() == 1));
         }
         case FORMER_IDS -> {
           String id = in.string();
-          exchange
-              .send(MessageChannels.IMPORTED_FORMER_IDS, ShardLookup.keyOf(id))
-              .string(id)
-              .bytes(in.bytes());
+          exchange.send(
+              ImportedFormerIds.CHANNEL,
+              ShardLookup.keyOf(id),
+              new ImportedFormerIds(id, in.bytes()));
         }
-        case REDIRECTS ->
-            exchange.send(MessageChannels.IMPORTED_REDIRECTS, in.fixed64()).bytes(in.bytes());
-        case ID_HISTORIES ->
-            exchange.send(MessageChannels.IMPORTED_ID_HISTORIES, in.fixed64()).bytes(in.bytes());
-        case DECISIONS ->
-            exchange
-                .send(MessageChannels.IMPORTED_DECISION_STATES, DecisionStore.FIRST_KEY)
-                .bytes(in.bytes());
+        case REDIRECTS -> exchange.send(REDIRECTS, in.fixed64(), in.bytes());
+        case ID_HISTORIES -> exchange.send(ID_HISTORIES, in.fixed64(), in.bytes());
+        case DECISIONS -> exchange.send(DECISION_STATES, DecisionStore.FIRST_KEY, in.bytes());
         default -> throw new IllegalArgumentException(kind + " are bodies of mentions");
       }
     }
@@ -98,20 +161,22 @@ final class RowImporter {
 
   record MarkLoadedStage() implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(ImportedLoad.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
       exchange.forEach(
-          MessageChannels.MENTIONS,
-          (key, in) -> {
-            long handle = lookup.handleOf(in.string());
-            boolean guarded = in.varint() == 1;
-            boolean revisioned = in.varint() == 1;
-            boolean substitute = in.varint() == 1;
+          ImportedLoad.CHANNEL,
+          (key, load) -> {
+            long handle = lookup.handleOf(load.mention);
             byte[] stored = shard.get(InferenceTables.MENTIONS, handle);
             if (stored != null) {
               ByteWriter row = new ByteWriter();
               ShardLookup.mentionOf(stored)
-                  .inLoad(substitute ? 0 : RESTORED_LOAD, guarded, revisioned)
+                  .inLoad(load.substitute ? 0 : RESTORED_LOAD, load.guarded, load.revisioned)
                   .writeTo(row);
               shard.put(InferenceTables.MENTIONS, handle, row.toBytes());
             }
@@ -137,26 +202,34 @@ final class RowImporter {
 
   /** Each note is the highest ticket of a shard's decision states. */
   record StoreRowsStage() implements Stage {
-    private record ImportedAssignment(String mention, long entity) {}
+
+    @Override
+    public Channels channels() {
+      return new Channels()
+          .reads(
+              ImportedAssignment.CHANNEL,
+              ImportedQuarantine.CHANNEL,
+              ImportedBindings.CHANNEL,
+              ImportedFormerIds.CHANNEL,
+              REDIRECTS,
+              ID_HISTORIES,
+              DECISION_STATES);
+    }
 
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
       exchange.forEachKey(
-          MessageChannels.IMPORTED_ASSIGNMENTS,
-          in -> new ImportedAssignment(in.string(), in.fixed64()),
+          ImportedAssignment.CHANNEL,
           (key, lines) -> lines.forEach(line -> assign(line, lookup, shard, counters)));
       exchange.forEach(
-          MessageChannels.IMPORTED_REDIRECTS,
-          (retired, in) -> shard.put(InferenceTables.REDIRECTS, retired, in.bytes()));
+          REDIRECTS, (retired, row) -> shard.put(InferenceTables.REDIRECTS, retired, row));
+      exchange.forEach(ID_HISTORIES, (id, row) -> shard.put(InferenceTables.ID_HISTORIES, id, row));
       exchange.forEach(
-          MessageChannels.IMPORTED_ID_HISTORIES,
-          (id, in) -> shard.put(InferenceTables.ID_HISTORIES, id, in.bytes()));
-      exchange.forEach(
-          MessageChannels.IMPORTED_FORMER_IDS,
-          (key, in) -> {
-            long handle = lookup.handleOf(in.string());
-            FormerIds ids = FormerIds.fromRow(in.bytes());
+          ImportedFormerIds.CHANNEL,
+          (key, line) -> {
+            long handle = lookup.handleOf(line.mention);
+            FormerIds ids = FormerIds.fromRow(line.row);
             if (lookup.assignment(handle) != null) {
               ids.store(shard, handle);
               counters.add(
@@ -164,15 +237,13 @@ final class RowImporter {
             }
           });
       exchange.forEach(
-          MessageChannels.IMPORTED_QUARANTINE,
-          (key, in) -> quarantine(lookup.handleOf(in.string()), in.string(), shard));
+          ImportedQuarantine.CHANNEL,
+          (key, line) -> quarantine(lookup.handleOf(line.mention), line.error, shard));
       exchange.forEach(
-          MessageChannels.BOUND_MENTIONS,
-          (key, in) -> bind(lookup.handleOf(in.string()), in.longs(), shard));
+          ImportedBindings.CHANNEL,
+          (key, line) -> bind(lookup.handleOf(line.mention), line.ends, shard));
       List<DecisionState> states = new ArrayList<>();
-      exchange.forEach(
-          MessageChannels.IMPORTED_DECISION_STATES,
-          (storeKey, in) -> states.add(DecisionState.fromRow(in.bytes())));
+      exchange.forEach(DECISION_STATES, (storeKey, row) -> states.add(DecisionState.fromRow(row)));
       counters.addPayload(new ByteWriter().varint(DecisionStages.restore(states, shard)).toBytes());
     }
 

@@ -1,5 +1,7 @@
 package coref.query.changelog;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.KeyRange;
@@ -11,7 +13,6 @@ import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.BucketLog;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
-import coref.inference.schema.MessageChannels;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -40,6 +41,10 @@ public final class EntityLog {
 
   /** In place of a handle's prefix: some mentions were left out. */
   private static final int MORE = (1 << PREFIX_BITS) - 1;
+
+  /** The prefix of the handle of a mention that has joined or left the entity. */
+  static final Channel<Integer> PREFIXES =
+      Channel.of("logged_mentions", (prefix, out) -> out.fixed32(prefix), ByteReader::fixed32);
 
   private EntityLog() {}
 
@@ -102,7 +107,7 @@ public final class EntityLog {
       int earlier = sent.addTo(entity, 1);
       if (earlier <= maxSent) {
         int prefix = earlier == maxSent ? MORE : (int) (handle >>> HANDLE_SHIFT);
-        exchange.send(MessageChannels.LOGGED_MENTIONS, entity).fixed32(prefix);
+        exchange.begin(PREFIXES, entity).fixed32(prefix);
       }
     }
   }
@@ -110,11 +115,15 @@ public final class EntityLog {
   /** Stores what the {@link Sender} of the stage before has sent. */
   public record LogEntitiesStage(long epoch, boolean onlyPass) implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(PREFIXES);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       BucketLog.Appender log = new BucketLog.Appender(ROWS, shard, epoch, onlyPass);
       exchange.forEachKey(
-          MessageChannels.LOGGED_MENTIONS,
-          ByteReader::fixed32,
+          PREFIXES,
           (entity, prefixes) -> {
             for (int i = 0; i < prefixes.size() && i <= MAX_MENTIONS; i++) {
               int prefix = i == MAX_MENTIONS ? MORE : prefixes.get(i);

@@ -1,5 +1,6 @@
 package coref.query.changelog;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -19,6 +20,11 @@ import coref.store.changelog.ChangeLogState;
  */
 public record LogMentionsStage(int generation, long epoch, boolean onlyPass, boolean byEntity)
     implements Stage {
+  @Override
+  public Channels channels() {
+    return byEntity ? new Channels().sends(EntityLog.PREFIXES) : new Channels();
+  }
+
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));

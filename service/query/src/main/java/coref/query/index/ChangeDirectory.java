@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -8,7 +10,6 @@ import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.IndexTables;
-import coref.inference.schema.MessageChannels;
 import coref.query.index.EntityChange.Kind;
 import java.util.BitSet;
 import java.util.Optional;
@@ -25,6 +26,10 @@ import java.util.Optional;
 public record ChangeDirectory(BitSet lists) {
   /** With fewer shards, asking them all fits one page of the feed several times over. */
   private static final int MIN_SHARDS = 65;
+
+  /** The bit of a list that has changes. */
+  private static final Channel<Integer> LISTS =
+      Channel.of("change_lists", (bit, out) -> out.varint(bit), ByteReader::count);
 
   public static boolean isKept(Sharding sharding) {
     return sharding.shards() >= MIN_SHARDS;
@@ -55,14 +60,17 @@ public record ChangeDirectory(BitSet lists) {
   /** Reports the lists that the epoch has left on the shard, in whichever pass. */
   record ReportListsStage(long epoch) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().sends(LISTS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Sharding sharding = shard.sharding();
       for (Kind kind : EntityChange.KINDS) {
         long firstRow = ChangeHistory.keyOf(sharding, shard.index(), epoch, kind, 0);
         if (shard.get(IndexTables.HISTORY, firstRow) != null) {
-          exchange
-              .send(MessageChannels.CHANGE_LISTS, keyOf(sharding, epoch))
-              .varint(bitOf(sharding, kind, shard.index()));
+          exchange.send(LISTS, keyOf(sharding, epoch), bitOf(sharding, kind, shard.index()));
         }
       }
     }
@@ -71,11 +79,16 @@ public record ChangeDirectory(BitSet lists) {
   /** An epoch without changes has a row too. */
   record WriteDirectoryStage(long epoch) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(LISTS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       long key = keyOf(shard.sharding(), epoch);
       if (shard.sharding().shardOf(key) == shard.index()) {
         BitSet lists = new BitSet();
-        exchange.forEach(MessageChannels.CHANGE_LISTS, (same, in) -> lists.set(in.count()));
+        exchange.forEach(LISTS, (same, bit) -> lists.set(bit));
         ByteWriter row = new ByteWriter().varint(shard.sharding().shards());
         shard.put(IndexTables.HISTORY, key, row.bytes(lists.toByteArray()).toBytes());
       }

@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -10,7 +12,6 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.IdHistory;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.Redirect;
 import coref.inference.stages.ids.IdHistoryUpdates;
 import coref.query.changelog.RedirectLog;
@@ -62,6 +63,22 @@ public final class ChangeHistory {
 
   private static final Set<Kind> OF_LIVE_IDS = Set.of(Kind.CREATED, Kind.SPLIT, Kind.RESTORED);
 
+  private static final Channel<EntityChange> OLDER_CHANGES =
+      Channel.of(
+          "older_changes",
+          (change, out) -> change.writeTo(out.varint(change.epoch()).varint(change.kind().code())),
+          in -> EntityChange.readFrom(in.varint(), EntityChange.KINDS.get(in.count()), in));
+
+  /** Tells an entity where some of its mentions have gone. */
+  static final Channel<EntityChange.Destination> FLOWS =
+      Channel.of(
+          "mention_flows",
+          (to, out) -> out.key(to.entity()).varint(to.mentions()),
+          in -> new EntityChange.Destination(in.key(), in.varint()));
+
+  /** What a stage that makes an instance has to declare. */
+  static final Channels CHANNELS = IdHistoryUpdates.CHANNELS.reads(FLOWS);
+
   private final Shard shard;
   private final MentionFlows flows = new MentionFlows();
   private final IdHistoryUpdates ids;
@@ -82,14 +99,18 @@ public final class ChangeHistory {
   /** The changes of a shard's entities from before a split may lie on another shard. */
   record SendOlderChangesStage(Set<Integer> damaged) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().sends(OLDER_CHANGES);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       forEachChange(
           shard,
           change -> {
             int home = shard.sharding().shardOf(change.entity());
             if (home != shard.index() && damaged.contains(home)) {
-              ByteWriter out = exchange.send(MessageChannels.REPAIR_CHANGES, change.entity());
-              change.writeTo(out.varint(change.epoch()).varint(change.kind().code()));
+              exchange.send(OLDER_CHANGES, change.entity(), change);
             }
           });
     }
@@ -98,16 +119,17 @@ public final class ChangeHistory {
   /** Makes each redirect that these shards lack, from those changes and then their own. */
   record RecoverRedirectsStage(Set<Integer> damaged) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(OLDER_CHANGES);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       if (!damaged.contains(shard.index())) {
         return;
       }
       List<EntityChange> older = new ArrayList<>();
-      exchange.forEach(
-          MessageChannels.REPAIR_CHANGES,
-          (entity, in) ->
-              older.add(
-                  EntityChange.readFrom(in.varint(), EntityChange.KINDS.get(in.count()), in)));
+      exchange.forEach(OLDER_CHANGES, (entity, change) -> older.add(change));
       older.sort(Comparator.comparingLong(EntityChange::epoch));
       Map<Long, EntityChange> retired = new TreeMap<>();
       older.forEach(change -> replay(change, shard, retired));
@@ -191,7 +213,7 @@ public final class ChangeHistory {
           (from, targets) ->
               targets.forEach(
                   (to, mentions) ->
-                      exchange.send(MessageChannels.MENTION_FLOWS, from).key(to).varint(mentions)));
+                      exchange.send(FLOWS, from, new EntityChange.Destination(to, mentions))));
     }
 
     /** The successor's share first, and then the largest. */
@@ -208,8 +230,7 @@ public final class ChangeHistory {
   ChangeHistory(Shard shard, Exchange exchange, long epoch) {
     this.shard = shard;
     this.epoch = epoch;
-    exchange.forEach(
-        MessageChannels.MENTION_FLOWS, (from, in) -> flows.add(from, in.key(), in.varint()));
+    exchange.forEach(FLOWS, (from, to) -> flows.add(from, to.entity(), to.mentions()));
     ids = new IdHistoryUpdates(shard, exchange, epoch);
   }
 

@@ -1,10 +1,10 @@
 package coref.query.index;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.Hashes;
-import coref.inference.schema.MessageChannels;
 import coref.model.mentions.Mention;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
@@ -22,6 +22,9 @@ import java.util.Objects;
  */
 public final class DocumentIndex {
   public static final int MAX_MENTIONS = 1 << 21;
+
+  static final Channel<Posting> DELTAS =
+      Channel.of("document_deltas", Posting::writeChange, Posting::readChange);
 
   /** The least that a shard may send for one filing, however many shards there are. */
   private static final int MIN_SHARE = 128;
@@ -59,13 +62,12 @@ public final class DocumentIndex {
   }
 
   private void send(long list, Posting change) {
-    change.writeChange(exchange.send(MessageChannels.DOCUMENT_DELTAS, list));
+    exchange.send(DELTAS, list, change);
   }
 
   static void receive(Shard shard, Exchange exchange) {
     exchange.forEachKey(
-        MessageChannels.DOCUMENT_DELTAS,
-        Posting::readChange,
+        DELTAS,
         (key, changes) ->
             update(shard, new PostingList(shard, PostingTables.DOCUMENTS, key), changes));
   }

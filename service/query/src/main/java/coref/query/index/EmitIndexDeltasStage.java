@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -12,7 +14,6 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.model.Summary;
@@ -57,6 +58,15 @@ record EmitIndexDeltasStage(
 
   /** The row of a postponed mention that the index does not have at all. */
   private static final byte[] NOT_INDEXED = {};
+
+  @Override
+  public Channels channels() {
+    Channels deltas =
+        new Channels()
+            .sends(
+                ProfileDelta.CHANNEL, NameDelta.CHANNEL, ValueIndex.DELTAS, DocumentIndex.DELTAS);
+    return pass == PassPosition.ONLY ? deltas.sends(ChangeHistory.FLOWS) : deltas;
+  }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -232,9 +242,9 @@ record EmitIndexDeltasStage(
       return lists.longStream().anyMatch(list -> postings[Sharding.bucketOf(list)] >= maxPostings);
     }
 
-    private ByteWriter sendPosting(int channel, long list) {
+    private <T> void sendPosting(Channel<T> channel, long list, T posting) {
       anyListIsFull |= ++postings[Sharding.bucketOf(list)] >= maxPostings;
-      return exchange.send(channel, list);
+      exchange.send(channel, list, posting);
     }
 
     void add(long entity, ProfileDelta mention, boolean textChanged) {
@@ -262,7 +272,7 @@ record EmitIndexDeltasStage(
           entity,
           mentions,
           sharding,
-          (change, list) -> change.writeChange(sendPosting(MessageChannels.VALUE_DELTAS, list)));
+          (change, list) -> sendPosting(ValueIndex.DELTAS, list, change));
       Posting posting = new Posting(entity, mentions.mentions());
       LongList lists = new LongArrayList(1);
       for (NameSpelling spelling : mentions.names()) {
@@ -270,13 +280,11 @@ record EmitIndexDeltasStage(
           long list = NamePostingList.keyOf(name, spelling.type());
           if (!lists.contains(list)) {
             lists.add(list);
-            NameDelta.of(posting, name).writeTo(sendPosting(MessageChannels.POSTING_DELTAS, list));
+            sendPosting(NameDelta.CHANNEL, list, NameDelta.of(posting, name));
           }
         }
       }
-      mentions
-          .withLists(lists.toLongArray())
-          .writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
+      exchange.send(ProfileDelta.CHANNEL, entity, mentions.withLists(lists.toLongArray()));
     }
   }
 }

@@ -3,7 +3,6 @@ package coref.query.index;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.inference.schema.MessageChannels;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -92,7 +91,7 @@ final class EntityNames {
 
   private static void send(long list, long entity, int[] codes, Exchange exchange) {
     if (codes.length > 0) {
-      new EntityTerms(entity, codes).writeTo(exchange.send(MessageChannels.SHARED_TERMS, list));
+      exchange.send(EntityTerms.CHANNEL, list, new EntityTerms(entity, codes));
     }
   }
 }

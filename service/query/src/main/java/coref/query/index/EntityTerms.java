@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.dataflow.Channel;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 
@@ -10,6 +11,9 @@ import coref.dataflow.codec.ByteWriter;
  * @param codes {@linkplain TermIndex#code of} the terms
  */
 record EntityTerms(long entity, int[] codes) {
+  static final Channel<EntityTerms> CHANNEL =
+      Channel.of("shared_terms", EntityTerms::writeTo, EntityTerms::readFrom);
+
   void writeTo(ByteWriter out) {
     out.key(entity).varint(codes.length);
     for (int code : codes) {

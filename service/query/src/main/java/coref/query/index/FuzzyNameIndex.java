@@ -2,12 +2,12 @@ package coref.query.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.inference.schema.IndexTables;
-import coref.inference.schema.MessageChannels;
 import coref.model.features.NameWords;
 import coref.model.mentions.Mention;
 import coref.query.names.LetterPairs;
@@ -44,7 +44,13 @@ public final class FuzzyNameIndex {
   private FuzzyNameIndex() {}
 
   /** A name's other words, and a number of orders of its words. */
-  private record Entry(String rest, long orders) {}
+  record Entry(String rest, long orders) {
+    static final Channel<Entry> CHANNEL =
+        Channel.of(
+            "indexed_names",
+            (it, out) -> out.string(it.rest).signed(it.orders),
+            in -> new Entry(in.string(), in.signed()));
+  }
 
   /**
    * Adds to the count of a name whose words are in this order. It is listed while that is positive.
@@ -52,20 +58,16 @@ public final class FuzzyNameIndex {
   static void send(
       SearchName name, Mention.Type type, int change, Sharding sharding, Exchange exchange) {
     for (NameIndexKey indexKey : NameIndexKey.keysToIndex(name, sharding)) {
-      String rest = indexKey.rest(name);
+      Entry entry = new Entry(indexKey.rest(name), change);
       for (int place : indexKey.prefixes(name, type)) {
-        exchange
-            .send(MessageChannels.INDEXED_NAMES, indexKey.key(place, name.key(type)))
-            .string(rest)
-            .signed(change);
+        exchange.send(Entry.CHANNEL, indexKey.key(place, name.key(type)), entry);
       }
     }
   }
 
   static void receive(Shard shard, Exchange exchange) {
     exchange.forEachKey(
-        MessageChannels.INDEXED_NAMES,
-        in -> new Entry(in.string(), in.signed()),
+        Entry.CHANNEL,
         (key, changes) -> {
           Map<String, Long> counts = new TreeMap<>();
           byte[] row = shard.get(IndexTables.FUZZY_NAMES, key);

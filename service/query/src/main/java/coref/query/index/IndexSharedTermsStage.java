@@ -1,10 +1,10 @@
 package coref.query.index;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.inference.schema.MessageChannels;
 import coref.query.postings.SizeIndex;
 
 /**
@@ -14,11 +14,17 @@ import coref.query.postings.SizeIndex;
  */
 record IndexSharedTermsStage() implements Stage {
   @Override
+  public Channels channels() {
+    return new Channels()
+        .reads(EntityTerms.CHANNEL, FuzzyNameIndex.Entry.CHANNEL, SizeIndex.LONG_LISTS)
+        .maySend(SizeIndex.SIZE_DELTAS);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     TermIndex.EntryWriter terms = new TermIndex.EntryWriter(exchange.budget());
     exchange.forEachKey(
-        MessageChannels.SHARED_TERMS,
-        EntityTerms::readFrom,
+        EntityTerms.CHANNEL,
         (key, entities) -> {
           if (new NamePostingList(shard, key).isIndexed()) {
             entities.forEach(entity -> terms.add(key, entity));

@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -56,6 +57,11 @@ final class MultiPassChanges {
   /** Tells each entity of the last snapshot where its mentions are now. */
   record SendMentionFlowsStage(ResolutionState resolution) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().sends(ChangeHistory.FLOWS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, resolution);
       ChangeHistory.MentionFlows flows = new ChangeHistory.MentionFlows();
@@ -81,6 +87,11 @@ final class MultiPassChanges {
 
   /** Writes what all the passes came to. */
   record WriteHistoryStage(long epoch) implements Stage {
+    @Override
+    public Channels channels() {
+      return ChangeHistory.CHANNELS;
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ChangeHistory history = new ChangeHistory(shard, exchange, epoch);

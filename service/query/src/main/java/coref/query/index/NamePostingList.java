@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.RowReader;
@@ -46,6 +47,9 @@ public final class NamePostingList {
    * @param words packed, since they are read only if the order is new to the list or has left it
    */
   record NameDelta(Posting change, long order, byte[] words) {
+    static final Channel<NameDelta> CHANNEL =
+        Channel.of("name_deltas", NameDelta::writeTo, NameDelta::readFrom);
+
     static NameDelta of(Posting change, SearchName name) {
       ByteWriter words = new ByteWriter(48);
       name.words().forEach(words::string);

@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.dataflow.Channel;
 import coref.dataflow.MemoryBudget;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -34,6 +35,9 @@ record ProfileDelta(
     List<PreviewAttribute> previewAttributes,
     long[] withdrawn,
     long[] lists) {
+  static final Channel<ProfileDelta> CHANNEL =
+      Channel.of("profile_deltas", ProfileDelta::writeTo, ProfileDelta::readFrom);
+
   private static final long[] NONE = {};
 
   static ProfileDelta adding(Mention mention) {

@@ -71,6 +71,11 @@ public final class QueryIndex {
     }
     long behind = run(workers, emit, totals).get(BEHIND);
     PassPosition position = behind > 0 ? PassPosition.EARLIER : pass;
+    if (onlyPass && behind > 0) {
+      // Another pass has to follow after all, and the last one reports all of the epoch's moves.
+      workers.discard(ChangeHistory.FLOWS);
+      IdHistoryUpdates.discardReports(workers);
+    }
     Stage update =
         new UpdateQueryIndexStage(epoch, position)
             .then(new EntityLog.LogEntitiesStage(epoch, onlyPass));

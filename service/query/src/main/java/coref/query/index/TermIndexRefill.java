@@ -1,19 +1,22 @@
 package coref.query.index;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.FusingWorkers;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.IndexTables;
-import coref.inference.schema.MessageChannels;
 
 /**
  * Fills the {@link TermIndex} of some shards anew from the entities' profiles. A purge needs that,
  * since it is the one table of the query index that keeps something of mentions that are gone.
  */
 public final class TermIndexRefill {
+  /** The key of a list that asks for the entity's terms. */
+  private static final Channel<Long> TERM_REQUESTS = Channel.ofLong("term_requests");
+
   private TermIndexRefill() {}
 
   /** For the shards from {@code first} up to {@code end}, whose table has been dropped. */
@@ -25,6 +28,11 @@ public final class TermIndexRefill {
 
   private record RequestTermsStage(int first, int end) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().sends(TERM_REQUESTS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       if (shard.index() < first || shard.index() >= end) {
         return;
@@ -34,8 +42,7 @@ public final class TermIndexRefill {
           (key, row) -> {
             NamePostingList list = new NamePostingList(shard, key, row);
             if (list.isIndexed()) {
-              list.forEachEntity(
-                  entity -> exchange.send(MessageChannels.TERM_REQUESTS, entity).fixed64(key));
+              list.forEachEntity(entity -> exchange.send(TERM_REQUESTS, entity, key));
             }
             return true;
           });
@@ -44,10 +51,14 @@ public final class TermIndexRefill {
 
   private record SendTermsStage() implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(TERM_REQUESTS).sends(EntityTerms.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
-          MessageChannels.TERM_REQUESTS,
-          ByteReader::fixed64,
+          TERM_REQUESTS,
           (entity, lists) -> {
             EntityProfile profile = new EntityProfile(shard, entity);
             lists.forEach(list -> profile.sendTerms(list, exchange));

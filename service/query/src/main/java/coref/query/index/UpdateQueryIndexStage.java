@@ -1,22 +1,30 @@
 package coref.query.index;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.inference.schema.MessageChannels;
 import coref.query.index.NamePostingList.NameDelta;
 import coref.query.postings.SizeIndex;
 
 /** The query index's second stage: applies what {@link EmitIndexDeltasStage} sent. */
 record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
   @Override
+  public Channels channels() {
+    Channels channels =
+        new Channels()
+            .reads(ProfileDelta.CHANNEL, NameDelta.CHANNEL, ValueIndex.DELTAS, DocumentIndex.DELTAS)
+            .sends(EntityTerms.CHANNEL, FuzzyNameIndex.Entry.CHANNEL, SizeIndex.LONG_LISTS);
+    return pass == PassPosition.ONLY ? channels.and(ChangeHistory.CHANNELS) : channels;
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     updateProfiles(shard, exchange, counters);
     TermIndex.EntryWriter terms = new TermIndex.EntryWriter(exchange.budget());
     exchange.forEachKey(
-        MessageChannels.POSTING_DELTAS,
-        NameDelta::readFrom,
+        NameDelta.CHANNEL,
         (key, deltas) ->
             new NamePostingList(shard, key).update(shard, deltas, terms, exchange, counters));
     terms.save(shard);
@@ -28,8 +36,7 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
     ChangeHistory history =
         pass == PassPosition.ONLY ? new ChangeHistory(shard, exchange, epoch) : null;
     exchange.forEachKey(
-        MessageChannels.PROFILE_DELTAS,
-        ProfileDelta::readFrom,
+        ProfileDelta.CHANNEL,
         (entity, contributions) -> {
           EntityProfile profile = new EntityProfile(shard, entity);
           long oldSize = profile.size();

@@ -1,11 +1,11 @@
 package coref.query.index;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.Hashes;
-import coref.inference.schema.MessageChannels;
 import coref.model.mentions.Mention;
 import coref.query.names.TypeBit;
 import coref.query.postings.ListPlace;
@@ -24,6 +24,9 @@ import java.util.function.ObjLongConsumer;
  * of a very common value do not all burden one shard.
  */
 public final class ValueIndex {
+  static final Channel<Posting> DELTAS =
+      Channel.of("value_deltas", Posting::writeChange, Posting::readChange);
+
   private ValueIndex() {}
 
   /** The keys of a value's lists. No entity is on two of them. */
@@ -56,8 +59,7 @@ public final class ValueIndex {
 
   static void receive(Shard shard, Exchange exchange, Counters counters) {
     exchange.forEachKey(
-        MessageChannels.VALUE_DELTAS,
-        Posting::readChange,
+        DELTAS,
         (key, changes) ->
             SizeIndex.update(
                 new PostingList(shard, PostingTables.VALUES, key),

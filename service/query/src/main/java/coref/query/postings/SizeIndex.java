@@ -1,5 +1,7 @@
 package coref.query.postings;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -7,7 +9,6 @@ import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.IndexTables;
-import coref.inference.schema.MessageChannels;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.List;
@@ -27,6 +28,14 @@ public final class SizeIndex {
 
   /** A counter. If it is positive, a {@link StoreSizesStage} has to follow {@link #sendSizes}. */
   public static final String OUTDATED = "outdated_sizes";
+
+  /** Tells an entity's home how its mentions on a long list have changed. */
+  public static final Channel<Posting> LONG_LISTS =
+      Channel.of("long_lists", Posting::writeChange, Posting::readChange);
+
+  /** Tells a list's copy how an entity's size has changed. */
+  public static final Channel<Posting> SIZE_DELTAS =
+      Channel.of("size_deltas", Posting::writeChange, Posting::readChange);
 
   private SizeIndex() {}
 
@@ -61,14 +70,13 @@ public final class SizeIndex {
   }
 
   private static void tellHome(long entity, long list, long mentions, Exchange exchange) {
-    new Posting(list, mentions).writeChange(exchange.send(MessageChannels.LONG_LISTS, entity));
+    exchange.send(LONG_LISTS, entity, new Posting(list, mentions));
   }
 
   /** At the homes, one stage after {@link #update}. */
   public static void sendSizes(Shard shard, Exchange exchange, LongUnaryOperator sizeOf) {
     exchange.forEachKey(
-        MessageChannels.LONG_LISTS,
-        Posting::readChange,
+        LONG_LISTS,
         (entity, changes) ->
             sendSize(entity, sizeOf.applyAsLong(entity), changes, shard, exchange));
   }
@@ -96,7 +104,7 @@ public final class SizeIndex {
         listed = true;
       }
       if (change != 0) {
-        new Posting(entity, change).writeChange(exchange.send(MessageChannels.SIZE_DELTAS, list));
+        exchange.send(SIZE_DELTAS, list, new Posting(entity, change));
       }
     }
     if (listed) {
@@ -109,10 +117,14 @@ public final class SizeIndex {
   /** Applies to the copies what {@link #sendSizes} sent. It sends nothing. */
   public record StoreSizesStage() implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(SIZE_DELTAS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
-          MessageChannels.SIZE_DELTAS,
-          Posting::readChange,
+          SIZE_DELTAS,
           (key, changes) ->
               new PostingList(shard, PostingTables.SIZES, key).update(shard, changes));
     }

@@ -2,8 +2,10 @@ package coref.query.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Channels;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
 import coref.inference.schema.IndexTables;
 import coref.model.mentions.Mention;
 import coref.query.postings.PostingList;
@@ -30,10 +32,15 @@ final class DocumentIndexTest {
   /** Sends as one of very many shards would. */
   private static void change(InMemoryWorkers workers, Mention before, Mention after) {
     workers.run(
-        (shard, exchange, counters) -> {
-          DocumentIndex index = new DocumentIndex(exchange, new Sharding(Sharding.BUCKETS));
-          LongStream.range(0, 1000).forEach(handle -> index.send(handle, before, after));
-        });
-    workers.run((shard, exchange, counters) -> DocumentIndex.receive(shard, exchange));
+        Stage.of(
+            new Channels().sends(DocumentIndex.DELTAS),
+            (shard, exchange, counters) -> {
+              DocumentIndex index = new DocumentIndex(exchange, new Sharding(Sharding.BUCKETS));
+              LongStream.range(0, 1000).forEach(handle -> index.send(handle, before, after));
+            }));
+    workers.run(
+        Stage.of(
+            new Channels().reads(DocumentIndex.DELTAS),
+            (shard, exchange, counters) -> DocumentIndex.receive(shard, exchange)));
   }
 }

@@ -56,7 +56,7 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes, LongConsumer
     return own;
   }
 
-  private record MemoryBoundedStage(Stage stage, long taskBytes) implements Stage {
+  private record MemoryBoundedStage(Stage stage, long taskBytes) implements Stage.Wrapper {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.budget().limit(taskBytes);
@@ -80,21 +80,6 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes, LongConsumer
           counters.add(EXCESS + to, exchange.bytesTo(to) - allowance);
         }
       }
-    }
-
-    @Override
-    public boolean needsMail() {
-      return stage.needsMail();
-    }
-
-    @Override
-    public boolean waitsForStorage() {
-      return stage.waitsForStorage();
-    }
-
-    @Override
-    public String name() {
-      return stage.name();
     }
   }
 }

@@ -71,8 +71,6 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
   /** The messages' buffers can be collected before the rows are packed. */
   private List<Packet> exchange(
       EpochShard rows, List<Packet> received, MemoryBudget budget, Counters counters) {
-    Exchange exchange = new Exchange(shard, sharding, received, budget);
-    stage.run(rows, exchange, counters);
-    return exchange.close();
+    return new Exchange(shard, sharding, received, budget).run(stage, rows, counters);
   }
 }

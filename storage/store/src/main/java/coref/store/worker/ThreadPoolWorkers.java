@@ -4,6 +4,7 @@ import coref.dataflow.Counters;
 import coref.dataflow.Packet;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
+import coref.dataflow.StageOrder;
 import coref.store.ThreadPools;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.Manifest;
@@ -54,6 +55,7 @@ public final class ThreadPoolWorkers implements EpochWorkers.Factory, AutoClosea
     private final Manifest base;
     private final List<List<StageWrites>> writes;
     private final List<StageReport> reports = new ArrayList<>();
+    private final StageOrder order = new StageOrder();
     private List<List<Packet>> packets;
 
     PoolEpochWorkers(Manifest base) {
@@ -69,6 +71,7 @@ public final class ThreadPoolWorkers implements EpochWorkers.Factory, AutoClosea
 
     @Override
     public Counters run(Stage stage) {
+      order.advanceTo(stage);
       long start = System.nanoTime();
       List<Callable<ShardTask.Result>> tasks = new ArrayList<>();
       for (int shard = 0; shard < writes.size(); shard++) {

@@ -3,6 +3,7 @@ package coref.inference.stages.admission;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -13,7 +14,6 @@ import coref.inference.context.CounterNames;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LongMentions;
 import coref.inference.schema.MentionChange;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
@@ -39,11 +39,15 @@ import java.util.TreeMap;
  */
 public record AdmitMentionsStage(int generation) implements Stage {
   @Override
+  public Channels channels() {
+    return new Channels().reads(SentBody.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
     exchange.forEachKey(
-        MessageChannels.MENTIONS,
-        SentBody::readFrom,
+        SentBody.CHANNEL,
         (key, sent) -> {
           for (List<SentBody> group : byEpoch(sent)) {
             admitSent(key, withoutTombstones(group), shard, lookup, counters);

@@ -1,5 +1,7 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -10,7 +12,6 @@ import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.context.ModelStore;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ShardLookup;
 import coref.model.CommonValues;
@@ -73,11 +74,17 @@ public record DetectCommonValuesStage(
 
   /** What one shard has read of a value. */
   record PartialSketch(long expected, ValueSketch sketch) {
+    static final Channel<PartialSketch> CHANNEL =
+        Channel.of(
+            "value_sketches",
+            (it, out) -> out.varint(it.expected).bytes(it.sketch.toBytes()),
+            PartialSketch::read);
+
     boolean isIdentifier() {
       return expected == 0;
     }
 
-    static PartialSketch read(ByteReader in) {
+    private static PartialSketch read(ByteReader in) {
       PartialSketch partial = new PartialSketch(in.varint(), new ValueSketch());
       partial.sketch.addAll(in.bytes());
       return partial;
@@ -157,12 +164,7 @@ public record DetectCommonValuesStage(
     }
 
     public void send(Exchange exchange) {
-      byValue.forEach(
-          (value, partial) ->
-              exchange
-                  .send(MessageChannels.VALUE_SKETCHES, value)
-                  .varint(partial.expected)
-                  .bytes(partial.sketch.toBytes()));
+      byValue.forEach((value, partial) -> exchange.send(PartialSketch.CHANNEL, value, partial));
     }
   }
 
@@ -174,11 +176,15 @@ public record DetectCommonValuesStage(
   }
 
   @Override
+  public Channels channels() {
+    return new Channels().reads(PartialSketch.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     List<long[]> common = new ArrayList<>();
     exchange.forEachKey(
-        MessageChannels.VALUE_SKETCHES,
-        PartialSketch::read,
+        PartialSketch.CHANNEL,
         (value, sent) -> {
           byte[] stored = shard.get(InferenceTables.VALUE_SKETCHES, value);
           History past = History.fromRow(stored);

@@ -1,5 +1,6 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -8,7 +9,6 @@ import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.ShardOverflowException;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.SendDecisionsStage;
@@ -69,6 +69,15 @@ public record ReadMentionsStage(
   }
 
   @Override
+  public Channels channels() {
+    Channels channels = new Channels().sends(SentBody.CHANNEL);
+    if (modelToCheck != null) {
+      channels = channels.sends(DetectCommonValuesStage.PartialSketch.CHANNEL);
+    }
+    return quarantines ? channels.sends(UpdateQuarantineStage.SUSPECTS) : channels;
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Sharding sharding = shard.sharding();
     ByteWriter body = new ByteWriter();
@@ -81,7 +90,7 @@ public record ReadMentionsStage(
         (mention, epoch) -> {
           long key = ShardLookup.keyOf(mention.id());
           migrated(mention).writeTo(body.clear());
-          exchange.send(MessageChannels.MENTIONS, key).varint(epoch).bytes(body);
+          SentBody.send(key, epoch, body, exchange);
           read[0]++;
           if (mention.isTombstone()) {
             if (quarantines) {

@@ -1,5 +1,6 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -9,7 +10,6 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.context.ModelStore;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.DetectCommonValuesStage.OccurrenceSender;
 import coref.inference.stages.admission.DetectCommonValuesStage.PartialSketch;
@@ -44,6 +44,11 @@ public final class RecountCommonValues {
   private record SketchCommonValuesStage(ModelStore models, String address, int generation)
       implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().sends(PartialSketch.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Model model = models.load(address);
       OccurrenceSender sender = new OccurrenceSender(mention -> listed(mention, model));
@@ -77,12 +82,16 @@ public final class RecountCommonValues {
 
   private record RecountCommonValuesStage(ModelStore models, String address) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(PartialSketch.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       CommonValues listed = models.load(address).commonValues();
       LongSet kept = new LongOpenHashSet();
       exchange.forEachKey(
-          MessageChannels.VALUE_SKETCHES,
-          PartialSketch::read,
+          PartialSketch.CHANNEL,
           (value, sent) -> {
             ValueSketch sample = new ValueSketch();
             sent.forEach(partial -> sample.addAll(partial.sketch().toBytes()));

@@ -1,5 +1,6 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -37,6 +38,11 @@ public final class RefillValueSketches {
 
   private record SketchStoredMentionsStage(
       ModelStore models, String address, Slice slice, int first, int end) implements Stage {
+    @Override
+    public Channels channels() {
+      return new Channels().sends(DetectCommonValuesStage.PartialSketch.CHANNEL);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Model model = models.load(address);

@@ -1,6 +1,9 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 
 /**
  * A message of {@link ReadMentionsStage}.
@@ -8,11 +11,22 @@ import coref.dataflow.codec.ByteReader;
  * @param epoch as {@link MentionInput#readWithEpochs} gives it, without the verdict
  */
 public record SentBody(long epoch, byte[] body, Verdict verdict) {
+  public static final Channel<SentBody> CHANNEL =
+      Channel.of(
+          "mentions",
+          (it, out) -> out.varint(it.verdict.stamp(it.epoch)).bytes(it.body),
+          SentBody::readFrom);
+
   public SentBody(long epoch, byte[] body) {
     this(epoch, body, Verdict.OPEN);
   }
 
-  public static SentBody readFrom(ByteReader in) {
+  /** Sends the body that a writer holds, without a copy of it. */
+  static void send(long key, long stamp, ByteWriter body, Exchange exchange) {
+    exchange.begin(CHANNEL, key).varint(stamp).bytes(body);
+  }
+
+  private static SentBody readFrom(ByteReader in) {
     long stamp = in.varint();
     return new SentBody(Verdict.epochIn(stamp), in.bytes(), Verdict.in(stamp));
   }

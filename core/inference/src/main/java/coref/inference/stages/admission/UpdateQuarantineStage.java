@@ -1,5 +1,7 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -9,7 +11,6 @@ import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.QuarantineCounts;
@@ -38,12 +39,15 @@ public record UpdateQuarantineStage(
   public static final String MENTIONS = "quarantined";
   public static final String PENDING = "quarantine_pending";
 
+  /** The ids of the mentions to quarantine. */
+  static final Channel<String> SUSPECTS = Channel.ofString("suspects");
+
   /**
    * A decision or an erasure that fails has its mentions quarantined. Such a decision is not
    * enforced, and such an erasure finds its mention alone.
    */
   static void sendSuspect(String id, Exchange exchange) {
-    exchange.send(MessageChannels.SUSPECTS, ShardLookup.keyOf(id)).string(id);
+    exchange.send(SUSPECTS, ShardLookup.keyOf(id), id);
   }
 
   /** The counts after a pass with these counters. */
@@ -60,6 +64,13 @@ public record UpdateQuarantineStage(
   }
 
   @Override
+  public Channels channels() {
+    return recovery != null && recovery.quarantines()
+        ? new Channels().reads(SUSPECTS)
+        : new Channels();
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     QuarantineWriter writer = new QuarantineWriter(shard, counters);
     if (previous.quarantine().mentions() > 0) {
@@ -72,9 +83,7 @@ public record UpdateQuarantineStage(
       return;
     }
     if (recovery.quarantines()) {
-      exchange.forEach(
-          MessageChannels.SUSPECTS,
-          (key, in) -> writer.markChanged(writer.lookup.handleOf(in.string())));
+      exchange.forEach(SUSPECTS, (key, id) -> writer.markChanged(writer.lookup.handleOf(id)));
       writer.changed().forEach(writer::quarantine);
     } else if (recovery.action() == RecoveryAction.CONFIRM) {
       writer.pending().forEach(writer::quarantine);

@@ -1,5 +1,6 @@
 package coref.inference.stages.attach;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -13,7 +14,6 @@ import coref.inference.entities.StoredEntity;
 import coref.inference.sampler.Sampler;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
@@ -21,6 +21,7 @@ import coref.inference.superentities.NewMention;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityMember;
 import coref.inference.superentities.SuperEntityWorker;
+import coref.inference.updates.EntityUpdates;
 import coref.inference.updates.SubEntityExpander;
 import coref.inference.updates.SummaryRevision;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -52,6 +53,13 @@ public record InitialClusteringStage(
   private static final long[] REVIEW = {};
 
   @Override
+  public Channels channels() {
+    return SuperEntityWorker.channels(context)
+        .sends(EntityUpdates.PAGE_REMOVALS)
+        .reads(SummaryRevision.CHANNEL, SuperEntityMember.CHANNEL, NewMention.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
     Long2ObjectMap<long[]> unsettled = unsettled(shard);
@@ -62,8 +70,7 @@ public record InitialClusteringStage(
       SubEntityExpander.unmarkRevised(shard);
     }
     exchange.forEachKey(
-        MessageChannels.REVISIONS,
-        SummaryRevision::read,
+        SummaryRevision.CHANNEL,
         (entity, revisions) -> {
           if (shard.get(context.tables().entities(), entity) == null) {
             // The target of these transfers has been retired since they were marked.
@@ -87,8 +94,7 @@ public record InitialClusteringStage(
           }
         });
     exchange.forEachKey(
-        MessageChannels.SUPER_ENTITY_MEMBERS,
-        SuperEntityMember::read,
+        SuperEntityMember.CHANNEL,
         (center, members) -> {
           long[] keys = unsettled.get(center);
           if (reworked.contains(center) || (keys != null && keys.length == 0)) {
@@ -104,9 +110,7 @@ public record InitialClusteringStage(
         });
     unsettled.long2ObjectEntrySet().forEach(e -> revisit(e.getLongKey(), e.getValue(), worker));
     exchange.forEachKey(
-        MessageChannels.NEW_MENTIONS,
-        NewMention::read,
-        (home, newMentions) -> resolve(home, newMentions, worker));
+        NewMention.CHANNEL, (home, newMentions) -> resolve(home, newMentions, worker));
     worker.report(counters);
   }
 

@@ -1,5 +1,6 @@
 package coref.inference.stages.attach;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -9,7 +10,6 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.superentities.CandidateEdge;
 import coref.inference.superentities.NewMention;
@@ -44,11 +44,17 @@ public record RouteMentionsStage() implements Stage {
   }
 
   @Override
+  public Channels channels() {
+    return new Channels()
+        .reads(CandidateEdge.CHANNEL)
+        .sends(SuperEntityMember.CHANNEL, NewMention.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     LongSet attached = new LongOpenHashSet();
     exchange.forEachKey(
-        MessageChannels.EDGES,
-        CandidateEdge::read,
+        CandidateEdge.CHANNEL,
         (handle, edges) -> {
           CandidateEdge best = Collections.max(edges, CandidateEdge.LEAST_LIKELY_FIRST);
           if (best.gain() > 0) {

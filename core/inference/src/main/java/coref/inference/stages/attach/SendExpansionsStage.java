@@ -1,5 +1,6 @@
 package coref.inference.stages.attach;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -7,6 +8,7 @@ import coref.dataflow.Stage;
 import coref.inference.context.RoundContext;
 import coref.inference.schema.ShardLookup;
 import coref.inference.updates.SubEntityExpander;
+import coref.inference.updates.SummaryRevision;
 import coref.model.Model;
 
 /**
@@ -14,6 +16,11 @@ import coref.model.Model;
  * further {@link InitialClusteringStage}. None of the marks may be that of a transfer.
  */
 public record SendExpansionsStage(RoundContext context) implements Stage {
+  @Override
+  public Channels channels() {
+    return new Channels().sends(SummaryRevision.CHANNEL);
+  }
+
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();

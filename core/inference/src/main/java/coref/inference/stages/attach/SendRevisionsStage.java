@@ -1,5 +1,6 @@
 package coref.inference.stages.attach;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -10,7 +11,9 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.superentities.NewMention;
 import coref.inference.updates.SubEntityExpander;
+import coref.inference.updates.SummaryRevision;
 import coref.model.CommonValues;
 import coref.model.Model;
 import coref.model.Summary;
@@ -35,6 +38,11 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
  */
 public record SendRevisionsStage(RoundContext context, String storedUnder, boolean expanding)
     implements Stage {
+  @Override
+  public Channels channels() {
+    return new Channels().sends(SummaryRevision.CHANNEL, NewMention.CHANNEL);
+  }
+
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();

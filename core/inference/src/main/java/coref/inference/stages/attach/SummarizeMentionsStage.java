@@ -1,5 +1,6 @@
 package coref.inference.stages.attach;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -33,6 +34,13 @@ import java.util.List;
 public record SummarizeMentionsStage(RoundContext context) implements Stage {
   /** What a mention asks the blocking index. */
   private record BlockingProbe(long[] keys, int signature) {}
+
+  @Override
+  public Channels channels() {
+    return context.attaching()
+        ? BlockingKeyUpdates.channels(context)
+        : new Channels().sends(NewMention.CHANNEL);
+  }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {

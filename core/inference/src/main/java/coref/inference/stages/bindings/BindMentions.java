@@ -1,20 +1,23 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.MentionLog;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.ErasedBindings;
+import coref.inference.stages.decisions.ListedBinding;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.Decision;
 import coref.model.factors.Bindings;
@@ -35,6 +38,28 @@ import java.util.stream.Collectors;
  * change since then found them there. So it binds the same ones however late it is read.
  */
 final class BindMentions {
+  /**
+   * The handles of some members of an entity, or null for those on the page of the message's key.
+   */
+  private record Members(long[] handles) {
+    static final Channel<Members> CHANNEL =
+        Channel.of("members_to_bind", Members::writeTo, Members::read);
+    static final Members ON_PAGE = new Members(null);
+
+    private void writeTo(ByteWriter out) {
+      out.varint(handles == null ? 1 : 0);
+      if (handles != null) {
+        out.longs(handles);
+      }
+    }
+
+    private static Members read(ByteReader in) {
+      return in.varint() == 1 ? ON_PAGE : new Members(in.longs());
+    }
+  }
+
+  private static final Channel<Void> MEMBER_CALLS = Channel.ofKeys("member_calls");
+
   private BindMentions() {}
 
   /**
@@ -98,21 +123,28 @@ final class BindMentions {
   /** Binds the mentions that are set apart, and asks for the members of the entities. */
   record ListMembersStage(RoundContext context, List<Change> changes) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels()
+          .reads(ListedBinding.CHANNEL)
+          .sends(Members.CHANNEL, ErasedBindings.REPORTS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, context.tables());
       exchange.forEach(
-          MessageChannels.BOUND_MENTIONS,
-          (key, in) ->
-              bind(lookup.handleOf(in.string()), in.fixed64(), lookup, shard, exchange, counters));
+          ListedBinding.CHANNEL,
+          (key, listed) ->
+              bind(lookup.handleOf(listed.id()), listed.end(), lookup, shard, exchange, counters));
       for (long entity :
           sidesOf(changes, false).stream().mapToLong(Side::entity).distinct().toArray()) {
         EntityMembers members =
             shard.sharding().shardOf(entity) == shard.index() ? lookup.members(entity) : null;
         if (members != null) {
-          exchange.send(MessageChannels.BOUND_MENTIONS, entity).varint(0).longs(members.handles());
+          exchange.send(Members.CHANNEL, entity, new Members(members.handles()));
           members
               .pages()
-              .forEach(page -> exchange.send(MessageChannels.BOUND_MENTIONS, page.id()).varint(1));
+              .forEach(page -> exchange.send(Members.CHANNEL, page.id(), Members.ON_PAGE));
         }
       }
     }
@@ -121,14 +153,19 @@ final class BindMentions {
   /** Calls each member at its own shard. */
   record ListPagesStage(RoundContext context) implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(Members.CHANNEL, ErasedBindings.REPORTS).sends(MEMBER_CALLS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ErasedBindings.apply(shard, exchange, counters);
       ShardLookup lookup = new ShardLookup(shard, context.tables());
       exchange.forEach(
-          MessageChannels.BOUND_MENTIONS,
-          (key, in) -> {
-            for (long handle : in.varint() == 1 ? lookup.page(key) : in.longs()) {
-              exchange.send(MessageChannels.BOUND_MENTIONS, handle);
+          Members.CHANNEL,
+          (key, members) -> {
+            for (long handle : members.handles == null ? lookup.page(key) : members.handles) {
+              exchange.send(MEMBER_CALLS, handle);
             }
           });
     }
@@ -139,6 +176,11 @@ final class BindMentions {
    */
   record BindStage(RoundContext context, RoundContext rescoring, List<Change> changes)
       implements Stage {
+    @Override
+    public Channels channels() {
+      return RebindEntitiesStage.Sender.CHANNELS.reads(MEMBER_CALLS).sends(ErasedBindings.REPORTS);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, context.tables());
@@ -163,8 +205,7 @@ final class BindMentions {
       long since = sides.stream().mapToLong(Side::epoch).min().orElseThrow();
       // For each mention that has been in one of the entities, when its stay under review began.
       Long2LongMap arrived = new Long2LongLinkedOpenHashMap();
-      exchange.forEachKey(
-          MessageChannels.BOUND_MENTIONS, in -> true, (handle, calls) -> arrived.put(handle, 0));
+      exchange.forEachKey(MEMBER_CALLS, (handle, calls) -> arrived.put(handle, 0));
       EarlierEntities.scan(
           shard,
           since,

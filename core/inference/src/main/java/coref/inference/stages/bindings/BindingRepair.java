@@ -1,5 +1,7 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -8,7 +10,6 @@ import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.BindingQueue;
 import coref.inference.stages.decisions.DecisionState;
@@ -28,7 +29,22 @@ import java.util.TreeMap;
  * revoked if it has lost all, or its state and one side.
  */
 final class BindingRepair {
+  /** The entities of the decisions that have lost all their mentions. */
+  private static final Channel<Void> ENTITIES_OF_ENDED = Channel.ofKeys("entities_of_ended");
+
+  /** Tells every shard the numbers of the decisions that do not stand. */
+  private static final Channel<long[]> ENDED_DECISIONS = Channel.ofLongs("ended_decisions");
+
   private BindingRepair() {}
+
+  /** How many of the mentions with an end one shard still has, and how many it has erased. */
+  private record Survivors(long end, long stored, long erased) {
+    static final Channel<Survivors> CHANNEL =
+        Channel.of(
+            "binding_survivors",
+            (it, out) -> out.fixed64(it.end).varint(it.stored).varint(it.erased),
+            in -> new Survivors(in.fixed64(), in.varint(), in.varint()));
+  }
 
   private static final class Count {
     long stored;
@@ -40,6 +56,11 @@ final class BindingRepair {
 
   /** Also deletes the bindings of the mentions that are gone. */
   record CountSurvivorsStage() implements Stage {
+    @Override
+    public Channels channels() {
+      return new Channels().sends(Survivors.CHANNEL);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Map<Long, Count> counts = new TreeMap<>();
@@ -59,30 +80,33 @@ final class BindingRepair {
       gone.forEach((long handle) -> shard.delete(InferenceTables.BINDINGS, handle));
       counts.forEach(
           (end, count) ->
-              exchange
-                  .send(MessageChannels.BINDING_REPORTS, DecisionStore.FIRST_KEY)
-                  .fixed64(end)
-                  .varint(count.stored)
-                  .varint(count.erased));
+              exchange.send(
+                  Survivors.CHANNEL,
+                  DecisionStore.FIRST_KEY,
+                  new Survivors(end, count.stored, count.erased)));
     }
   }
 
   /** Only the states are read and written, since any index of them may be out of date. */
   record JudgeSurvivorsStage() implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(Survivors.CHANNEL).sends(ENTITIES_OF_ENDED, ENDED_DECISIONS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Map<Long, Count> counts = new TreeMap<>();
       exchange.forEach(
-          MessageChannels.BINDING_REPORTS,
-          (storeKey, in) -> {
-            long end = in.fixed64();
-            long stored = in.varint();
-            Count count = counts.computeIfAbsent(Bindings.decisionOf(end), absent -> new Count());
-            if (stored > 0) {
-              count.sides.add(end);
+          Survivors.CHANNEL,
+          (storeKey, some) -> {
+            Count count =
+                counts.computeIfAbsent(Bindings.decisionOf(some.end), absent -> new Count());
+            if (some.stored > 0) {
+              count.sides.add(some.end);
             }
-            count.stored += stored;
-            count.erased += in.varint();
+            count.stored += some.stored;
+            count.erased += some.erased;
           });
       LongList keys = new LongArrayList();
       shard.scan(
@@ -98,7 +122,7 @@ final class BindingRepair {
           new BindingQueue(shard).add(number);
           if (count.stored == 0) {
             for (String entity : state.decision().entities()) {
-              exchange.send(MessageChannels.BOUND_MENTIONS, EntityIds.parse(entity));
+              exchange.send(ENTITIES_OF_ENDED, EntityIds.parse(entity));
             }
           }
         }
@@ -106,9 +130,7 @@ final class BindingRepair {
       lost.addTo(counters);
       long[] ended = counts.keySet().stream().mapToLong(number -> number).toArray();
       for (int other = 0; other < shard.sharding().shards() && ended.length > 0; other++) {
-        exchange
-            .send(MessageChannels.BINDING_REPORTS, shard.sharding().firstKey(other))
-            .longs(ended);
+        exchange.send(ENDED_DECISIONS, shard.sharding().firstKey(other), ended);
       }
     }
 
@@ -137,14 +159,21 @@ final class BindingRepair {
    */
   record DropEndedStage(int generation) implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels()
+          .reads(ENTITIES_OF_ENDED, ENDED_DECISIONS)
+          .sends(FreedEntitySearch.REQUESTS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       LongSet freed = new LongOpenHashSet();
-      exchange.forEach(MessageChannels.BOUND_MENTIONS, (entity, in) -> freed.add(entity));
+      exchange.forEach(ENTITIES_OF_ENDED, (entity, none) -> freed.add(entity));
       exchange.forEach(
-          MessageChannels.BINDING_REPORTS,
-          (key, in) -> {
-            LongSet ended = new LongOpenHashSet(in.longs());
+          ENDED_DECISIONS,
+          (key, numbers) -> {
+            LongSet ended = new LongOpenHashSet(numbers);
             for (long handle : BoundMentions.of(shard, ended::contains)) {
               BoundMentions.unbind(shard, handle, ended);
               freed.add(lookup.assignment(handle).entity());

@@ -1,5 +1,7 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -7,7 +9,6 @@ import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -18,11 +19,17 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * their ids, and by the assignments for whether those are still in use.
  */
 final class FreedEntitySearch {
+  static final Channel<Void> REQUESTS = Channel.ofKeys("freed_entities");
+
+  private static final Channel<long[]> ANNOUNCED_IDS = Channel.ofLongs("announced_ids");
+
+  private static final Channel<Void> IDS_IN_USE = Channel.ofKeys("ids_in_use");
+
   private FreedEntitySearch() {}
 
   /** From the stage before {@link #run}. The id may be retired, or have lost all its mentions. */
   static void request(long entity, Exchange exchange) {
-    exchange.send(MessageChannels.BOUND_MENTIONS, entity);
+    exchange.send(REQUESTS, entity);
   }
 
   static void run(Workers workers, int generation) {
@@ -33,36 +40,42 @@ final class FreedEntitySearch {
 
   private record AnnounceStage(int generation) implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(REQUESTS).sends(ANNOUNCED_IDS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       LongSet ids = new LongOpenHashSet();
       exchange.forEach(
-          MessageChannels.BOUND_MENTIONS,
-          (entity, in) -> {
+          REQUESTS,
+          (entity, none) -> {
             ids.add(entity);
             ids.add(lookup.successor(entity));
           });
       for (int other = 0; other < shard.sharding().shards() && !ids.isEmpty(); other++) {
-        exchange
-            .send(MessageChannels.BOUND_MENTIONS, shard.sharding().firstKey(other))
-            .longs(ids.toLongArray());
+        exchange.send(ANNOUNCED_IDS, shard.sharding().firstKey(other), ids.toLongArray());
       }
     }
   }
 
   private record FindAssignedStage(int generation) implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(ANNOUNCED_IDS).sends(IDS_IN_USE);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       LongSet wanted = new LongOpenHashSet();
-      exchange.forEach(
-          MessageChannels.BOUND_MENTIONS,
-          (key, in) -> wanted.addAll(new LongOpenHashSet(in.longs())));
+      exchange.forEach(ANNOUNCED_IDS, (key, ids) -> wanted.addAll(new LongOpenHashSet(ids)));
       shard.scan(
           InferenceTables.of(generation).assignments(),
           (handle, row) -> {
             long entity = Assignment.fromRow(row).entity();
             if (wanted.remove(entity)) {
-              exchange.send(MessageChannels.BOUND_MENTIONS, entity);
+              exchange.send(IDS_IN_USE, entity);
             }
             return !wanted.isEmpty();
           });
@@ -71,10 +84,14 @@ final class FreedEntitySearch {
 
   private record UnsettleStage() implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(IDS_IN_USE);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEach(
-          MessageChannels.BOUND_MENTIONS,
-          (entity, in) -> shard.put(InferenceTables.UNSETTLED, entity, new byte[0]));
+          IDS_IN_USE, (entity, none) -> shard.put(InferenceTables.UNSETTLED, entity, new byte[0]));
     }
   }
 }

@@ -1,5 +1,6 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -9,8 +10,8 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
-import coref.inference.schema.MessageChannels;
 import coref.inference.stages.bindings.ResampleFreedStage.Freed;
+import coref.inference.stages.bindings.ResampleFreedStage.Returning;
 import coref.model.factors.Bindings;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -84,10 +85,14 @@ final class FreedHolders {
   /** Reports the {@link Holder}s. */
   record ListFreedStage(RoundContext context) implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(Freed.CHANNEL).sends(Freed.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
-          MessageChannels.BOUND_MENTIONS,
-          Freed::read,
+          Freed.CHANNEL,
           (id, freed) -> {
             Map<Long, Long> byEnd = new TreeMap<>();
             for (Freed some : freed) {
@@ -108,6 +113,11 @@ final class FreedHolders {
   /** Sends the holder of each pair to the rest. Other entities get their messages again. */
   record SendFreedStage(RoundContext context, List<Pair> pairs) implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(Freed.CHANNEL).sends(Freed.CHANNEL, Returning.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Map<Long, Pair> byEntity = new HashMap<>();
       for (Pair pair : pairs) {
@@ -115,8 +125,7 @@ final class FreedHolders {
         byEntity.put(pair.rest, pair);
       }
       exchange.forEachKey(
-          MessageChannels.BOUND_MENTIONS,
-          Freed::read,
+          Freed.CHANNEL,
           (id, freed) -> {
             Pair pair = byEntity.get(id);
             if (pair == null) {
@@ -128,11 +137,7 @@ final class FreedHolders {
                       .filter(it -> it.end() == pair.end)
                       .mapToLong(Freed::unit)
                       .toArray();
-              exchange
-                  .send(MessageChannels.EXTRACTED_ENTITIES, pair.rest)
-                  .fixed64(id)
-                  .bytes(row)
-                  .longs(units);
+              exchange.send(Returning.CHANNEL, pair.rest, new Returning(id, row, units));
             }
           });
     }

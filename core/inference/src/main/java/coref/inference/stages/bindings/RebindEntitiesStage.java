@@ -1,17 +1,17 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.dataflow.codec.ByteReader;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.BindingQueue;
 import coref.inference.stages.decisions.DecisionStages;
@@ -43,17 +43,39 @@ import java.util.stream.Collectors;
  * @param rescoring of the generation that a refit is filling, or null
  */
 record RebindEntitiesStage(RoundContext context, RoundContext rescoring) implements Stage {
+  /** Has the decision store queue the decision of an end. */
+  private static final Channel<Long> ENDS_TO_CHECK = Channel.ofLong("ends_to_check");
+
   /** The mention with this handle, or those on this page, gain or lose an end. */
   private record Target(int generation, long entity, long handleOrPage, long end) {}
 
   private record Delta(int generation, long handleOrPage, long end, long mentions) {
-    static Delta read(ByteReader in) {
-      return new Delta(in.count(), in.fixed64(), in.fixed64(), in.signed());
-    }
+    static final Channel<Delta> CHANNEL =
+        Channel.of(
+            "binding_deltas",
+            (it, out) ->
+                out.varint(it.generation)
+                    .fixed64(it.handleOrPage)
+                    .fixed64(it.end)
+                    .signed(it.mentions),
+            in -> new Delta(in.count(), in.fixed64(), in.fixed64(), in.signed()));
+  }
+
+  /** See {@link Sender#recheck}. */
+  private record Recheck(String id, long batch, boolean always) {
+    static final Channel<Recheck> CHANNEL =
+        Channel.of(
+            "rebound_mentions",
+            (it, out) -> out.string(it.id).fixed64(it.batch).varint(it.always ? 1 : 0),
+            in -> new Recheck(in.string(), in.fixed64(), in.varint() == 1));
   }
 
   /** Adds up the changes of one shard's mentions. */
   static final class Sender {
+    /** What a stage that makes an instance has to declare. */
+    static final Channels CHANNELS =
+        new Channels().sends(Delta.CHANNEL, Recheck.CHANNEL, ENDS_TO_CHECK);
+
     private final Map<Target, Long> deltas = new LinkedHashMap<>();
     private final Map<Integer, ShardLookup> generations = new TreeMap<>();
     private final LongSet toCheck = new LongLinkedOpenHashSet();
@@ -121,33 +143,32 @@ record RebindEntitiesStage(RoundContext context, RoundContext rescoring) impleme
      * @param always false to pass it over unless a decision names it, which may have been overruled
      */
     private void recheck(long handle, long batch, boolean always) {
-      exchange
-          .send(MessageChannels.MENTIONS_TO_RECHECK, DecisionStore.FIRST_KEY)
-          .string(generations.get(live).idAt(handle))
-          .fixed64(batch)
-          .varint(always ? 1 : 0);
+      String id = generations.get(live).idAt(handle);
+      exchange.send(Recheck.CHANNEL, DecisionStore.FIRST_KEY, new Recheck(id, batch, always));
     }
 
     void flush() {
-      toCheck.forEach(
-          (long end) ->
-              exchange.send(MessageChannels.CONSTRAINTS, DecisionStore.FIRST_KEY).fixed64(end));
+      toCheck.forEach((long end) -> exchange.send(ENDS_TO_CHECK, DecisionStore.FIRST_KEY, end));
       deltas.forEach(
           (target, mentions) ->
-              exchange
-                  .send(MessageChannels.BOUND_MENTIONS, target.entity)
-                  .varint(target.generation)
-                  .fixed64(target.handleOrPage)
-                  .fixed64(target.end)
-                  .signed(mentions));
+              exchange.send(
+                  Delta.CHANNEL,
+                  target.entity,
+                  new Delta(target.generation, target.handleOrPage, target.end, mentions)));
     }
+  }
+
+  @Override
+  public Channels channels() {
+    return new Channels()
+        .reads(Delta.CHANNEL, Recheck.CHANNEL, ENDS_TO_CHECK, ErasedBindings.REPORTS)
+        .maySend(ResampleFreedStage.Freed.CHANNEL);
   }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     exchange.forEachKey(
-        MessageChannels.BOUND_MENTIONS,
-        Delta::read,
+        Delta.CHANNEL,
         (entity, deltas) -> {
           List<Delta> live =
               deltas.stream().filter(it -> it.generation == context.generation()).toList();
@@ -162,20 +183,17 @@ record RebindEntitiesStage(RoundContext context, RoundContext rescoring) impleme
         });
     ErasedBindings.apply(shard, exchange, counters);
     markToRegroup(shard, exchange);
-    exchange.forEach(
-        MessageChannels.CONSTRAINTS, (storeKey, in) -> new BindingQueue(shard).add(in.fixed64()));
+    exchange.forEach(ENDS_TO_CHECK, (storeKey, end) -> new BindingQueue(shard).add(end));
     DecisionStages.countStale(shard, counters);
   }
 
   private static void markToRegroup(Shard shard, Exchange exchange) {
     Map<Long, List<String>> batches = new LinkedHashMap<>();
     exchange.forEach(
-        MessageChannels.MENTIONS_TO_RECHECK,
-        (storeKey, in) -> {
-          String id = in.string();
-          long batch = in.fixed64();
-          if (in.varint() == 1 || new DecisionStore(shard).keysOn(id).length > 0) {
-            batches.computeIfAbsent(batch, absent -> new ArrayList<>()).add(id);
+        Recheck.CHANNEL,
+        (storeKey, mention) -> {
+          if (mention.always || new DecisionStore(shard).keysOn(mention.id).length > 0) {
+            batches.computeIfAbsent(mention.batch, absent -> new ArrayList<>()).add(mention.id);
           }
         });
     batches.values().forEach(ids -> RecheckStaleDecisionsStage.markStale(ids, shard));

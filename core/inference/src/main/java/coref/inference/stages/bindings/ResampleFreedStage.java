@@ -1,13 +1,13 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.dataflow.codec.ByteReader;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
-import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
@@ -27,34 +27,38 @@ import java.util.List;
 record ResampleFreedStage(RoundContext context) implements Stage.MailDriven {
   /** So many mentions of the unit with this handle or first page have lost the end. */
   record Freed(long unit, long end, long mentions) {
-    void send(long entity, Exchange exchange) {
-      exchange
-          .send(MessageChannels.BOUND_MENTIONS, entity)
-          .fixed64(unit)
-          .fixed64(end)
-          .varint(mentions);
-    }
+    static final Channel<Freed> CHANNEL =
+        Channel.of(
+            "freed_units",
+            (it, out) -> out.fixed64(it.unit).fixed64(it.end).varint(it.mentions),
+            in -> new Freed(in.fixed64(), in.fixed64(), in.varint()));
 
-    static Freed read(ByteReader in) {
-      return new Freed(in.fixed64(), in.fixed64(), in.varint());
+    void send(long entity, Exchange exchange) {
+      exchange.send(CHANNEL, entity, this);
     }
   }
 
   /** An entity, and the handles or first pages of those of its units that were set apart. */
-  private record Returning(StoredEntity holder, LongList units) {}
+  record Returning(long id, byte[] row, long[] units) {
+    static final Channel<Returning> CHANNEL =
+        Channel.of(
+            "returning_entities",
+            (it, out) -> out.fixed64(it.id).bytes(it.row).longs(it.units),
+            in -> new Returning(in.fixed64(), in.bytes(), in.longs()));
+  }
+
+  @Override
+  public Channels channels() {
+    return SuperEntityWorker.channels(context).reads(Returning.CHANNEL, Freed.CHANNEL);
+  }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
     exchange.forEachKey(
-        MessageChannels.EXTRACTED_ENTITIES,
-        in ->
-            new Returning(
-                context.entity(in.fixed64(), in.bytes(), worker.model()), LongList.of(in.longs())),
-        (id, returning) -> tryReturn(returning.get(0), worker.load(id), worker));
+        Returning.CHANNEL, (id, returning) -> tryReturn(returning.get(0), worker.load(id), worker));
     exchange.forEachKey(
-        MessageChannels.BOUND_MENTIONS,
-        Freed::read,
+        Freed.CHANNEL,
         (id, freed) -> {
           StoredEntity entity = worker.load(id);
           worker.subtractScore(entity);
@@ -75,16 +79,17 @@ record ResampleFreedStage(RoundContext context) implements Stage.MailDriven {
     worker.report(counters);
   }
 
-  private static void tryReturn(Returning returning, StoredEntity rest, SuperEntityWorker worker) {
-    List<MoveUnit> units = returning.holder.units();
+  private void tryReturn(Returning returning, StoredEntity rest, SuperEntityWorker worker) {
+    StoredEntity holder = context.entity(returning.id, returning.row, worker.model());
+    List<MoveUnit> units = holder.units();
     IntList apart = new IntArrayList();
     for (int unit = 0; unit < units.size(); unit++) {
-      if (returning.units.contains(RebindEntitiesStage.placesOf(units.get(unit))[0])) {
+      if (LongList.of(returning.units).contains(RebindEntitiesStage.placesOf(units.get(unit))[0])) {
         apart.add(rest.units().size() + unit);
       }
     }
     worker.sample(
-        SuperEntity.of(rest.id(), List.of(rest, returning.holder), SuperEntityWorker.ALL_KEYS),
+        SuperEntity.of(rest.id(), List.of(rest, holder), SuperEntityWorker.ALL_KEYS),
         sampler -> {
           sampler.tryMove(apart, 0);
           sampler.tryEdgeMoves(apart.getInt(0), 0);

@@ -1,5 +1,6 @@
 package coref.inference.stages.bindings;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -16,6 +17,11 @@ import coref.model.factors.ConstraintFactor;
  * them. That is far cheaper than to regroup each, which is left for those that a decision names.
  */
 record RestoreBindingsStage(RoundContext context) implements Stage {
+  @Override
+  public Channels channels() {
+    return RebindEntitiesStage.Sender.CHANNELS;
+  }
+
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, context.tables());

@@ -75,7 +75,7 @@ final class ChainCapacity {
 
   /** An anchor stays whole, so its other mentions count as well. */
   private void shareRow(
-      LocatedBatch.EntitySize entity, List<LocatedMention> mentions, long anchorBytes) {
+      LocateMentionsStage.EntitySize entity, List<LocatedMention> mentions, long anchorBytes) {
     boolean anchors = mentions.stream().mapToLong(LocatedMention::bytes).sum() > anchorBytes;
     long counted = anchors ? entity.mentions() : mentions.size();
     long share = ChainSize.rowShare(counted, entity.mentions(), entity.bytes());

@@ -1,5 +1,7 @@
 package coref.inference.stages.constraints;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -9,7 +11,6 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.subentities.MoveUnit;
@@ -34,46 +35,81 @@ public record ExtractConstrainedStage(RoundContext context) implements Stage {
       boolean freed,
       SummaryRevision oldSummary,
       SummaryRevision newSummary) {
-    static ExtractedMention read(ByteReader in) {
-      long handle = in.fixed64();
-      Assignment from = Assignment.fromRow(in.bytes());
+    static final Channel<ExtractedMention> CHANNEL =
+        Channel.of("extracted_mentions", ExtractedMention::writeTo, ExtractedMention::read);
+
+    static ExtractedMention of(
+        long handle,
+        Assignment from,
+        RegroupRequest.Group group,
+        boolean freed,
+        byte[] before,
+        byte[] after) {
       return new ExtractedMention(
           from.entity(),
-          RegroupRequest.Group.read(in),
-          in.varint() == 1,
-          new SummaryRevision(true, handle, from.page(), in.bytes()),
-          new SummaryRevision(false, handle, EntityIds.NONE, in.bytes()));
+          group,
+          freed,
+          new SummaryRevision(true, handle, from.page(), before),
+          new SummaryRevision(false, handle, EntityIds.NONE, after));
     }
+
+    private void writeTo(ByteWriter out) {
+      out.fixed64(oldSummary.handle()).bytes(new Assignment(entity, oldSummary.page()).toRow());
+      group
+          .writeTo(out)
+          .varint(freed ? 1 : 0)
+          .bytes(oldSummary.summary())
+          .bytes(newSummary.summary());
+    }
+
+    private static ExtractedMention read(ByteReader in) {
+      long handle = in.fixed64();
+      Assignment from = Assignment.fromRow(in.bytes());
+      return of(
+          handle, from, RegroupRequest.Group.read(in), in.varint() == 1, in.bytes(), in.bytes());
+    }
+  }
+
+  /** An entity that loses or anchors mentions. */
+  record ExtractedEntity(long id, byte[] row) {
+    static final Channel<ExtractedEntity> CHANNEL =
+        Channel.of(
+            "extracted_entities",
+            (it, out) -> out.fixed64(it.id).bytes(it.row),
+            in -> new ExtractedEntity(in.fixed64(), in.bytes()));
+  }
+
+  @Override
+  public Channels channels() {
+    return new Channels()
+        .reads(RegroupRequest.CHANNEL, RegroupRequest.ENTITY_REQUESTS)
+        .sends(ExtractedMention.CHANNEL, ExtractedEntity.CHANNEL);
   }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, context.tables());
-    RegroupRequest.receive(
-        exchange,
-        order -> {
-          Summary summary = context.model().summarize(lookup.mention(order.handle()));
-          long[] old = MentionConstraints.replace(shard, order.handle(), order.constraints());
-          ByteWriter out =
-              exchange
-                  .send(MessageChannels.EXTRACTED_MENTIONS, order.center())
-                  .fixed64(order.handle())
-                  .bytes(lookup.assignment(order.handle()).toRow());
-          order
-              .group()
-              .writeTo(out)
-              .varint(ConstraintFactor.liftsSeparation(old, order.constraints()) ? 1 : 0)
-              .bytes(MoveUnit.pack(summary.withConstraints(old)))
-              .bytes(MoveUnit.pack(summary.withConstraints(order.constraints())));
+    exchange.forEach(
+        RegroupRequest.CHANNEL,
+        (handle, order) -> {
+          Summary summary = context.model().summarize(lookup.mention(handle));
+          long[] old = MentionConstraints.replace(shard, handle, order.constraints());
+          exchange.send(
+              ExtractedMention.CHANNEL,
+              order.center(),
+              ExtractedMention.of(
+                  handle,
+                  lookup.assignment(handle),
+                  order.group(),
+                  ConstraintFactor.liftsSeparation(old, order.constraints()),
+                  MoveUnit.pack(summary.withConstraints(old)),
+                  MoveUnit.pack(summary.withConstraints(order.constraints()))));
         });
-    RegroupRequest.EntityRequest.receive(
-        exchange,
-        request -> {
-          byte[] row = shard.get(context.tables().entities(), request.entity());
-          exchange
-              .send(MessageChannels.EXTRACTED_ENTITIES, request.center())
-              .fixed64(request.entity())
-              .bytes(row);
+    exchange.forEach(
+        RegroupRequest.ENTITY_REQUESTS,
+        (entity, center) -> {
+          byte[] row = shard.get(context.tables().entities(), entity);
+          exchange.send(ExtractedEntity.CHANNEL, center, new ExtractedEntity(entity, row));
         });
   }
 }

@@ -1,5 +1,7 @@
 package coref.inference.stages.constraints;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -8,7 +10,6 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.stages.decisions.MentionRole;
@@ -28,34 +29,49 @@ import java.util.Map;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record FindBoundStage(int generation, long[] onEntities) implements Stage {
+  /** Asks an entity's home to tell the decision store the entity's size. */
+  static final Channel<Void> SIZE_REQUESTS = Channel.ofKeys("size_requests");
+
   /** The mentions of one class in one entity. A quarantined one stays alone. */
-  record Holding(ConstraintResolver.Node node, long entity, boolean quarantined) {
-    ByteWriter writeTo(ByteWriter out) {
-      return out.varint(node.person() ? 1 : 0)
-          .longs(node.bindings().toLongArray())
-          .fixed64(entity)
-          .varint(quarantined ? 1 : 0);
+  record Holding(ConstraintResolver.Node node, long entity, boolean quarantined) {}
+
+  /** How many mentions a holding has. */
+  record HoldingCount(Holding holding, long mentions) {
+    static final Channel<HoldingCount> CHANNEL =
+        Channel.of("holdings", HoldingCount::writeTo, HoldingCount::read);
+
+    private void writeTo(ByteWriter out) {
+      out.varint(holding.node.person() ? 1 : 0)
+          .longs(holding.node.bindings().toLongArray())
+          .fixed64(holding.entity)
+          .varint(holding.quarantined ? 1 : 0)
+          .varint(mentions);
     }
 
-    static Holding read(ByteReader in) {
-      return new Holding(
-          new ConstraintResolver.Node("", in.varint() == 1, LongList.of(in.longs())),
-          in.fixed64(),
-          in.varint() == 1);
+    private static HoldingCount read(ByteReader in) {
+      var node = new ConstraintResolver.Node("", in.varint() == 1, LongList.of(in.longs()));
+      return new HoldingCount(new Holding(node, in.fixed64(), in.varint() == 1), in.varint());
     }
+  }
+
+  @Override
+  public Channels channels() {
+    return new Channels()
+        .reads(MentionRole.LocateRequest.CHANNEL)
+        .sends(MentionRole.LocateRequest.CHANNEL, SIZE_REQUESTS, HoldingCount.CHANNEL);
   }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
     exchange.forEach(
-        MessageChannels.MENTIONS_TO_LOCATE,
-        (key, in) -> {
-          String id = in.string();
-          MentionRole.ask(id, MentionRole.read(in), exchange);
+        MentionRole.LocateRequest.CHANNEL,
+        (key, request) -> {
+          String id = request.id();
+          MentionRole.ask(id, request.role(), exchange);
           Assignment assignment = lookup.assignment(lookup.handleOf(id));
           if (assignment != null) {
-            exchange.send(MessageChannels.ENTITY_REQUESTS, assignment.entity());
+            exchange.send(SIZE_REQUESTS, assignment.entity());
           }
         });
     if (onEntities.length > 0) {
@@ -91,10 +107,9 @@ record FindBoundStage(int generation, long[] onEntities) implements Stage {
         });
     counts.forEach(
         (holding, mentions) ->
-            holding
-                .writeTo(exchange.send(MessageChannels.BOUND_MENTIONS, holding.entity))
-                .varint(mentions));
-    persons.keySet().forEach(entity -> exchange.send(MessageChannels.ENTITY_REQUESTS, entity));
+            exchange.send(
+                HoldingCount.CHANNEL, holding.entity, new HoldingCount(holding, mentions)));
+    persons.keySet().forEach(entity -> exchange.send(SIZE_REQUESTS, entity));
   }
 
   static LongList sorted(long[] bindings) {

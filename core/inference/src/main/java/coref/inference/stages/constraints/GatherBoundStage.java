@@ -1,5 +1,6 @@
 package coref.inference.stages.constraints;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -8,12 +9,13 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.sampler.Sampler;
-import coref.inference.schema.EntityIds;
-import coref.inference.schema.MessageChannels;
+import coref.inference.stages.constraints.SendHoldersStage.Holder;
+import coref.inference.stages.constraints.SendHoldersStage.Leaving;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityWorker;
+import coref.inference.updates.EntityUpdates;
 import coref.inference.updates.SummaryRevision;
 import coref.model.Model;
 import java.util.ArrayList;
@@ -33,13 +35,12 @@ import java.util.function.IntFunction;
  * @param samples false while moves are left, since sampling might undo a step
  */
 record GatherBoundStage(RoundContext context, boolean samples) implements Stage.MailDriven {
-  /** An entity, and the number of the one that the rest of it goes into. */
-  private record Holder(StoredEntity entity, int target) {}
 
-  private record Leaving(SummaryRevision removal, int target) {
-    SummaryRevision addition() {
-      return new SummaryRevision(false, removal.handle(), EntityIds.NONE, removal.summary());
-    }
+  @Override
+  public Channels channels() {
+    return SuperEntityWorker.channels(context)
+        .sends(EntityUpdates.PAGE_REMOVALS)
+        .reads(Holder.CHANNEL, Leaving.CHANNEL);
   }
 
   @Override
@@ -48,34 +49,30 @@ record GatherBoundStage(RoundContext context, boolean samples) implements Stage.
     Model model = worker.model();
     Map<Long, List<Leaving>> byEntity = new HashMap<>();
     exchange.forEach(
-        MessageChannels.EXTRACTED_MENTIONS,
-        (center, in) ->
-            byEntity
-                .computeIfAbsent(in.fixed64(), absent -> new ArrayList<>())
-                .add(
-                    new Leaving(
-                        new SummaryRevision(true, in.fixed64(), in.fixed64(), in.bytes()),
-                        in.count())));
+        Leaving.CHANNEL,
+        (center, mention) ->
+            byEntity.computeIfAbsent(mention.entity(), absent -> new ArrayList<>()).add(mention));
     exchange.forEachKey(
-        MessageChannels.EXTRACTED_ENTITIES,
-        in -> new Holder(context.entity(in.fixed64(), in.bytes(), model), in.count()),
+        Holder.CHANNEL,
         (center, holders) -> {
           Map<Integer, List<MoveUnit>> targets = new TreeMap<>();
           IntFunction<List<MoveUnit>> unitsOf =
               target -> targets.computeIfAbsent(target, absent -> new ArrayList<>());
+          List<StoredEntity> before = new ArrayList<>();
           for (Holder holder : holders) {
-            worker.subtractScore(holder.entity);
-            List<Leaving> leaving = byEntity.getOrDefault(holder.entity.id(), List.of());
+            StoredEntity stored = context.entity(holder.id(), holder.row(), model);
+            before.add(stored);
+            worker.subtractScore(stored);
+            List<Leaving> leaving = byEntity.getOrDefault(stored.id(), List.of());
             List<SummaryRevision> removals = leaving.stream().map(Leaving::removal).toList();
             unitsOf
-                .apply(holder.target)
-                .addAll(SummaryRevision.remaining(holder.entity, removals, model, exchange));
+                .apply(holder.target())
+                .addAll(SummaryRevision.remaining(stored, removals, model, exchange));
             for (Leaving mention : leaving) {
               unitsOf
-                  .apply(mention.target)
+                  .apply(mention.target())
                   .addAll(
-                      SummaryRevision.added(
-                          holder.entity, List.of(mention.addition()), model, exchange));
+                      SummaryRevision.added(stored, List.of(mention.addition()), model, exchange));
             }
           }
           List<UnpackedEntity> start =
@@ -85,12 +82,7 @@ record GatherBoundStage(RoundContext context, boolean samples) implements Stage.
                   .toList();
           start.forEach(entity -> reportBroken(entity, counters));
           SuperEntity group =
-              new SuperEntity(
-                  center,
-                  holders.stream().map(Holder::entity).toList(),
-                  start,
-                  true,
-                  SuperEntityWorker.ALL_KEYS);
+              new SuperEntity(center, before, start, true, SuperEntityWorker.ALL_KEYS);
           if (samples) {
             worker.sample(group, Sampler::enqueueAll);
           } else {

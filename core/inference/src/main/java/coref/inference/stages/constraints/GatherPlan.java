@@ -171,7 +171,7 @@ final class GatherPlan {
   }
 
   private long bytesOf(Part part) {
-    LocatedBatch.EntitySize size = batch.sizes.get(part.entity);
+    LocateMentionsStage.EntitySize size = batch.sizes.get(part.entity);
     return bringsEntity(part) ? size.bytes() : size.bytes() * part.mentions / size.mentions();
   }
 

@@ -1,17 +1,20 @@
 package coref.inference.stages.constraints;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.CounterNames;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.constraints.FindBoundStage.Holding;
+import coref.inference.stages.constraints.FindBoundStage.HoldingCount;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.stages.decisions.MentionRole;
@@ -26,6 +29,19 @@ import java.util.Map;
  * all.
  */
 record LocateMentionsStage(int generation) implements Stage {
+  static final Channel<String> ERASED_IDS = Channel.ofString("erased_ids");
+
+  static final Channel<String> MISSING_IDS = Channel.ofString("missing_ids");
+
+  /** An entity's mentions, and the length of its row. */
+  record EntitySize(long entity, long mentions, long bytes) {
+    static final Channel<EntitySize> CHANNEL =
+        Channel.of(
+            "entity_sizes",
+            (it, out) -> out.fixed64(it.entity).varint(it.mentions).varint(it.bytes),
+            in -> new EntitySize(in.fixed64(), in.varint(), in.varint()));
+  }
+
   /** Its constraints are those that its entity has for it, and the bytes those of its text. */
   record LocatedMention(
       MentionRole role,
@@ -37,7 +53,22 @@ record LocateMentionsStage(int generation) implements Stage {
       int bytes,
       long[] bindings,
       boolean quarantined) {
-    static LocatedMention read(ByteReader in) {
+    static final Channel<LocatedMention> CHANNEL =
+        Channel.of("located_mentions", LocatedMention::writeTo, LocatedMention::read);
+
+    private void writeTo(ByteWriter out) {
+      role.writeTo(out)
+          .string(id)
+          .fixed64(handle)
+          .varint(person ? 1 : 0)
+          .fixed64(entity)
+          .longs(constraints)
+          .varint(bytes)
+          .longs(bindings)
+          .varint(quarantined ? 1 : 0);
+    }
+
+    private static LocatedMention read(ByteReader in) {
       return new LocatedMention(
           MentionRole.read(in),
           in.string(),
@@ -64,30 +95,39 @@ record LocateMentionsStage(int generation) implements Stage {
   }
 
   @Override
+  public Channels channels() {
+    return new Channels()
+        .reads(
+            MentionRole.LocateRequest.CHANNEL, HoldingCount.CHANNEL, FindBoundStage.SIZE_REQUESTS)
+        .sends(LocatedMention.CHANNEL, HoldingCount.CHANNEL, EntitySize.CHANNEL)
+        .sends(ERASED_IDS, MISSING_IDS);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
     exchange.forEach(
-        MessageChannels.MENTIONS_TO_LOCATE,
-        (key, in) -> locate(in.string(), MentionRole.read(in), lookup, shard, exchange, counters));
+        MentionRole.LocateRequest.CHANNEL,
+        (key, request) -> locate(request.id(), request.role(), lookup, shard, exchange, counters));
     Map<Holding, Long> counts = new LinkedHashMap<>();
     exchange.forEach(
-        MessageChannels.BOUND_MENTIONS,
-        (entity, in) -> counts.merge(Holding.read(in), in.varint(), Long::sum));
+        HoldingCount.CHANNEL,
+        (entity, count) -> counts.merge(count.holding(), count.mentions(), Long::sum));
     counts.forEach(
         (holding, mentions) ->
-            holding
-                .writeTo(exchange.send(MessageChannels.BOUND_MENTIONS, DecisionStore.FIRST_KEY))
-                .varint(mentions));
+            exchange.send(
+                HoldingCount.CHANNEL,
+                DecisionStore.FIRST_KEY,
+                new HoldingCount(holding, mentions)));
     exchange.forEachKey(
-        MessageChannels.ENTITY_REQUESTS,
-        in -> true,
+        FindBoundStage.SIZE_REQUESTS,
         (entity, requests) -> {
           byte[] row = shard.get(lookup.tables().entities(), entity);
-          exchange
-              .send(MessageChannels.EXTRACTED_ENTITIES, DecisionStore.FIRST_KEY)
-              .fixed64(entity)
-              .varint(EntityMembers.readFrom(new ByteReader(row)).size())
-              .varint(row.length);
+          long mentions = EntityMembers.readFrom(new ByteReader(row)).size();
+          exchange.send(
+              EntitySize.CHANNEL,
+              DecisionStore.FIRST_KEY,
+              new EntitySize(entity, mentions, row.length));
         });
   }
 
@@ -105,7 +145,7 @@ record LocateMentionsStage(int generation) implements Stage {
         // The decision came after the erasure, perhaps after its purge, and its note is in the log.
         counters.add(CounterNames.RESENT_ERASED, 1);
       }
-      exchange.send(MessageChannels.ERASED_MENTIONS, DecisionStore.FIRST_KEY).string(id);
+      exchange.send(ERASED_IDS, DecisionStore.FIRST_KEY, id);
     } else if (assignment != null) {
       boolean quarantined = lookup.isQuarantined(handle);
       if (quarantined && role == MentionRole.REGROUPED) {
@@ -114,18 +154,22 @@ record LocateMentionsStage(int generation) implements Stage {
         MentionConstraints.replace(shard, handle, new long[0]);
       }
       byte[] body = shard.get(InferenceTables.MENTIONS, handle);
-      role.writeTo(exchange.send(MessageChannels.LOCATED_MENTIONS, DecisionStore.FIRST_KEY))
-          .string(id)
-          .fixed64(handle)
-          .varint(isPerson(body) ? 1 : 0)
-          .fixed64(assignment.entity())
-          .longs(MentionConstraints.current(shard, handle))
-          .varint(body.length)
-          .longs(MentionConstraints.bindings(shard, handle))
-          .varint(quarantined ? 1 : 0);
+      exchange.send(
+          LocatedMention.CHANNEL,
+          DecisionStore.FIRST_KEY,
+          new LocatedMention(
+              role,
+              id,
+              handle,
+              isPerson(body),
+              assignment.entity(),
+              MentionConstraints.current(shard, handle),
+              body.length,
+              MentionConstraints.bindings(shard, handle),
+              quarantined));
     } else if (role != MentionRole.BYSTANDER) {
       // A gateway lets no unknown mention through, but a salvage may have given this one up since.
-      exchange.send(MessageChannels.MISSING_MENTIONS, DecisionStore.FIRST_KEY).string(id);
+      exchange.send(MISSING_IDS, DecisionStore.FIRST_KEY, id);
     }
   }
 }

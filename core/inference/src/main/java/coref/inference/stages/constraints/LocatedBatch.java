@@ -1,9 +1,11 @@
 package coref.inference.stages.constraints;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Exchange;
-import coref.inference.schema.MessageChannels;
 import coref.inference.stages.constraints.ConstraintResolver.Node;
 import coref.inference.stages.constraints.FindBoundStage.Holding;
+import coref.inference.stages.constraints.FindBoundStage.HoldingCount;
+import coref.inference.stages.constraints.LocateMentionsStage.EntitySize;
 import coref.inference.stages.constraints.LocateMentionsStage.LocatedMention;
 import coref.inference.stages.decisions.DecisionBatch;
 import coref.inference.stages.decisions.DecisionState;
@@ -27,8 +29,9 @@ import java.util.stream.Stream;
 
 /** Where the mentions of a {@link DecisionBatch} are, as the decision store has been told. */
 final class LocatedBatch {
-  /** An entity's mentions, and the length of its row. */
-  record EntitySize(long mentions, long bytes) {}
+  /** What a stage that makes an instance has to declare. */
+  static final Channels CHANNELS =
+      new Channels().reads(LocatedMention.CHANNEL, HoldingCount.CHANNEL, EntitySize.CHANNEL);
 
   /** The batch's own, quarantined ones included. */
   final Map<String, LocatedMention> mentions = new LinkedHashMap<>();
@@ -46,19 +49,14 @@ final class LocatedBatch {
   LocatedBatch(long[] onEntities, Exchange exchange) {
     this.onEntities = new LongLinkedOpenHashSet(onEntities);
     exchange.forEach(
-        MessageChannels.LOCATED_MENTIONS,
-        (storeKey, in) -> {
-          LocatedMention mention = LocatedMention.read(in);
-          (mention.role() == MentionRole.BYSTANDER ? bystanders : mentions)
-              .put(mention.id(), mention);
-        });
+        LocatedMention.CHANNEL,
+        (storeKey, mention) ->
+            (mention.role() == MentionRole.BYSTANDER ? bystanders : mentions)
+                .put(mention.id(), mention));
     bystanders.keySet().removeAll(mentions.keySet());
     exchange.forEach(
-        MessageChannels.BOUND_MENTIONS,
-        (storeKey, in) -> holdings.put(Holding.read(in), in.varint()));
-    exchange.forEach(
-        MessageChannels.EXTRACTED_ENTITIES,
-        (storeKey, in) -> sizes.put(in.fixed64(), new EntitySize(in.varint(), in.varint())));
+        HoldingCount.CHANNEL, (storeKey, count) -> holdings.put(count.holding(), count.mentions()));
+    exchange.forEach(EntitySize.CHANNEL, (storeKey, size) -> sizes.put(size.entity(), size));
   }
 
   List<LocatedMention> toRegroup() {

@@ -1,5 +1,6 @@
 package coref.inference.stages.constraints;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -11,13 +12,14 @@ import coref.inference.moves.OwnedEntities;
 import coref.inference.moves.WorkCounter;
 import coref.inference.sampler.Sampler;
 import coref.inference.schema.EntityIds;
-import coref.inference.schema.MessageChannels;
+import coref.inference.stages.constraints.ExtractConstrainedStage.ExtractedEntity;
 import coref.inference.stages.constraints.ExtractConstrainedStage.ExtractedMention;
 import coref.inference.stages.constraints.RegroupRequest.Group;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityWorker;
+import coref.inference.updates.EntityUpdates;
 import coref.inference.updates.SummaryRevision;
 import coref.model.Model;
 import coref.model.Summary;
@@ -55,21 +57,25 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
   private static final int MAX_SOURCES = 8;
 
   @Override
+  public Channels channels() {
+    return SuperEntityWorker.channels(context)
+        .sends(EntityUpdates.PAGE_REMOVALS)
+        .reads(ExtractedEntity.CHANNEL, ExtractedMention.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
     WorkCounter work = new WorkCounter();
     Long2ObjectMap<byte[]> rows = new Long2ObjectOpenHashMap<>();
     exchange.forEach(
-        MessageChannels.EXTRACTED_ENTITIES,
-        (center, in) -> {
-          long id = in.fixed64();
-          byte[] row = in.bytes();
-          exchange.budget().reserve(row.length);
-          rows.put(id, row);
+        ExtractedEntity.CHANNEL,
+        (center, entity) -> {
+          exchange.budget().reserve(entity.row().length);
+          rows.put(entity.id(), entity.row());
         });
     exchange.forEachKey(
-        MessageChannels.EXTRACTED_MENTIONS,
-        ExtractedMention::read,
+        ExtractedMention.CHANNEL,
         (center, lifted) -> regroup(center, lifted, rows, worker, exchange, work, counters));
     worker.report(counters);
     CounterNames.add(work, counters);

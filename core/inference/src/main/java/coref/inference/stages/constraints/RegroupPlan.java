@@ -184,15 +184,16 @@ final class RegroupPlan {
       LocatedMention mention = mentions.get(i);
       long center = centerOf.computeIfAbsent(centers.find(i), root -> entitiesOf(i).get(0));
       int group = groups.find(i);
-      new RegroupRequest(
-              mention.handle(),
+      exchange.send(
+          RegroupRequest.CHANNEL,
+          mention.handle(),
+          new RegroupRequest(
               constraints.get(i),
               new RegroupRequest.Group(group, anchorOf(i), !unfinishedGroups.contains(group)),
-              center)
-          .send(exchange);
+              center));
       for (long entity : entitiesOf(i)) {
         if (entities.remove(entity) != null) {
-          new RegroupRequest.EntityRequest(entity, center).send(exchange);
+          exchange.send(RegroupRequest.ENTITY_REQUESTS, entity, center);
         }
       }
     }

@@ -1,10 +1,10 @@
 package coref.inference.stages.constraints;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.inference.schema.MessageChannels;
 import coref.inference.stages.constraints.ConstraintResolver.Node;
 import coref.inference.stages.constraints.LocateMentionsStage.LocatedMention;
 import coref.inference.stages.decisions.BindingQueue;
@@ -55,6 +55,18 @@ record ResolveConstraintsStage(
 
   /** A decision that stands, without the bulk of its decision state. */
   private record ActiveDecision(long key, long ticket, Decision decision, boolean inForce) {}
+
+  @Override
+  public Channels channels() {
+    return LocatedBatch.CHANNELS
+        .reads(LocateMentionsStage.ERASED_IDS, LocateMentionsStage.MISSING_IDS)
+        .maySend(MentionRole.LocateRequest.CHANNEL)
+        .maySend(RegroupRequest.CHANNEL, RegroupRequest.ENTITY_REQUESTS)
+        .maySend(
+            SendHoldersStage.ENTITY_TARGETS,
+            SendHoldersStage.MENTION_TARGETS,
+            SendHoldersStage.EXCLUSIONS);
+  }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -139,11 +151,9 @@ record ResolveConstraintsStage(
       Shard shard,
       Exchange exchange,
       Counters counters) {
+    exchange.forEach(LocateMentionsStage.ERASED_IDS, (storeKey, id) -> writer.deleteAllOn(id));
     exchange.forEach(
-        MessageChannels.ERASED_MENTIONS, (storeKey, in) -> writer.deleteAllOn(in.string()));
-    exchange.forEach(
-        MessageChannels.MISSING_MENTIONS,
-        (storeKey, in) -> revokeAllOn(in.string(), writer, counters));
+        LocateMentionsStage.MISSING_IDS, (storeKey, id) -> revokeAllOn(id, writer, counters));
     if (counters.get(DecisionStages.ACTIVE) < 0) {
       // A bystander that no decision names any more returns to its class.
       batch.bystanders.values().stream()

@@ -1,5 +1,7 @@
 package coref.inference.stages.constraints;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -8,11 +10,12 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
 import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.subentities.MoveUnit;
+import coref.inference.updates.SummaryRevision;
 import coref.model.Summary;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -31,6 +34,14 @@ import java.util.Map;
  * @param classes the payloads that {@link #requestClass} has added
  */
 record SendHoldersStage(RoundContext context, List<byte[]> classes) implements Stage {
+  static final Channel<Target> ENTITY_TARGETS =
+      Channel.of("entity_targets", Target::writeTo, Target::read);
+  static final Channel<Target> MENTION_TARGETS =
+      Channel.of("mention_targets", Target::writeTo, Target::read);
+
+  /** The mentions that do not move with their class. */
+  static final Channel<Void> EXCLUSIONS = Channel.ofKeys("class_exclusions");
+
   /** One of the entities that are put together at the center's home. */
   record Target(long center, int number) {
     ByteWriter writeTo(ByteWriter out) {
@@ -42,12 +53,43 @@ record SendHoldersStage(RoundContext context, List<byte[]> classes) implements S
     }
   }
 
+  /** An entity, and the number of the one that the rest of it goes into. */
+  record Holder(long id, byte[] row, int target) {
+    static final Channel<Holder> CHANNEL =
+        Channel.of(
+            "gathered_holders",
+            (it, out) -> out.fixed64(it.id).bytes(it.row).varint(it.target),
+            in -> new Holder(in.fixed64(), in.bytes(), in.count()));
+  }
+
+  /** A mention that leaves its entity for the one with this number. */
+  record Leaving(long entity, long handle, long page, byte[] summary, int target) {
+    static final Channel<Leaving> CHANNEL =
+        Channel.of(
+            "gathered_mentions",
+            (it, out) ->
+                out.fixed64(it.entity)
+                    .fixed64(it.handle)
+                    .fixed64(it.page)
+                    .bytes(it.summary)
+                    .varint(it.target),
+            in -> new Leaving(in.fixed64(), in.fixed64(), in.fixed64(), in.bytes(), in.count()));
+
+    SummaryRevision removal() {
+      return new SummaryRevision(true, handle, page, summary);
+    }
+
+    SummaryRevision addition() {
+      return new SummaryRevision(false, handle, EntityIds.NONE, summary);
+    }
+  }
+
   static void requestEntity(long entity, Target target, Exchange exchange) {
-    target.writeTo(exchange.send(MessageChannels.ENTITY_REQUESTS, entity));
+    exchange.send(ENTITY_TARGETS, entity, target);
   }
 
   static void requestMention(long handle, Target target, Exchange exchange) {
-    target.writeTo(exchange.send(MessageChannels.MENTION_REQUESTS, handle));
+    exchange.send(MENTION_TARGETS, handle, target);
   }
 
   /** For the entity's mentions with just these bindings. Any shard may have some. */
@@ -57,20 +99,23 @@ record SendHoldersStage(RoundContext context, List<byte[]> classes) implements S
   }
 
   static void excludeFromClass(long handle, Exchange exchange) {
-    exchange.send(MessageChannels.BOUND_MENTIONS, handle);
+    exchange.send(EXCLUSIONS, handle);
+  }
+
+  @Override
+  public Channels channels() {
+    return new Channels()
+        .reads(ENTITY_TARGETS, MENTION_TARGETS, EXCLUSIONS)
+        .sends(Holder.CHANNEL, Leaving.CHANNEL);
   }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     exchange.forEach(
-        MessageChannels.ENTITY_REQUESTS,
-        (entity, in) -> {
-          Target target = Target.read(in);
-          exchange
-              .send(MessageChannels.EXTRACTED_ENTITIES, target.center)
-              .fixed64(entity)
-              .bytes(shard.get(context.tables().entities(), entity))
-              .varint(target.number);
+        ENTITY_TARGETS,
+        (entity, target) -> {
+          byte[] row = shard.get(context.tables().entities(), entity);
+          exchange.send(Holder.CHANNEL, target.center, new Holder(entity, row, target.number));
         });
     ShardLookup lookup = new ShardLookup(shard, context.tables());
     long room = context.settings().movableBytes() / shard.sharding().shards();
@@ -83,23 +128,22 @@ record SendHoldersStage(RoundContext context, List<byte[]> classes) implements S
       room -= shard.get(InferenceTables.MENTIONS, handle).length;
       Assignment at = lookup.assignment(handle);
       Summary summary = context.model().summarize(lookup.effectiveMention(handle));
-      exchange
-          .send(MessageChannels.EXTRACTED_MENTIONS, leaving.getValue().center)
-          .fixed64(at.entity())
-          .fixed64(handle)
-          .fixed64(at.page())
-          .bytes(MoveUnit.pack(summary.withConstraints(MentionConstraints.current(shard, handle))))
-          .varint(leaving.getValue().number);
+      byte[] packed =
+          MoveUnit.pack(summary.withConstraints(MentionConstraints.current(shard, handle)));
+      Target target = leaving.getValue();
+      exchange.send(
+          Leaving.CHANNEL,
+          target.center,
+          new Leaving(at.entity(), handle, at.page(), packed, target.number));
     }
   }
 
   /** By their handles. */
   private Long2ObjectMap<Target> leaving(ShardLookup lookup, Exchange exchange) {
     Long2ObjectMap<Target> leaving = new Long2ObjectLinkedOpenHashMap<>();
-    exchange.forEach(
-        MessageChannels.MENTION_REQUESTS, (handle, in) -> leaving.put(handle, Target.read(in)));
+    exchange.forEach(MENTION_TARGETS, leaving::put);
     LongSet excluded = new LongOpenHashSet();
-    exchange.forEach(MessageChannels.BOUND_MENTIONS, (handle, in) -> excluded.add(handle));
+    exchange.forEach(EXCLUSIONS, (handle, none) -> excluded.add(handle));
     Map<LongList, Map<Long, Target>> wanted = new HashMap<>();
     for (byte[] request : classes) {
       ByteReader in = new ByteReader(request);

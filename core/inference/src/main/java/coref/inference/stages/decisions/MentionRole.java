@@ -1,9 +1,9 @@
 package coref.inference.stages.decisions;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import java.util.List;
 
@@ -18,10 +18,18 @@ public enum MentionRole {
 
   private static final List<MentionRole> ALL = List.of(values());
 
+  /** Asks for the place of a mention. */
+  public record LocateRequest(String id, MentionRole role) {
+    public static final Channel<LocateRequest> CHANNEL =
+        Channel.of(
+            "mentions_to_locate",
+            (it, out) -> it.role.writeTo(out.string(it.id)),
+            in -> new LocateRequest(in.string(), read(in)));
+  }
+
   /** Has the next stage locate the mention. */
   public static void ask(String id, MentionRole role, Exchange exchange) {
-    role.writeTo(
-        exchange.send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id)).string(id));
+    exchange.send(LocateRequest.CHANNEL, ShardLookup.keyOf(id), new LocateRequest(id, role));
   }
 
   public ByteWriter writeTo(ByteWriter out) {

@@ -1,5 +1,7 @@
 package coref.inference.stages.decisions;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -7,7 +9,6 @@ import coref.dataflow.Stage;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
 
@@ -20,20 +21,37 @@ import coref.model.Decision;
 final class OrphanDecisionCleanup {
   private OrphanDecisionCleanup() {}
 
+  /** Asks where a mention is, for the decision with this key. */
+  private record Question(String id, long decisionKey) {
+    static final Channel<Question> CHANNEL =
+        Channel.of(
+            "whereabouts_questions",
+            (it, out) -> out.string(it.id).fixed64(it.decisionKey),
+            in -> new Question(in.string(), in.fixed64()));
+  }
+
   /** A mention's entity, which is none if it is lost or erased. */
-  private record Whereabouts(long entity, boolean erased) {}
+  private record Whereabouts(long entity, boolean erased) {
+    static final Channel<Whereabouts> CHANNEL =
+        Channel.of(
+            "whereabouts",
+            (it, out) -> out.fixed64(it.entity).varint(it.erased ? 1 : 0),
+            in -> new Whereabouts(in.fixed64(), in.varint() == 1));
+  }
 
   record AskForMentionsStage() implements Stage {
+    @Override
+    public Channels channels() {
+      return new Channels().sends(Question.CHANNEL);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
           InferenceTables.DECISION_STATES,
           (key, row) -> {
             for (String id : DecisionState.fromRow(row).decision().mentions()) {
-              exchange
-                  .send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id))
-                  .string(id)
-                  .fixed64(key);
+              exchange.send(Question.CHANNEL, ShardLookup.keyOf(id), new Question(id, key));
             }
             return true;
           });
@@ -42,28 +60,38 @@ final class OrphanDecisionCleanup {
 
   record ReportEntitiesStage(int generation) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(Question.CHANNEL).sends(Whereabouts.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       exchange.forEach(
-          MessageChannels.MENTIONS_TO_LOCATE,
-          (key, in) -> {
-            long handle = lookup.handleOf(in.string());
+          Question.CHANNEL,
+          (key, question) -> {
+            long handle = lookup.handleOf(question.id);
             boolean lost = shard.get(InferenceTables.MENTIONS, handle) == null;
-            exchange
-                .send(MessageChannels.LOCATED_MENTIONS, in.fixed64())
-                .fixed64(lost ? EntityIds.NONE : lookup.assignment(handle).entity())
-                .varint(lost && lookup.isErased(handle) ? 1 : 0);
+            long entity = lost ? EntityIds.NONE : lookup.assignment(handle).entity();
+            exchange.send(
+                Whereabouts.CHANNEL,
+                question.decisionKey,
+                new Whereabouts(entity, lost && lookup.isErased(handle)));
           });
     }
   }
 
   record RevokeOrphansStage() implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(Whereabouts.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       LossList lost = new LossList();
       exchange.forEachKey(
-          MessageChannels.LOCATED_MENTIONS,
-          in -> new Whereabouts(in.fixed64(), in.varint() == 1),
+          Whereabouts.CHANNEL,
           (key, ends) -> {
             DecisionState state = new DecisionStore(shard).state(key);
             Decision decision = state.decision();

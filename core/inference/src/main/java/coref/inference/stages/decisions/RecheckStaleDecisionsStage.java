@@ -1,5 +1,6 @@
 package coref.inference.stages.decisions;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -37,6 +38,11 @@ public record RecheckStaleDecisionsStage() implements Stage {
 
   /** How many steps a batch has taken, and the mentions whose groups they have completed. */
   public record Progress(int steps, Set<String> finished) {}
+
+  @Override
+  public Channels channels() {
+    return new Channels().sends(MentionRole.LocateRequest.CHANNEL);
+  }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {

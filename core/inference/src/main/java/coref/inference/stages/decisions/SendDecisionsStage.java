@@ -1,12 +1,13 @@
 package coref.inference.stages.decisions;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import java.util.Arrays;
 
@@ -15,6 +16,17 @@ import java.util.Arrays;
  * revised, and of all that it erased.
  */
 public record SendDecisionsStage() implements Stage {
+  static final Channel<DecisionEvent> EVENTS =
+      Channel.of("decision_events", DecisionEvent::writeTo, DecisionEvent::readFrom);
+
+  /** A decided mention that was revised or erased, and how many bindings it has. */
+  record ReleasedMention(String id, int bindings) {
+    static final Channel<ReleasedMention> CHANNEL =
+        Channel.of(
+            "released_mentions",
+            (it, out) -> out.string(it.id).varint(it.bindings),
+            in -> new ReleasedMention(in.string(), in.count()));
+  }
 
   /** Keeps a decision event at the shard that read it, until the search is over. */
   public static void keep(DecisionEvent event, Shard shard, Counters counters) {
@@ -27,13 +39,16 @@ public record SendDecisionsStage() implements Stage {
   }
 
   @Override
+  public Channels channels() {
+    return new Channels().sends(EVENTS, ReleasedMention.CHANNEL, ErasedBindings.REPORTS);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     shard.scan(
         InferenceTables.PENDING_DECISIONS,
         (key, row) -> {
-          exchange
-              .send(MessageChannels.DECISION_EVENTS, DecisionStore.FIRST_KEY)
-              .raw(row, 0, row.length);
+          exchange.begin(EVENTS, DecisionStore.FIRST_KEY).raw(row, 0, row.length);
           return true;
         });
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
@@ -44,10 +59,10 @@ public record SendDecisionsStage() implements Stage {
             return true; // It has its bindings back already.
           }
           long[] bindings = MentionConstraints.bindings(shard, handle);
-          exchange
-              .send(MessageChannels.MENTIONS_TO_RECHECK, DecisionStore.FIRST_KEY)
-              .string(lookup.idAt(handle))
-              .varint(bindings.length);
+          exchange.send(
+              ReleasedMention.CHANNEL,
+              DecisionStore.FIRST_KEY,
+              new ReleasedMention(lookup.idAt(handle), bindings.length));
           if (bindings.length > 0 && lookup.isErased(handle)) {
             Arrays.stream(bindings).forEach(end -> ErasedBindings.report(end, exchange));
             shard.delete(InferenceTables.BINDINGS, handle);

@@ -1,5 +1,6 @@
 package coref.inference.stages.decisions;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -7,7 +8,6 @@ import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.CounterNames;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
 import coref.model.factors.Bindings;
@@ -26,11 +26,20 @@ import java.util.Set;
  */
 record StoreDecisionsStage() implements Stage {
   @Override
+  public Channels channels() {
+    return new Channels()
+        .reads(
+            SendDecisionsStage.EVENTS,
+            SendDecisionsStage.ReleasedMention.CHANNEL,
+            ErasedBindings.REPORTS)
+        .maySend(MentionRole.LocateRequest.CHANNEL, ListedBinding.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     RecheckStaleDecisionsStage.restartUnfinished(shard);
     List<DecisionEvent> events = new ArrayList<>();
-    exchange.forEach(
-        MessageChannels.DECISION_EVENTS, (storeKey, in) -> events.add(DecisionEvent.readFrom(in)));
+    exchange.forEach(SendDecisionsStage.EVENTS, (storeKey, event) -> events.add(event));
     events.removeIf(DecisionEvent::isIncomplete);
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
     Set<Decision> changed = new LinkedHashSet<>();
@@ -55,12 +64,12 @@ record StoreDecisionsStage() implements Stage {
       }
     }
     exchange.forEach(
-        MessageChannels.MENTIONS_TO_RECHECK,
-        (storeKey, in) -> {
+        SendDecisionsStage.ReleasedMention.CHANNEL,
+        (storeKey, released) -> {
           // Those that an erased mention is "different" from are left alone: no verdict in their
           // components rests on that, and a constraint with one end has no effect.
-          String id = in.string();
-          boolean bound = in.varint() > 0;
+          String id = released.id();
+          boolean bound = released.bindings() > 0;
           if (batch.hasRoom()) {
             batch.add(id);
           } else if (!batch.contains(id) && (bound || writer.store().keysOn(id).length > 0)) {
@@ -132,7 +141,7 @@ record StoreDecisionsStage() implements Stage {
 
   private static void bind(List<String> ids, long end, Exchange exchange) {
     for (String id : ids) {
-      exchange.send(MessageChannels.BOUND_MENTIONS, ShardLookup.keyOf(id)).string(id).fixed64(end);
+      exchange.send(ListedBinding.CHANNEL, ShardLookup.keyOf(id), new ListedBinding(id, end));
     }
   }
 }

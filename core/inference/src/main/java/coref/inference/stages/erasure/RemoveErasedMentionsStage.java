@@ -1,5 +1,6 @@
 package coref.inference.stages.erasure;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -27,6 +28,11 @@ import coref.model.mentions.Mention;
 public record RemoveErasedMentionsStage(RoundContext context, long retryRequests) implements Stage {
   /** The mentions that were stored, and are no longer. */
   public static final String REMOVED = "removed";
+
+  @Override
+  public Channels channels() {
+    return new Channels().sends(SummaryRevision.CHANNEL);
+  }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {

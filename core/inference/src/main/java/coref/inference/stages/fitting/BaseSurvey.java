@@ -3,6 +3,7 @@ package coref.inference.stages.fitting;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -109,6 +110,11 @@ public record BaseSurvey(int parts, Parts arrived) {
 
   /** Sends the parts' counts of words. The shards share the parts among them. */
   private record SendWordsStage(Parts parts) implements Stage {
+    @Override
+    public Channels channels() {
+      return new Channels().sends(SumWordCountsStage.WordCount.CHANNEL);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       WordCounter counter = new WordCounter();

@@ -1,5 +1,6 @@
 package coref.inference.stages.fitting;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -37,6 +38,13 @@ public final class CollectTrainingSampleStage implements Stage {
     ByteWriter out = new ByteWriter();
     sources.writeTo(out);
     this.sources = out.toBytes();
+  }
+
+  @Override
+  public Channels channels() {
+    return countsWords
+        ? new Channels().sends(SumWordCountsStage.WordCount.CHANNEL)
+        : new Channels();
   }
 
   @Override

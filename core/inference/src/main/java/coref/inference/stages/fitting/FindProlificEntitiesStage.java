@@ -4,6 +4,8 @@ import static coref.model.ProlificEntities.NO_KEY;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -15,7 +17,6 @@ import coref.dataflow.codec.Hashes;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.FeatureReader;
 import coref.model.Model;
@@ -68,9 +69,16 @@ public record FindProlificEntitiesStage(
 
   /** One value, and the keys of a mention that has it. Of a main name, also its words. */
   private record Sample(long value, long field, long identifier, long name, String words) {
-    static Sample read(ByteReader in) {
-      return new Sample(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.string());
-    }
+    static final Channel<Sample> CHANNEL =
+        Channel.of(
+            "sampled_values",
+            (it, out) ->
+                out.fixed64(it.value)
+                    .fixed64(it.field)
+                    .fixed64(it.identifier)
+                    .fixed64(it.name)
+                    .string(it.words),
+            in -> new Sample(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.string()));
   }
 
   /** Runs this stage and {@link CountSampledValuesStage}, unless rows have no limit. */
@@ -104,6 +112,11 @@ public record FindProlificEntitiesStage(
         .mapToLong(payload -> new ByteReader(payload).fixed64())
         .sorted()
         .toArray();
+  }
+
+  @Override
+  public Channels channels() {
+    return new Channels().sends(Sample.CHANNEL);
   }
 
   @Override
@@ -156,10 +169,10 @@ public record FindProlificEntitiesStage(
         (field, token) -> {
           long value = Hashes.of(entity, token);
           if (value % ownInterval == 0 && sent.add(value)) {
-            ByteWriter out = exchange.send(MessageChannels.SAMPLED_VALUES, entity);
-            out.fixed64(value).fixed64(field).fixed64(identifier).fixed64(name);
-            out.string(
-                field == ProlificEntities.NAME ? String.join(" ", features.name().words()) : "");
+            String words =
+                field == ProlificEntities.NAME ? String.join(" ", features.name().words()) : "";
+            exchange.send(
+                Sample.CHANNEL, entity, new Sample(value, field, identifier, name, words));
           }
         });
   }
@@ -167,10 +180,14 @@ public record FindProlificEntitiesStage(
   /** Reports the suspects, or else the entries for the prolific ones among them. */
   private record CountSampledValuesStage(boolean findsSuspects) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(Sample.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
-          MessageChannels.SAMPLED_VALUES,
-          Sample::read,
+          Sample.CHANNEL,
           (entity, samples) -> {
             LongSet values = new LongOpenHashSet();
             samples.removeIf(sample -> !values.add(sample.value));

@@ -1,12 +1,13 @@
 package coref.inference.stages.fitting;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.inference.schema.MessageChannels;
 import coref.model.fitting.WordCounts;
 import coref.model.fitting.WordCounts.WordCounter;
 
@@ -15,6 +16,15 @@ import coref.model.fitting.WordCounts.WordCounter;
  * distributor.
  */
 record SumWordCountsStage() implements Stage {
+  /** A shard's count of a word. The message's key is the rest of the word's hash. */
+  record WordCount(long topBit, long count) {
+    static final Channel<WordCount> CHANNEL =
+        Channel.of(
+            "word_counts",
+            (it, out) -> out.varint(it.topBit).varint(it.count),
+            in -> new WordCount(in.varint(), in.varint()));
+  }
+
   /** Runs it, just after a stage that {@linkplain #send sends} counts. */
   static void addTo(WordCounts all, Workers workers) {
     workers.run(new SumWordCountsStage()).payloads().forEach(all::merge);
@@ -26,19 +36,22 @@ record SumWordCountsStage() implements Stage {
         .counts()
         .forEach(
             (word, count) ->
-                exchange
-                    .send(MessageChannels.WORDS, Sharding.key(word))
-                    .varint(word >>> 63)
-                    .varint(count));
+                exchange.send(
+                    WordCount.CHANNEL, Sharding.key(word), new WordCount(word >>> 63, count)));
     counter.counts().clear();
     return counter.commonest(1);
+  }
+
+  @Override
+  public Channels channels() {
+    return new Channels().reads(WordCount.CHANNEL);
   }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     WordCounter counter = new WordCounter();
     exchange.forEach(
-        MessageChannels.WORDS, (key, in) -> counter.add(key | in.varint() << 63, in.varint()));
+        WordCount.CHANNEL, (key, word) -> counter.add(key | word.topBit << 63, word.count));
     counters.addPayload(counter.commonest(shard.sharding().shards()));
   }
 }

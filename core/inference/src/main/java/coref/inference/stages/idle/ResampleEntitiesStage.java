@@ -1,5 +1,6 @@
 package coref.inference.stages.idle;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -17,6 +18,11 @@ import java.util.List;
 record ResampleEntitiesStage(RoundContext context, Slice slice) implements Stage {
   /** A larger entity would hold up its task. */
   private static final int MAX_MENTIONS = 4096;
+
+  @Override
+  public Channels channels() {
+    return SuperEntityWorker.channels(context);
+  }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {

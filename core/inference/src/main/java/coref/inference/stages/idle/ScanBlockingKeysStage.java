@@ -1,5 +1,6 @@
 package coref.inference.stages.idle;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -45,6 +46,11 @@ record ScanBlockingKeysStage(RoundContext context, Slice slice) implements Stage
   private static final int MEMBER_BYTES = 48;
 
   @Override
+  public Channels channels() {
+    return new Channels().sends(BlockMember.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
     List<BlockMember> holders = new ArrayList<>();
@@ -68,7 +74,7 @@ record ScanBlockingKeysStage(RoundContext context, Slice slice) implements Stage
       long pieces = Long.highestOneBit(1 + 2 * (bytes.get(addresses[i]) / hot));
       long piece = context.seed(holders.get(i).entity()) & (pieces - 1);
       long address = piece == 0 ? addresses[i] : Hashes.of(addresses[i], piece);
-      holders.get(i).send(Sharding.key(address), exchange);
+      exchange.send(BlockMember.CHANNEL, Sharding.key(address), holders.get(i));
     }
   }
 

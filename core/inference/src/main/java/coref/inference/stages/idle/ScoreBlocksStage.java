@@ -1,5 +1,7 @@
 package coref.inference.stages.idle;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -8,7 +10,6 @@ import coref.dataflow.codec.ByteReader;
 import coref.inference.blocking.CandidatePairs;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
-import coref.inference.schema.MessageChannels;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.comparison.FixedPoint;
@@ -41,18 +42,11 @@ record ScoreBlocksStage(RoundContext context) implements Stage {
    * @param summary of a unit that holds the key; no bytes if that is large
    */
   record BlockMember(long key, long entity, long size, byte[] summary) {
-    void send(long address, Exchange exchange) {
-      exchange
-          .send(MessageChannels.BLOCK_MEMBERS, address)
-          .key(key)
-          .key(entity)
-          .varint(size)
-          .bytes(summary);
-    }
-
-    static BlockMember read(ByteReader in) {
-      return new BlockMember(in.key(), in.key(), in.varint(), in.bytes());
-    }
+    static final Channel<BlockMember> CHANNEL =
+        Channel.of(
+            "block_members",
+            (it, out) -> out.key(it.key).key(it.entity).varint(it.size).bytes(it.summary),
+            in -> new BlockMember(in.key(), in.key(), in.varint(), in.bytes()));
 
     boolean isSummarized() {
       return summary.length > 0;
@@ -62,11 +56,15 @@ record ScoreBlocksStage(RoundContext context) implements Stage {
   private record ScoredCandidate(long entity, long gain) {}
 
   @Override
+  public Channels channels() {
+    return new Channels().reads(BlockMember.CHANNEL).sends(CandidatePairs.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
     exchange.forEachKey(
-        MessageChannels.BLOCK_MEMBERS,
-        BlockMember::read,
+        BlockMember.CHANNEL,
         (address, holders) -> {
           if (holders.size() > 1) {
             holders.sort(LARGEST_FIRST);

@@ -1,11 +1,14 @@
 package coref.inference.stages.ids;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
@@ -15,7 +18,6 @@ import coref.inference.schema.IdHistory.Role;
 import coref.inference.schema.IdHistory.Share;
 import coref.inference.schema.IdHistory.View;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.Redirect;
 import coref.inference.schema.ShardLookup;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -29,6 +31,9 @@ import java.util.TreeMap;
 
 /** Makes each {@link IdHistory} anew from the mentions' former ids, in an upgrade or a salvage. */
 public final class IdHistoryRecount {
+  /** The ids that some mention has left. */
+  private static final Channel<Void> LEFT_IDS = Channel.ofKeys("left_ids");
+
   private IdHistoryRecount() {}
 
   /** Mentions that an id named in one period, and the entity that they count for. */
@@ -55,13 +60,18 @@ public final class IdHistoryRecount {
 
   private record SendFormerIdsStage(Set<Integer> damaged) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().sends(LEFT_IDS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
           InferenceTables.FORMER_IDS,
           (handle, row) -> {
             for (FormerId former : FormerIds.fromRow(row).periods()) {
               if (former.until() > 0 && damaged.contains(shard.sharding().shardOf(former.id()))) {
-                exchange.send(MessageChannels.LEFT_IDS, former.id());
+                exchange.send(LEFT_IDS, former.id());
               }
             }
             return true;
@@ -71,10 +81,15 @@ public final class IdHistoryRecount {
 
   private record MarkRetiredStage(int generation) implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(LEFT_IDS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEach(
-          MessageChannels.LEFT_IDS,
-          (id, in) -> {
+          LEFT_IDS,
+          (id, none) -> {
             if (shard.get(InferenceTables.REDIRECTS, id) == null
                 && shard.get(InferenceTables.of(generation).entities(), id) == null) {
               Redirect.NOWHERE.store(shard, id);
@@ -84,6 +99,11 @@ public final class IdHistoryRecount {
   }
 
   private record SendPeriodsStage(int generation) implements Stage {
+    @Override
+    public Channels channels() {
+      return new Channels().sends(Counted.CHANNEL);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
@@ -129,20 +149,27 @@ public final class IdHistoryRecount {
       sums.clear();
     }
 
-    @SuppressWarnings("EnumOrdinal") // The message is never stored.
     private static void send(Period period, long mentions, Exchange exchange) {
-      var out = exchange.send(MessageChannels.ID_PERIODS, period.id);
-      out.varint(mentions).signed(period.since).varint(period.role.ordinal());
-      if (period.until != ShareMove.NOW) { // Else the entity is the id, as it nearly always is.
-        out.varint(1).signed(period.until).signed(period.entity);
-      } else {
-        out.varint(0);
-      }
+      exchange.send(
+          Counted.CHANNEL,
+          period.id,
+          new Counted(mentions, period.since, period.role, period.until, period.entity));
     }
   }
 
   private record Counted(long mentions, long since, Role role, long until, long entity) {
-    static Counted read(ByteReader in) {
+    static final Channel<Counted> CHANNEL =
+        Channel.of("id_periods", Counted::writeTo, Counted::read);
+
+    @SuppressWarnings("EnumOrdinal") // The message is never stored.
+    private void writeTo(ByteWriter out) {
+      out.varint(mentions).signed(since).varint(role.ordinal()).varint(isOpen() ? 0 : 1);
+      if (!isOpen()) { // Else the entity is the id, as it nearly always is.
+        out.signed(until).signed(entity);
+      }
+    }
+
+    private static Counted read(ByteReader in) {
       long mentions = in.varint();
       long since = in.signed();
       Role role = Role.values()[in.count()];
@@ -158,10 +185,14 @@ public final class IdHistoryRecount {
 
   private record CountPeriodsStage() implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(Counted.CHANNEL).sends(IdHistoryUpdates.Alias.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
-          MessageChannels.ID_PERIODS,
-          Counted::read,
+          Counted.CHANNEL,
           (id, reported) -> {
             List<Counted> periods = new ArrayList<>(reported);
             boolean hadRow = periods.removeIf(it -> it.mentions == 0);
@@ -235,6 +266,11 @@ public final class IdHistoryRecount {
   }
 
   private record StoreAliasesStage() implements Stage.MailDriven {
+    @Override
+    public Channels channels() {
+      return new Channels().reads(IdHistoryUpdates.Alias.CHANNEL);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       IdHistoryUpdates.storeAliases(shard, exchange);

@@ -1,7 +1,10 @@
 package coref.inference.stages.ids;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.FusingWorkers;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.inference.schema.EntityIds;
@@ -12,7 +15,6 @@ import coref.inference.schema.IdHistory.Role;
 import coref.inference.schema.IdHistory.Share;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.Redirect;
 import coref.inference.schema.ShardLookup;
 import java.util.List;
@@ -27,12 +29,27 @@ import java.util.NavigableMap;
  * and {@link NoteFormerIdsStage}.
  */
 public final class IdHistoryUpdates {
+  /** What a stage that makes an instance has to declare. */
+  public static final Channels CHANNELS =
+      new Channels()
+          .reads(ShareMove.CHANNEL, MoveReports.ArrivalCounts.CHANNEL)
+          .sends(Alias.CHANNEL);
+
   /**
    * What an id opened in the last snapshot, and opens now. A live id opens itself.
    *
    * @param before null for a new id
    */
   public record Outcome(Redirect before, Redirect after, IdHistory history) {}
+
+  /** Tells an entity how many of its mentions a retired id has named. */
+  record Alias(long id, long named) {
+    static final Channel<Alias> CHANNEL =
+        Channel.of(
+            "id_aliases",
+            (it, out) -> out.key(it.id).varint(it.named),
+            in -> new Alias(in.key(), in.varint()));
+  }
 
   private final Shard shard;
   private final Exchange exchange;
@@ -97,23 +114,32 @@ public final class IdHistoryUpdates {
   /** Tells the entity that a retired id opens how many of its mentions that id has named. */
   static void sendAlias(long id, Redirect redirect, long named, Exchange exchange) {
     if (redirect.successor() != EntityIds.NONE && redirect.successor() != id) {
-      exchange.send(MessageChannels.ID_ALIASES, redirect.successor()).key(id).varint(named);
+      exchange.send(Alias.CHANNEL, redirect.successor(), new Alias(id, named));
     }
   }
 
   static void storeAliases(Shard shard, Exchange exchange) {
     exchange.forEachKey(
-        MessageChannels.ID_ALIASES,
-        in -> new long[] {in.key(), in.varint()},
+        Alias.CHANNEL,
         (entity, aliases) -> {
           IdHistory history = IdHistory.of(shard, entity);
-          aliases.forEach(alias -> history.setAlias(alias[0], alias[1]));
+          aliases.forEach(alias -> history.setAlias(alias.id, alias.named));
           history.store(shard);
         });
   }
 
+  /** After a {@link ReportMovesStage} in a pass that is not the last, which reports again. */
+  public static void discardReports(FusingWorkers workers) {
+    workers.discard(ShareMove.CHANNEL, MoveReports.ArrivalCounts.CHANNEL);
+  }
+
   /** Changes no row, since the pass may turn out not to be the last. */
   public record ReportMovesStage(int generation) implements Stage {
+    @Override
+    public Channels channels() {
+      return new Channels().sends(ShareMove.CHANNEL, MoveReports.ArrivalCounts.CHANNEL);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       MoveReports.send(new ShardLookup(shard, InferenceTables.of(generation)), exchange);
@@ -143,6 +169,11 @@ public final class IdHistoryUpdates {
 
   /** Notes in each changed mention's row which id it has left, and since when it has its id. */
   public record NoteFormerIdsStage(int generation, long epoch) implements Stage {
+    @Override
+    public Channels channels() {
+      return new Channels().reads(Alias.CHANNEL);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       storeAliases(shard, exchange);

@@ -1,11 +1,10 @@
 package coref.inference.stages.ids;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
-import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
 import coref.inference.schema.IdHistory.Role;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,6 +27,15 @@ final class MoveReports {
   /** How many of the mentions that have come to the entity its id had named before. */
   long returned;
 
+  /** One shard's part of an entity's {@link #arrived} and {@link #returned}. */
+  record ArrivalCounts(long arrived, long returned) {
+    static final Channel<ArrivalCounts> CHANNEL =
+        Channel.of(
+            "arrivals",
+            (it, out) -> out.varint(it.arrived).varint(it.returned),
+            in -> new ArrivalCounts(in.varint(), in.varint()));
+  }
+
   private record Addressed(long id, ShareMove move) {}
 
   private record Arrival(long entity, boolean published, boolean returned) {}
@@ -48,18 +56,17 @@ final class MoveReports {
   static NavigableMap<Long, MoveReports> receive(Exchange exchange) {
     NavigableMap<Long, MoveReports> byId = new TreeMap<>();
     exchange.forEach(
-        MessageChannels.SHARE_MOVES,
-        (id, in) ->
-            byId.computeIfAbsent(id, absent -> new MoveReports()).moves.add(ShareMove.read(in)));
+        ShareMove.CHANNEL,
+        (id, move) -> byId.computeIfAbsent(id, absent -> new MoveReports()).moves.add(move));
     exchange.forEach(
-        MessageChannels.ARRIVALS,
-        (id, in) -> byId.computeIfAbsent(id, absent -> new MoveReports()).addArrivals(in));
+        ArrivalCounts.CHANNEL,
+        (id, counts) -> byId.computeIfAbsent(id, absent -> new MoveReports()).addArrivals(counts));
     return byId;
   }
 
-  private void addArrivals(ByteReader in) {
-    arrived += in.varint();
-    returned += in.varint();
+  private void addArrivals(ArrivalCounts counts) {
+    arrived += counts.arrived;
+    returned += counts.returned;
   }
 
   private static final class Sender {
@@ -103,15 +110,13 @@ final class MoveReports {
     }
 
     void flush() {
-      moves.forEach(
-          (it, count) ->
-              it.move.times(count).writeTo(exchange.send(MessageChannels.SHARE_MOVES, it.id)));
+      moves.forEach((it, count) -> exchange.send(ShareMove.CHANNEL, it.id, it.move.times(count)));
       arrivals.forEach(
           (it, count) ->
-              exchange
-                  .send(MessageChannels.ARRIVALS, it.entity)
-                  .varint(it.published ? count : 0)
-                  .varint(it.returned ? count : 0));
+              exchange.send(
+                  ArrivalCounts.CHANNEL,
+                  it.entity,
+                  new ArrivalCounts(it.published ? count : 0, it.returned ? count : 0)));
       moves.clear();
       arrivals.clear();
     }

@@ -1,5 +1,7 @@
 package coref.inference.stages.ids;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.FusingWorkers;
@@ -7,6 +9,7 @@ import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.blocking.BlockingKeyUpdates;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
@@ -14,11 +17,11 @@ import coref.inference.entities.StoredEntity;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IdHistory;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.Redirect;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.rounds.BlockingStage;
 import coref.inference.superentities.SuperEntityWorker;
+import coref.inference.updates.EntityUpdates;
 import java.io.Serializable;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,6 +43,10 @@ public final class SettleIds {
 
   private static final String SENT = "id_messages";
 
+  /** Has an entity choose its id, and tells it how many published mentions it has. */
+  private static final Channel<Long> CHOICES =
+      Channel.of("id_choices", (published, out) -> out.varint(published), ByteReader::varint);
+
   private SettleIds() {}
 
   /** How many mentions the last snapshot had under an id, at its home. */
@@ -58,21 +65,40 @@ public final class SettleIds {
             .thenComparingLong(Claim::named)
             .thenComparingLong(Claim::id);
 
-    static Claim read(ByteReader in) {
-      return new Claim(in.key(), in.varint(), in.count() == 1);
-    }
+    static final Channel<Claim> CHANNEL =
+        Channel.of(
+            "id_claims",
+            (it, out) -> out.key(it.id).varint(it.named).varint(it.live ? 1 : 0),
+            in -> new Claim(in.key(), in.varint(), in.count() == 1));
 
     void send(long entity, Exchange exchange) {
       if (entity != EntityIds.NONE) {
-        exchange.send(MessageChannels.ID_CLAIMS, entity).key(id).varint(named).varint(live ? 1 : 0);
+        exchange.send(CHANNEL, entity, this);
       }
+    }
+  }
+
+  /** An entity's row, and its row in {@link InferenceTables#UNSETTLED} or null. */
+  private record Renamed(byte[] row, byte[] probes) {
+    static final Channel<Renamed> CHANNEL =
+        Channel.of("renamed_entities", Renamed::writeTo, Renamed::read);
+
+    private void writeTo(ByteWriter out) {
+      out.bytes(row).varint(probes == null ? 0 : 1).bytes(probes == null ? new byte[0] : probes);
+    }
+
+    private static Renamed read(ByteReader in) {
+      return new Renamed(in.bytes(), in.varint() == 1 ? in.bytes() : null);
     }
   }
 
   /** Runs once no mention moves any more. A last stage may be left deferred. */
   public static long run(FusingWorkers workers, RoundContext context, PublishedSizes sizes) {
-    if (workers.run(new SendMovesStage(context)).get(SENT) == 0
-        || workers.run(new ClaimEntitiesStage(sizes)).get(SENT) == 0) {
+    if (workers.run(new SendMovesStage(context)).get(SENT) == 0) {
+      return 0;
+    }
+    if (workers.run(new ClaimEntitiesStage(sizes)).get(SENT) == 0) {
+      workers.discard(Claim.CHANNEL); // Only an entity that has to choose its id needs them.
       return 0;
     }
     Counters chosen = workers.run(new ChooseIdsStage(context, sizes));
@@ -89,6 +115,11 @@ public final class SettleIds {
 
   private record SendMovesStage(RoundContext context) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().maySend(ShareMove.CHANNEL, MoveReports.ArrivalCounts.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       if (MoveReports.send(new ShardLookup(shard, context.tables()), exchange)) {
         counters.add(SENT, 1);
@@ -98,6 +129,14 @@ public final class SettleIds {
 
   /** Also finds the changed entities that may not show their provisional id. */
   private record ClaimEntitiesStage(PublishedSizes sizes) implements Stage.MailDriven {
+    @Override
+    public Channels channels() {
+      return new Channels()
+          .reads(ShareMove.CHANNEL, MoveReports.ArrivalCounts.CHANNEL)
+          .sends(Claim.CHANNEL)
+          .maySend(CHOICES);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       MoveReports.receive(exchange)
@@ -121,7 +160,7 @@ public final class SettleIds {
       long published = size - reports.departed() + reports.arrived;
       boolean keepsId = opened == id && IdRule.mayShow(named, published);
       if (!keepsId && shard.get(InferenceTables.REDIRECTS, id) == null) {
-        exchange.send(MessageChannels.ID_CHOICES, id).varint(Math.max(0, published));
+        exchange.send(CHOICES, id, Math.max(0, published));
         counters.add(SENT, 1);
       }
     }
@@ -131,16 +170,24 @@ public final class SettleIds {
   private record ChooseIdsStage(RoundContext context, PublishedSizes sizes)
       implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels()
+          .reads(Claim.CHANNEL, CHOICES)
+          .maySend(Renamed.CHANNEL, EntityUpdates.ASSIGNMENTS, EntityUpdates.PAGE_MOVES)
+          .maySend(BlockingKeyUpdates.KeyUpdate.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
       Map<Long, List<Claim>> claims = new HashMap<>();
-      exchange.forEachKey(MessageChannels.ID_CLAIMS, Claim::read, claims::put);
+      exchange.forEachKey(Claim.CHANNEL, claims::put);
       exchange.forEach(
-          MessageChannels.ID_CHOICES,
-          (id, in) -> {
+          CHOICES,
+          (id, published) -> {
             IdHistory history = IdHistory.of(shard, id);
             Optional<Claim> strongest =
-                strongest(history, claims.getOrDefault(id, List.of()), in.varint());
+                strongest(history, claims.getOrDefault(id, List.of()), published);
             boolean isNew = sizes.of(shard, id) == 0 && history.views().isEmpty();
             StoredEntity entity = isNew && strongest.isEmpty() ? null : worker.load(id);
             if (entity != null) {
@@ -169,11 +216,8 @@ public final class SettleIds {
         StoredEntity entity, long next, Shard shard, Exchange exchange, SuperEntityWorker worker) {
       long id = entity.id();
       byte[] probes = shard.get(InferenceTables.UNSETTLED, id);
-      exchange
-          .send(MessageChannels.RENAMED_ENTITIES, next)
-          .bytes(shard.get(context.tables().entities(), id))
-          .varint(probes == null ? 0 : 1)
-          .bytes(probes == null ? new byte[0] : probes);
+      exchange.send(
+          Renamed.CHANNEL, next, new Renamed(shard.get(context.tables().entities(), id), probes));
       entity.units().forEach(unit -> worker.assign(unit, next));
       // An id may pass from one entity to another. The index keeps a posting that is both removed
       // and added in one stage, in either order.
@@ -195,17 +239,22 @@ public final class SettleIds {
 
   private record StoreRenamedStage(RoundContext context) implements Stage.MailDriven {
     @Override
+    public Channels channels() {
+      return new Channels().reads(Renamed.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEach(
-          MessageChannels.RENAMED_ENTITIES,
-          (id, in) -> {
+          Renamed.CHANNEL,
+          (id, renamed) -> {
             if (shard.get(context.tables().entities(), id) != null) {
               throw new IllegalStateException("Two entities have chosen " + EntityIds.format(id));
             }
-            shard.put(context.tables().entities(), id, in.bytes());
+            shard.put(context.tables().entities(), id, renamed.row);
             shard.delete(InferenceTables.REDIRECTS, id);
-            if (in.varint() == 1) {
-              shard.put(InferenceTables.UNSETTLED, id, in.bytes());
+            if (renamed.probes != null) {
+              shard.put(InferenceTables.UNSETTLED, id, renamed.probes);
             }
           });
     }

@@ -1,5 +1,6 @@
 package coref.inference.stages.ids;
 
+import coref.dataflow.Channel;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.IdHistory;
@@ -16,6 +17,9 @@ record ShareMove(long since, long until, Role was, long from, Role is, long to, 
   static final long NOW = Long.MAX_VALUE;
 
   private static final Role[] ROLES = Role.values();
+
+  static final Channel<ShareMove> CHANNEL =
+      Channel.of("share_moves", ShareMove::writeTo, ShareMove::read);
 
   boolean endsNow() {
     return until == NOW;
@@ -37,7 +41,7 @@ record ShareMove(long since, long until, Role was, long from, Role is, long to, 
     return new ShareMove(since, until, was, from, is, to, count);
   }
 
-  static ShareMove read(ByteReader in) {
+  private static ShareMove read(ByteReader in) {
     return new ShareMove(
         in.signed(),
         in.signed(),
@@ -49,7 +53,7 @@ record ShareMove(long since, long until, Role was, long from, Role is, long to, 
   }
 
   @SuppressWarnings("EnumOrdinal") // The message is never stored.
-  void writeTo(ByteWriter out) {
+  private void writeTo(ByteWriter out) {
     out.signed(since).signed(until).varint(was.ordinal()).signed(from);
     out.varint(is.ordinal()).signed(to).varint(mentions);
   }

@@ -1,5 +1,6 @@
 package coref.inference.stages.rebuild;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -9,7 +10,6 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.admission.MentionInput;
@@ -69,12 +69,17 @@ public record BodyImporter(Workers workers, InferenceSettings settings) {
    */
   private record StoreBodiesStage(boolean conflicts) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(SentBody.CHANNEL);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
       exchange.forEach(
-          MessageChannels.MENTIONS,
-          (key, in) -> {
-            byte[] body = SentBody.readFrom(in).body();
+          SentBody.CHANNEL,
+          (key, sent) -> {
+            byte[] body = sent.body();
             long handle = lookup.handleOf(ShardLookup.idOf(body));
             UnresolvedBodies bodies = new UnresolvedBodies(handle, shard, counters);
             if (conflicts) {

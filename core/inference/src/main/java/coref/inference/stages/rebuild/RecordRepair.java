@@ -2,6 +2,8 @@ package coref.inference.stages.rebuild;
 
 import static java.util.stream.Collectors.toSet;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -10,6 +12,7 @@ import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
@@ -19,7 +22,6 @@ import coref.inference.schema.FormerIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.Redirect;
 import coref.inference.schema.ResolutionState;
@@ -68,6 +70,18 @@ public record RecordRepair(
   /** The list passes through the distributor's memory. */
   public static final long MAX_LISTED = 2_000_000;
 
+  /** Tells a page the entity that lists it. */
+  private static final Channel<Long> PAGE_OWNERS = Channel.ofLong("page_owners");
+
+  /** Tells a mention the entity that lists it. */
+  private static final Channel<Long> MEMBER_OWNERS = Channel.ofLong("member_owners");
+
+  /** One message to an entity for each mention that it has lost. */
+  private static final Channel<Void> LOST_MEMBERS = Channel.ofKeys("lost_members");
+
+  /** The mentions in quarantine that share their entity. */
+  private static final Channel<Void> NOT_ALONE = Channel.ofKeys("not_alone");
+
   /**
    * Returns counters whose notes are the parts of a {@link LossList}.
    *
@@ -107,7 +121,7 @@ public record RecordRepair(
   private void sendIfDamaged(long[] handles, long entity, Shard shard, Exchange exchange) {
     for (long handle : handles) {
       if (damaged.contains(shard.sharding().shardOf(handle))) {
-        exchange.send(MessageChannels.REPAIR_MEMBERS, handle).fixed64(entity);
+        exchange.send(MEMBER_OWNERS, handle, entity);
       }
     }
   }
@@ -142,13 +156,18 @@ public record RecordRepair(
   /** Asks for the members of large entities, which are listed on pages of other shards. */
   private record RequestPagesStage(RecordRepair repair) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().sends(PAGE_OWNERS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
           repair.tables().entities(),
           (entity, row) -> {
             for (EntityMembers.MemberPage page :
                 EntityMembers.readFrom(new ByteReader(row)).pages()) {
-              exchange.send(MessageChannels.REPAIR_PAGES, page.id()).fixed64(entity);
+              exchange.send(PAGE_OWNERS, page.id(), entity);
             }
             return true;
           });
@@ -198,6 +217,11 @@ public record RecordRepair(
   /** Tells the damaged shards the entity of each of their mentions. */
   private record SendMembersStage(RecordRepair repair) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(PAGE_OWNERS).sends(MEMBER_OWNERS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
           repair.tables().entities(),
@@ -207,9 +231,8 @@ public record RecordRepair(
             return true;
           });
       exchange.forEach(
-          MessageChannels.REPAIR_PAGES,
-          (page, in) -> {
-            long entity = in.fixed64();
+          PAGE_OWNERS,
+          (page, entity) -> {
             byte[] row = shard.get(repair.tables().pages(), page);
             if (row != null) {
               repair.sendIfDamaged(new ByteReader(row).longs(), entity, shard, exchange);
@@ -222,14 +245,18 @@ public record RecordRepair(
   private record RepairAssignmentsStage(RecordRepair repair, ErasureRepair erasures)
       implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(MEMBER_OWNERS).sends(MemberReport.CHANNEL, LOST_MEMBERS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, repair.tables());
       LongSet members = new LongOpenHashSet();
       exchange.forEach(
-          MessageChannels.REPAIR_MEMBERS,
-          (handle, in) -> {
+          MEMBER_OWNERS,
+          (handle, entity) -> {
             members.add(handle);
-            long entity = in.fixed64();
             Assignment stored = lookup.assignment(handle);
             if (stored == null || stored.entity() != entity) {
               shard.put(
@@ -256,13 +283,15 @@ public record RecordRepair(
             if (assignment == null) {
               repair.assignNewEntity(handle, shard, lost);
             } else if (damaged || told.add(assignment.entity())) {
-              exchange
-                  .send(MessageChannels.REPAIR_TYPES, assignment.entity())
-                  .varint(Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON ? 1 : 0)
-                  .varint(lookup.isQuarantined(handle) ? 1 : 0)
-                  .varint(damaged ? 1 : 0)
-                  .varint(damaged && !members.contains(handle) ? 1 : 0)
-                  .fixed64(handle);
+              exchange.send(
+                  MemberReport.CHANNEL,
+                  assignment.entity(),
+                  new MemberReport(
+                      Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON,
+                      lookup.isQuarantined(handle),
+                      damaged,
+                      damaged && !members.contains(handle),
+                      handle));
             }
             return true;
           });
@@ -290,7 +319,7 @@ public record RecordRepair(
           repair.tables().assignments(),
           (handle, row) -> {
             if (shard.get(InferenceTables.MENTIONS, handle) == null) {
-              exchange.send(MessageChannels.REPAIR_LOST, Assignment.fromRow(row).entity());
+              exchange.send(LOST_MEMBERS, Assignment.fromRow(row).entity());
               orphans.add(handle);
             }
             return true;
@@ -311,7 +340,43 @@ public record RecordRepair(
    * @param unconfirmed whether its shard is damaged and no surviving entity lists it
    */
   private record MemberReport(
-      boolean person, boolean quarantined, boolean damaged, boolean unconfirmed, long handle) {}
+      boolean person, boolean quarantined, boolean damaged, boolean unconfirmed, long handle) {
+    static final Channel<MemberReport> CHANNEL =
+        Channel.of(
+            "member_reports",
+            (it, out) ->
+                out.varint(it.person ? 1 : 0)
+                    .varint(it.quarantined ? 1 : 0)
+                    .varint(it.damaged ? 1 : 0)
+                    .varint(it.unconfirmed ? 1 : 0)
+                    .fixed64(it.handle),
+            in ->
+                new MemberReport(
+                    in.varint() == 1,
+                    in.varint() == 1,
+                    in.varint() == 1,
+                    in.varint() == 1,
+                    in.fixed64()));
+  }
+
+  /** The entity that keeps a mention whose row was in doubt, or none if the mention is evicted. */
+  private record Placement(long entity) {
+    static final Channel<Placement> CHANNEL =
+        Channel.of("placements", Placement::writeTo, Placement::read);
+    static final Placement EVICTED = new Placement(EntityIds.NONE);
+
+    private void writeTo(ByteWriter out) {
+      if (equals(EVICTED)) {
+        out.varint(1);
+      } else {
+        out.varint(0).key(entity);
+      }
+    }
+
+    private static Placement read(ByteReader in) {
+      return in.varint() == 1 ? EVICTED : new Placement(in.key());
+    }
+  }
 
   /**
    * An out-of-date row may name an entity that is retired or that the mention has left, be a
@@ -320,16 +385,16 @@ public record RecordRepair(
    */
   private record CheckEntitiesStage(RecordRepair repair) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels()
+          .reads(MemberReport.CHANNEL, LOST_MEMBERS)
+          .sends(Placement.CHANNEL, NOT_ALONE);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
-          MessageChannels.REPAIR_TYPES,
-          in ->
-              new MemberReport(
-                  in.varint() == 1,
-                  in.varint() == 1,
-                  in.varint() == 1,
-                  in.varint() == 1,
-                  in.fixed64()),
+          MemberReport.CHANNEL,
           (entity, reported) -> {
             boolean denies =
                 reported.stream().anyMatch(MemberReport::unconfirmed) && listsAll(entity, shard);
@@ -353,19 +418,18 @@ public record RecordRepair(
               }
               if (member.unconfirmed) {
                 searchAgain(id, shard);
-                exchange.send(MessageChannels.REPAIR_VERDICTS, member.handle).varint(0).key(id);
+                exchange.send(Placement.CHANNEL, member.handle, new Placement(id));
               }
               if (member.quarantined && members.size() > 1) {
-                exchange.send(MessageChannels.REPAIR_NOT_ALONE, member.handle);
+                exchange.send(NOT_ALONE, member.handle);
               }
             }
           });
-      if (repair.withOnlyProfiles().contains(shard.index())) {
-        return;
-      }
       Long2LongMap counts = new Long2LongRBTreeMap();
-      exchange.forEach(
-          MessageChannels.REPAIR_LOST, (entity, in) -> counts.mergeLong(entity, 1, Long::sum));
+      exchange.forEach(LOST_MEMBERS, (entity, none) -> counts.mergeLong(entity, 1, Long::sum));
+      if (repair.withOnlyProfiles().contains(shard.index())) {
+        return; // The caller lists this shard's losses, from the query index.
+      }
       LossList lost = new LossList();
       counts.forEach((entity, mentions) -> lost.add("entity", EntityIds.format(entity), mentions));
       counters.add(LISTED_MENTIONS, counts.values().longStream().sum());
@@ -398,12 +462,17 @@ public record RecordRepair(
     }
 
     private static void evict(MemberReport member, Exchange exchange) {
-      exchange.send(MessageChannels.REPAIR_VERDICTS, member.handle).varint(1);
+      exchange.send(Placement.CHANNEL, member.handle, Placement.EVICTED);
     }
   }
 
   /** Also lists the mentions that stay on the word of a row that may be out of date. */
   private record EvictMentionsStage(RecordRepair repair) implements Stage {
+    @Override
+    public Channels channels() {
+      return new Channels().reads(Placement.CHANNEL, NOT_ALONE);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       LossList lost = new LossList();
@@ -411,15 +480,14 @@ public record RecordRepair(
       long most = MAX_LISTED / Math.max(1, repair.damaged.size());
       long[] inDoubt = {0};
       exchange.forEach(
-          MessageChannels.REPAIR_VERDICTS,
-          (handle, in) -> {
-            boolean evicted = in.varint() == 1;
-            if (evicted) {
+          Placement.CHANNEL,
+          (handle, placement) -> {
+            if (placement.equals(Placement.EVICTED)) {
               repair.assignNewEntity(handle, shard, lost);
               return;
             }
             long stored = lookup.assignment(handle).entity();
-            long id = in.key();
+            long id = placement.entity;
             if (id != stored) {
               FormerIds.of(shard, handle).plus(FormerId.undated(stored)).store(shard, handle);
               repair.assignNewEntity(handle, id, shard, lost);
@@ -435,8 +503,8 @@ public record RecordRepair(
       }
       lost.addTo(counters);
       exchange.forEach(
-          MessageChannels.REPAIR_NOT_ALONE,
-          (handle, in) -> {
+          NOT_ALONE,
+          (handle, none) -> {
             String error =
                 QuarantineEntry.fromRow(shard.get(InferenceTables.QUARANTINE, handle)).error();
             shard.put(

@@ -1,5 +1,6 @@
 package coref.inference.stages.rebuild;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -18,6 +19,7 @@ import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.updates.SummaryCombiner;
+import coref.inference.updates.SummaryRevision;
 import java.util.Arrays;
 
 /**
@@ -37,6 +39,11 @@ record SummarizeForRebuildStage(RoundContext context, Slice slice, long[] from, 
 
   /** Slices differ in size by chance, and that alone should not cost another pass. */
   private static final double SIZE_TOLERANCE = 1.25;
+
+  @Override
+  public Channels channels() {
+    return new Channels().sends(SummaryRevision.CHANNEL);
+  }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {

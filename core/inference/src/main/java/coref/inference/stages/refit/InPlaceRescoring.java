@@ -1,5 +1,6 @@
 package coref.inference.stages.refit;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -22,6 +23,7 @@ import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityWorker;
 import coref.inference.updates.EntityUpdates;
 import coref.inference.updates.SummaryCombiner;
+import coref.inference.updates.SummaryRevision;
 import coref.model.Model;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -119,6 +121,11 @@ final class InPlaceRescoring {
   @SuppressWarnings("ArrayRecordComponent")
   private record RemoveStage(RoundContext context, long[] entities) implements Stage {
     @Override
+    public Channels channels() {
+      return SuperEntityWorker.channels(context).sends(EntityUpdates.PAGE_REMOVALS);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
       for (long id : entities) {
@@ -145,6 +152,11 @@ final class InPlaceRescoring {
 
   @SuppressWarnings("ArrayRecordComponent")
   private record SummarizeStage(RoundContext context, long[] entities) implements Stage {
+    @Override
+    public Channels channels() {
+      return new Channels().sends(SummaryRevision.CHANNEL);
+    }
+
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ValueHolders holders = new ValueHolders(context, shard);

@@ -1,5 +1,7 @@
 package coref.inference.stages.refit;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -10,7 +12,6 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.schema.ShardLookup;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -27,6 +28,8 @@ import java.util.TreeMap;
  */
 final class LongChains {
   private static final String ASKED = "decided_entities";
+
+  private static final Channel<Void> ROWS_TO_MEASURE = Channel.ofKeys("rows_to_measure");
 
   private LongChains() {}
 
@@ -59,6 +62,11 @@ final class LongChains {
 
   private record FindDecidedEntitiesStage(int generation, Slice slice) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().maySend(ROWS_TO_MEASURE);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup live = new ShardLookup(shard, InferenceTables.of(generation));
       ShardLookup mirror = new ShardLookup(shard, InferenceTables.of(1 - generation));
@@ -70,7 +78,7 @@ final class LongChains {
             if (assignment != null
                 && (slice == null || (isInSlice(assignment) && mirror.assignment(handle) == null))
                 && asked.add(assignment.entity())) {
-              exchange.send(MessageChannels.ROWS_TO_MEASURE, assignment.entity());
+              exchange.send(ROWS_TO_MEASURE, assignment.entity());
             }
             return true;
           });
@@ -85,11 +93,16 @@ final class LongChains {
 
   private record MeasureRowsStage(RoundContext live) implements Stage {
     @Override
+    public Channels channels() {
+      return new Channels().reads(ROWS_TO_MEASURE);
+    }
+
+    @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       LongSet measured = new LongOpenHashSet();
       exchange.forEach(
-          MessageChannels.ROWS_TO_MEASURE,
-          (entity, in) -> {
+          ROWS_TO_MEASURE,
+          (entity, none) -> {
             byte[] row = measured.add(entity) ? shard.get(live.tables().entities(), entity) : null;
             if (row != null && row.length > live.settings().movableBytes()) {
               counters.addPayload(new ByteWriter().fixed64(entity).varint(row.length).toBytes());

@@ -1,16 +1,17 @@
 package coref.inference.stages.refit;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
-import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityWorker;
+import coref.inference.updates.EntityUpdates;
 import coref.inference.updates.SummaryRevision;
 import java.util.List;
 
@@ -23,11 +24,17 @@ public record RescoreEntitiesStage(RoundContext context) implements Stage {
   public static final String CREATED = "created";
 
   @Override
+  public Channels channels() {
+    return SuperEntityWorker.channels(context)
+        .sends(EntityUpdates.PAGE_REMOVALS)
+        .reads(SummaryRevision.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
     exchange.forEachKey(
-        MessageChannels.REVISIONS,
-        SummaryRevision::read,
+        SummaryRevision.CHANNEL,
         (id, revisions) -> {
           StoredEntity stored = worker.load(id);
           StoredEntity entity = stored == null ? StoredEntity.empty(id, worker.model()) : stored;

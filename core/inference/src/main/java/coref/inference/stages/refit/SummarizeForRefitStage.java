@@ -1,5 +1,6 @@
 package coref.inference.stages.refit;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -38,6 +39,11 @@ import java.util.Set;
 record SummarizeForRefitStage(
     RoundContext context, Slice slice, boolean dispatched, boolean advancing, Set<Long> waiting)
     implements Stage {
+  @Override
+  public Channels channels() {
+    return new Channels().sends(SummaryRevision.CHANNEL);
+  }
+
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();

@@ -1,5 +1,6 @@
 package coref.inference.stages.rounds;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -8,7 +9,6 @@ import coref.inference.blocking.Candidate;
 import coref.inference.blocking.CandidatePairs;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
-import coref.inference.schema.MessageChannels;
 import coref.inference.updates.EntityUpdates;
 
 /**
@@ -18,12 +18,16 @@ import coref.inference.updates.EntityUpdates;
  */
 record ApplyEntityUpdatesStage(RoundContext context, boolean carry) implements Stage.MailDriven {
   @Override
+  public Channels channels() {
+    return carry ? EntityUpdates.APPLYING.reads(CandidatePairs.CHANNEL) : EntityUpdates.APPLYING;
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     EntityUpdates.apply(context, shard, exchange);
     if (carry) {
       exchange.forEachKey(
-          MessageChannels.CANDIDATE_PAIRS,
-          CandidatePairs::read,
+          CandidatePairs.CHANNEL,
           (entity, pairs) -> {
             if (shard.get(context.tables().entities(), entity) != null) {
               long[] keys =

@@ -1,5 +1,6 @@
 package coref.inference.stages.rounds;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -12,7 +13,6 @@ import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
 import coref.inference.blocking.CandidatePairs;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
-import coref.inference.schema.MessageChannels;
 import coref.inference.updates.EntityUpdates;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +45,15 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
           .toArray(int[][]::new);
 
   @Override
+  public Channels channels() {
+    Channels channels = EntityUpdates.APPLYING.reads(KeyUpdate.CHANNEL);
+    // Pairing makes the pending probes now, so they need not be kept for the next epoch.
+    return pairing
+        ? channels.discards(EntityUpdates.PENDING_PROBES).maySend(CandidatePairs.CHANNEL)
+        : channels.reads(EntityUpdates.PENDING_PROBES);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     EntityUpdates.apply(context, shard, exchange);
     if (!pairing) {
@@ -53,8 +62,7 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
     Table keys = context.tables().keys();
     long[] pairs = {0};
     exchange.forEachKey(
-        MessageChannels.KEY_UPDATES,
-        KeyUpdate::read,
+        KeyUpdate.CHANNEL,
         (key, updates) -> {
           byte[] stored = shard.get(keys, key);
           if (context.attaching()) {

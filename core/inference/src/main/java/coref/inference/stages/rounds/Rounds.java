@@ -3,6 +3,7 @@ package coref.inference.stages.rounds;
 import coref.dataflow.Counters;
 import coref.dataflow.FusingWorkers;
 import coref.dataflow.Stage;
+import coref.inference.blocking.CandidatePairs;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
@@ -11,6 +12,7 @@ import coref.inference.stages.attach.RouteMentionsStage;
 import coref.inference.stages.attach.SendExpansionsStage;
 import coref.inference.superentities.FormSuperEntitiesStage;
 import coref.inference.superentities.RandomPlacementStage;
+import coref.inference.updates.EntityUpdates;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -61,8 +63,8 @@ public final class Rounds {
   }
 
   /**
-   * One round on the {@link coref.inference.blocking.CandidatePairs}s that two stages find, and
-   * those that it leads to. The first may sample entities too.
+   * One round on the {@link CandidatePairs} that two stages find, and those that it leads to. The
+   * first may sample entities too.
    */
   public static List<Counters> runOneRound(
       FusingWorkers workers, RoundContext context, Stage first, Stage second) {
@@ -129,7 +131,11 @@ public final class Rounds {
         return;
       }
       Counters probed = run(new BlockingStage(context, true));
-      boolean paired = probed.get(CounterNames.PAIRS) > 0 && !isFutile();
+      boolean paired = probed.get(CounterNames.PAIRS) > 0;
+      if (paired && isFutile()) {
+        workers.discard(CandidatePairs.CHANNEL);
+        paired = false;
+      }
       if (!paired || context.round() == context.settings().rounds()) {
         if (paired) {
           run(new ApplyEntityUpdatesStage(context, true));
@@ -178,11 +184,16 @@ public final class Rounds {
     }
   }
 
+  /**
+   * No entity looks for candidates here, so the probes that each sampling schedules are discarded.
+   */
   private void placeRandomly() {
+    workers.discard(EntityUpdates.PENDING_PROBES);
     while (context.round() < context.settings().rounds()) {
       beginRound();
       run(new RandomPlacementStage(context));
       run(new SampleSuperEntitiesStage(context));
+      workers.discard(EntityUpdates.PENDING_PROBES);
     }
     run(new ApplyEntityUpdatesStage(context, false));
     run(new ApplyEntityUpdatesStage(context, false));

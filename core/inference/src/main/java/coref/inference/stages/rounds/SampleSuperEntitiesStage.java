@@ -1,5 +1,6 @@
 package coref.inference.stages.rounds;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -9,7 +10,6 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.sampler.Sampler;
-import coref.inference.schema.MessageChannels;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityMember;
 import coref.inference.superentities.SuperEntityWorker;
@@ -34,13 +34,18 @@ record SampleSuperEntitiesStage(RoundContext context) implements Stage.MailDrive
           .thenComparingLong(SuperEntityMember::entity);
 
   @Override
+  public Channels channels() {
+    return SuperEntityWorker.channels(context)
+        .and(EntityUpdates.APPLYING)
+        .reads(SuperEntityMember.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     EntityUpdates.apply(context, shard, exchange);
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
     exchange.forEachKey(
-        MessageChannels.SUPER_ENTITY_MEMBERS,
-        SuperEntityMember::read,
-        (center, members) -> sample(center, members, worker, counters));
+        SuperEntityMember.CHANNEL, (center, members) -> sample(center, members, worker, counters));
     worker.report(counters);
   }
 

@@ -1,5 +1,6 @@
 package coref.inference.stages.rounds;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
@@ -9,7 +10,6 @@ import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.moves.WorkCounter;
-import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.SubEntityCollapser;
 import coref.inference.subentities.UnpackedEntity;
@@ -86,13 +86,19 @@ record ScoreCandidatesStage(RoundContext context) implements Stage.MailDriven {
   }
 
   @Override
+  public Channels channels() {
+    return new Channels()
+        .reads(SelectCandidatesStage.ScoreRequest.CHANNEL)
+        .maySend(CandidateEdge.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
     WorkCounter work = new WorkCounter();
     long[] edges = {0};
     exchange.forEachKey(
-        MessageChannels.SCORE_REQUESTS,
-        SelectCandidatesStage.ScoreRequest::read,
+        SelectCandidatesStage.ScoreRequest.CHANNEL,
         (center, copies) -> {
           // It is gone if two keys shared a row of the index, and one named a retired entity.
           byte[] row = shard.get(context.tables().entities(), center);

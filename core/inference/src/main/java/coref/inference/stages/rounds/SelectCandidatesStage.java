@@ -1,23 +1,25 @@
 package coref.inference.stages.rounds;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.inference.blocking.Candidate;
 import coref.inference.blocking.CandidatePairs;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.stages.attach.RouteMentionsStage;
 import coref.inference.updates.EntityUpdates;
 import java.util.List;
 
 /** Each entity sends a copy of itself to its few best candidates, to be scored there. */
-record SelectCandidatesStage(RoundContext context) implements Stage.MailDriven {
+public record SelectCandidatesStage(RoundContext context) implements Stage.MailDriven {
   /** The vote of one key that four entities hold. */
   private static final double CLOSE_WEIGHT = 0.5;
 
@@ -38,20 +40,21 @@ record SelectCandidatesStage(RoundContext context) implements Stage.MailDriven {
    * @param inSteps whether it {@linkplain RoundContext#movesInSteps moves in steps}
    * @param row the whole entity if its units may be tried, and otherwise only its summary
    */
-  record ScoreRequest(
+  public record ScoreRequest(
       long entity, long[] keys, float votes, boolean close, boolean inSteps, byte[] row) {
+    public static final Channel<ScoreRequest> CHANNEL =
+        Channel.of("score_requests", ScoreRequest::writeTo, ScoreRequest::read);
+
     private static final float STEPS_PER_VOTE = 16;
 
-    void send(long candidate, Exchange exchange) {
-      exchange
-          .send(MessageChannels.SCORE_REQUESTS, candidate)
-          .key(entity)
+    private void writeTo(ByteWriter out) {
+      out.key(entity)
           .keys(keys)
           .varint((long) (votes * STEPS_PER_VOTE) << 2 | (inSteps ? 2 : 0) | (close ? 1 : 0))
           .bytes(row);
     }
 
-    static ScoreRequest read(ByteReader in) {
+    private static ScoreRequest read(ByteReader in) {
       long entity = in.key();
       long[] keys = in.keys();
       int packed = in.count();
@@ -66,12 +69,16 @@ record SelectCandidatesStage(RoundContext context) implements Stage.MailDriven {
   }
 
   @Override
+  public Channels channels() {
+    return EntityUpdates.APPLYING.reads(CandidatePairs.CHANNEL).sends(ScoreRequest.CHANNEL);
+  }
+
+  @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     EntityUpdates.apply(context, shard, exchange);
     long[] offers = {0};
     exchange.forEachKey(
-        MessageChannels.CANDIDATE_PAIRS,
-        CandidatePairs::read,
+        CandidatePairs.CHANNEL,
         (entity, pairs) -> {
           List<Candidate> best = Candidate.best(pairs);
           if (best.isEmpty() || (context.attaching() && best.get(0).weight() < MIN_ATTACH_WEIGHT)) {
@@ -100,8 +107,10 @@ record SelectCandidatesStage(RoundContext context) implements Stage.MailDriven {
       boolean close = !inSteps && place < MAX_CLOSE && candidate.weight() >= CLOSE_WEIGHT;
       float votes = (float) candidate.weight();
       boolean whole = close && (context.attaching() || needsUnits(entity, row, head, votes));
-      new ScoreRequest(entity, candidate.keys(), votes, close, inSteps, whole ? row : head)
-          .send(candidate.entity(), exchange);
+      exchange.send(
+          ScoreRequest.CHANNEL,
+          candidate.entity(),
+          new ScoreRequest(entity, candidate.keys(), votes, close, inSteps, whole ? row : head));
     }
     return count;
   }

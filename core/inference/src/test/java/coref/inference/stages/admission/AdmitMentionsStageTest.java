@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.dataflow.Counters;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Shard;
+import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.TestPopulation;
 import coref.inference.context.CounterNames;
@@ -34,8 +35,10 @@ final class AdmitMentionsStageTest {
       workers.run(new ReadMentionsStage(TestPopulation.source(bodies), Integer.MAX_VALUE, null));
       Counters counters =
           workers.run(
-              (shard, exchange, sums) ->
-                  new AdmitMentionsStage(0).run(metered(shard, sums), exchange, sums));
+              Stage.of(
+                  new AdmitMentionsStage(0).channels(),
+                  (shard, exchange, sums) ->
+                      new AdmitMentionsStage(0).run(metered(shard, sums), exchange, sums)));
       assertThat(counters.get(CounterNames.CONFLICTS)).isEqualTo(1000);
       assertThat(counters.get("read")).isLessThan(5 * LONG);
     }

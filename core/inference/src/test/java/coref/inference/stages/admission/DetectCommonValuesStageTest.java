@@ -3,8 +3,10 @@ package coref.inference.stages.admission;
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.Stage;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
 import coref.model.mentions.Mention;
@@ -17,6 +19,9 @@ import org.junit.jupiter.api.Test;
 
 /** One shared identifier, in a corpus whose other mentions are only counted. */
 final class DetectCommonValuesStageTest {
+  private static final Stage IGNORE_BODIES =
+      Stage.of(new Channels().discards(SentBody.CHANNEL), (shard, exchange, counters) -> {});
+
   private static final long DAY = 100_000_000;
 
   private final InMemoryWorkers workers = new InMemoryWorkers(2, 1);
@@ -79,7 +84,8 @@ final class DetectCommonValuesStageTest {
             Long.MAX_VALUE,
             new DetectCommonValuesStage.ModelToCheck(null, null)));
     Counters counters =
-        workers.run(new DetectCommonValuesStage(model, corpus, corpus + mentions, 1));
+        workers.run(
+            IGNORE_BODIES.then(new DetectCommonValuesStage(model, corpus, corpus + mentions, 1)));
     corpus += mentions;
     return !DetectCommonValuesStage.reported(counters).isEmpty();
   }

@@ -4,8 +4,12 @@ import static coref.inference.TestPopulation.MODEL;
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
+import coref.dataflow.Exchange;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.InvariantChecker;
@@ -21,9 +25,10 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.pass.PassKind;
 import coref.inference.pass.PassSpec;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.rounds.SelectCandidatesStage;
+import coref.inference.updates.EntityUpdates;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,7 +59,7 @@ final class MentionAttacherTest {
   void aMentionThatPlainlyJoinsAnOldEntityIsNeverAnEntityItself() {
     resolver.resolve(send(marias("old", 4)));
     long entity = InvariantChecker.of(resolver, corpus).get("old0");
-    AtomicInteger retired = countMessages(MessageChannels.ENTITIES);
+    AtomicInteger retired = countMessages(EntityUpdates.EntityRow.CHANNEL);
     resolver.resolve(send(marias("new", 1)));
     assertThat(InvariantChecker.of(resolver, corpus)).containsEntry("new0", entity);
     assertThat(retired).hasValue(0);
@@ -95,19 +100,13 @@ final class MentionAttacherTest {
     resolver.resolve(send(marias("old", 4)));
     Mention stranger = people.mention("stranger", 9000, 0);
     AtomicInteger probes = new AtomicInteger();
-    resolver.intercept(
-        stage ->
-            (shard, exchange, counters) -> {
-              exchange.forEach(
-                  MessageChannels.KEY_UPDATES,
-                  (key, message) -> {
-                    KeyUpdate update = KeyUpdate.read(message);
-                    if (update.operation() == Operation.ADD && update.probes(Long.MAX_VALUE)) {
-                      probes.incrementAndGet();
-                    }
-                  });
-              stage.run(shard, exchange, counters);
-            });
+    watch(
+        KeyUpdate.CHANNEL,
+        (key, update) -> {
+          if (update.operation() == Operation.ADD && update.probes(Long.MAX_VALUE)) {
+            probes.incrementAndGet();
+          }
+        });
     assertThat(resolver.resolve(send(List.of(stranger))).entities()).isEqualTo(2);
     assertThat(probes).hasValue(MODEL.summarize(stranger).keys().length);
   }
@@ -199,20 +198,24 @@ final class MentionAttacherTest {
   @Test
   void theMentionsOfAVeryLargeEntityAreNotOfferedToItOneByOne() {
     resolver.resolve(send(marias("old", 12_000)));
-    AtomicInteger offers = countMessages(MessageChannels.SCORE_REQUESTS);
+    AtomicInteger offers = countMessages(SelectCandidatesStage.ScoreRequest.CHANNEL);
     assertThat(resolver.resolve(send(marias("new", 10_000))).entities()).isOne();
     assertThat(offers.get()).isBetween(1, 100);
   }
 
-  private AtomicInteger countMessages(int channel) {
+  private AtomicInteger countMessages(Channel<?> channel) {
     AtomicInteger count = new AtomicInteger();
+    watch(channel, (key, message) -> count.incrementAndGet());
+    return count;
+  }
+
+  private <T> void watch(Channel<T> channel, Exchange.Receiver<T> watcher) {
     resolver.intercept(
         stage ->
-            (shard, exchange, counters) -> {
-              exchange.forEach(channel, (key, message) -> count.incrementAndGet());
-              stage.run(shard, exchange, counters);
-            });
-    return count;
+            Stage.of(
+                    new Channels().reads(channel),
+                    (shard, exchange, counters) -> exchange.forEach(channel, watcher))
+                .then(stage));
   }
 
   private static List<Mention> marias(String prefix, int count) {

@@ -2,10 +2,11 @@ package coref.inference.stages.decisions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Channels;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Shard;
+import coref.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.stages.decisions.DecisionEvent.Attribution;
 import coref.model.Decision;
 import java.lang.reflect.Proxy;
@@ -20,15 +21,22 @@ final class StoreDecisionsStageTest {
     List<byte[]> rows = new ArrayList<>();
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
       workers.run(
-          (shard, exchange, counters) -> {
-            for (int ticket = 1; ticket <= 300; ticket++) {
-              new DecisionEvent(decision, false, new Attribution(ticket, 0, "a" + ticket, "note"))
-                  .writeTo(exchange.send(MessageChannels.DECISION_EVENTS, DecisionStore.FIRST_KEY));
-            }
-          });
+          Stage.of(
+              new Channels().sends(SendDecisionsStage.EVENTS),
+              (shard, exchange, counters) -> {
+                for (int ticket = 1; ticket <= 300; ticket++) {
+                  exchange.send(
+                      SendDecisionsStage.EVENTS,
+                      DecisionStore.FIRST_KEY,
+                      new DecisionEvent(
+                          decision, false, new Attribution(ticket, 0, "a" + ticket, "note")));
+                }
+              }));
       workers.run(
-          (shard, exchange, counters) ->
-              new StoreDecisionsStage().run(recordingStates(shard, rows), exchange, counters));
+          Stage.of(
+              new StoreDecisionsStage().channels(),
+              (shard, exchange, counters) ->
+                  new StoreDecisionsStage().run(recordingStates(shard, rows), exchange, counters)));
     }
     assertThat(rows.size()).isEqualTo(1);
     assertThat(DecisionState.fromRow(rows.get(0)).alsoMade()).hasSize(299);

@@ -3,18 +3,20 @@ package coref.inference.stages.rebuild;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
+import coref.inference.updates.EntityUpdates;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.mentions.Mention;
 import java.io.ByteArrayInputStream;
@@ -129,13 +131,18 @@ final class RecordRepairTest {
   void aLostMentionThatWasMarkedForUnsealingDoesNotFailTheNextEpoch() {
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
       workers.run(
-          (shard, exchange, counters) ->
-              exchange.send(MessageChannels.MENTIONS_TO_EXPAND, 7).bytes(new byte[1]));
+          Stage.of(
+              new Channels().sends(SubEntityExpander.MENTION_MARKS),
+              (shard, exchange, counters) ->
+                  exchange.send(SubEntityExpander.MENTION_MARKS, 7, new byte[1])));
       workers.run(
-          (shard, exchange, counters) -> {
-            SubEntityExpander.apply(new ShardLookup(shard, ResolutionState.EMPTY), shard, exchange);
-            assertThat(SubEntityExpander.marked(shard)).hasSize(1);
-          });
+          Stage.of(
+              EntityUpdates.APPLYING,
+              (shard, exchange, counters) -> {
+                SubEntityExpander.apply(
+                    new ShardLookup(shard, ResolutionState.EMPTY), shard, exchange);
+                assertThat(SubEntityExpander.marked(shard)).hasSize(1);
+              }));
 
       new RecordRepair(ResolutionState.EMPTY, Set.of(0), Map.of())
           .run(workers, NO_ERASURES, List.of(), Map.of());
