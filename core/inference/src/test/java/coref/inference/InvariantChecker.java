@@ -3,6 +3,7 @@ package coref.inference;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.batch.InMemoryResolver;
+import coref.inference.batch.SnapshotRows;
 import coref.inference.blocking.BlockingIndexRow;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.entities.StoredEntity;
@@ -11,17 +12,18 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Decision;
+import coref.model.Model;
+import coref.model.Summary;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,32 +41,53 @@ public final class InvariantChecker {
 
   static Map<String, Long> of(
       InMemoryResolver resolver, Map<String, Mention> expected, Set<Decision> standing) {
-    ResolutionState resolution = resolver.resolution();
+    SnapshotRows snapshot = resolver.snapshot();
+    Map<Long, List<Mention>> entities = check(snapshot, resolver.model());
     Map<String, Long> entityOf = new HashMap<>();
+    entities.forEach(
+        (entity, mentions) -> {
+          for (Mention mention : mentions) {
+            assertThat(mention).isEqualTo(expected.get(mention.id()));
+            entityOf.put(mention.id(), entity);
+          }
+          assertThat(stored(entity, snapshot, resolver.model()).summary().score())
+              .isEqualTo(
+                  TestPopulation.score(resolver.model(), mentions)
+                      + scoreOf(standing, entity, entityOf));
+        });
+    assertThat(entityOf).hasSameSizeAs(expected);
+    return entityOf;
+  }
+
+  /** Checks any snapshot, with no knowledge of its input. Returns each entity's mentions. */
+  public static Map<Long, List<Mention>> check(SnapshotRows snapshot, Model model) {
+    Map<Long, List<Mention>> entities = new HashMap<>();
+    Set<String> ids = new HashSet<>();
     Map<Long, Set<Long>> holders = new HashMap<>();
     Map<Long, Long> mentionsOf = new HashMap<>();
     List<Long> scores = new ArrayList<>();
-    resolver.forEachEntity(
+    snapshot.forEachEntity(
         (handles, entity) -> {
-          List<Mention> mentions =
-              Arrays.stream(handles)
-                  .mapToObj(handle -> resolver.shardFor(handle).mention(handle))
-                  .toList();
-          for (Mention mention : mentions) {
-            assertThat(mention).isEqualTo(expected.get(mention.id()));
+          List<Mention> mentions = new ArrayList<>();
+          Summary fromText = model.empty();
+          for (long handle : handles) {
+            ShardLookup shard = snapshot.shardFor(handle);
+            Mention mention = shard.mention(handle);
+            mentions.add(mention);
             assertThat(mention.type()).isEqualTo(mentions.get(0).type());
-            assertThat(entityOf.put(mention.id(), entity)).as("a second entity").isNull();
+            assertThat(ids.add(mention.id())).as("%s has one entity", mention.id()).isTrue();
+            fromText.add(
+                model
+                    .summarize(shard.effectiveMention(handle))
+                    .withConstraints(MentionConstraints.current(shard.rows(), handle)));
           }
-          scores.add(
-              TestPopulation.score(resolver.model(), mentions)
-                  + scoreOf(standing, entity, entityOf));
-          checkAssignments(entity, resolver);
-          ShardLookup home = resolver.shardFor(entity);
-          byte[] row = home.rows().get(home.tables().entities(), entity);
-          StoredEntity stored = new StoredEntity(entity, row, resolver.model(), 0);
+          entities.put(entity, mentions);
+          scores.add(fromText.score());
+          checkAssignments(entity, snapshot);
+          StoredEntity stored = stored(entity, snapshot, model);
           assertThat(stored.summary().score())
-              .isEqualTo(UnpackedEntity.of(stored.units(), resolver.model()).summary().score())
-              .isEqualTo(scores.get(scores.size() - 1));
+              .isEqualTo(UnpackedEntity.of(stored.units(), model).summary().score())
+              .isEqualTo(fromText.score());
           for (MoveUnit unit : stored.units()) {
             for (long key : unit.keys()) {
               holders.computeIfAbsent(key, absent -> new HashSet<>()).add(entity);
@@ -72,23 +95,35 @@ public final class InvariantChecker {
             }
           }
         });
-    assertThat(entityOf).hasSameSizeAs(expected);
-    assertThat(resolution.mentions()).isEqualTo(expected.size());
-    assertThat(resolution.entities()).isEqualTo(scores.size());
+    ResolutionState resolution = snapshot.resolution();
+    assertThat(resolution.mentions()).isEqualTo(ids.size());
+    assertThat(resolution.entities()).isEqualTo(entities.size());
     assertThat(resolution.score()).isEqualTo(scores.stream().mapToLong(score -> score).sum());
-    holders.forEach((key, entities) -> checkBlock(key, entities, mentionsOf.get(key), resolver));
-    checkValueHolders(expected.values(), resolver);
-    return entityOf;
+    Set<String> assigned = new HashSet<>();
+    snapshot.forEachRow(
+        snapshot.tables().assignments(),
+        (row, handle) -> assigned.add(snapshot.shardFor(handle).idAt(handle)));
+    assertThat(assigned).as("the mentions that have an assignment").isEqualTo(ids);
+    snapshot.forEachRow(snapshot.tables().keys(), (row, key) -> holders.putIfAbsent(key, Set.of()));
+    holders.forEach(
+        (key, held) -> checkBlock(key, held, mentionsOf.getOrDefault(key, 0L), snapshot));
+    checkValueHolders(ids, snapshot, model);
+    return entities;
+  }
+
+  private static StoredEntity stored(long entity, SnapshotRows snapshot, Model model) {
+    byte[] row = snapshot.shardFor(entity).rows().get(snapshot.tables().entities(), entity);
+    return new StoredEntity(entity, row, model, 0);
   }
 
   /** Asks for each mention's first value, then its second, so that one cannot hide another. */
-  private static void checkValueHolders(Collection<Mention> mentions, InMemoryResolver resolver) {
+  private static void checkValueHolders(Set<String> ids, SnapshotRows snapshot, Model model) {
     Map<List<Object>, List<long[]>> lots = new HashMap<>();
-    for (Mention mention : mentions) {
-      ShardLookup shard = resolver.shardFor(ShardLookup.keyOf(mention.id()));
-      long handle = shard.handleOf(mention.id());
+    for (String id : ids) {
+      ShardLookup shard = snapshot.shardFor(ShardLookup.keyOf(id));
+      long handle = shard.handleOf(id);
       LongList values = new LongArrayList();
-      resolver.model().summarize(shard.effectiveMention(handle), values::add);
+      model.summarize(shard.effectiveMention(handle), values::add);
       for (int lot = 0; lot < values.size(); lot++) {
         lots.computeIfAbsent(List.of(shard, lot), absent -> new ArrayList<>())
             .add(new long[] {handle, values.getLong(lot)});
@@ -124,27 +159,26 @@ public final class InvariantChecker {
     return id;
   }
 
-  private static void checkAssignments(long entity, InMemoryResolver resolver) {
-    EntityMembers members = resolver.shardFor(entity).members(entity);
-    assertThat(resolver.shardFor(entity).successor(entity)).isEqualTo(EntityIds.NONE);
-    checkAssignments(members.handles(), new Assignment(entity, EntityIds.NONE), resolver);
+  private static void checkAssignments(long entity, SnapshotRows snapshot) {
+    EntityMembers members = snapshot.shardFor(entity).members(entity);
+    assertThat(snapshot.shardFor(entity).successor(entity)).isEqualTo(EntityIds.NONE);
+    checkAssignments(members.handles(), new Assignment(entity, EntityIds.NONE), snapshot);
     for (EntityMembers.MemberPage page : members.pages()) {
-      long[] handles = resolver.shardFor(page.id()).page(page.id());
+      long[] handles = snapshot.shardFor(page.id()).page(page.id());
       assertThat(handles).hasSize(page.size());
-      checkAssignments(handles, new Assignment(entity, page.id()), resolver);
+      checkAssignments(handles, new Assignment(entity, page.id()), snapshot);
     }
   }
 
-  private static void checkAssignments(
-      long[] handles, Assignment expected, InMemoryResolver resolver) {
+  private static void checkAssignments(long[] handles, Assignment expected, SnapshotRows snapshot) {
     for (long handle : handles) {
-      assertThat(resolver.shardFor(handle).assignment(handle)).isEqualTo(expected);
+      assertThat(snapshot.shardFor(handle).assignment(handle)).isEqualTo(expected);
     }
   }
 
   private static void checkBlock(
-      long key, Set<Long> entities, long mentions, InMemoryResolver resolver) {
-    ShardLookup index = resolver.shardFor(key);
+      long key, Set<Long> entities, long mentions, SnapshotRows snapshot) {
+    ShardLookup index = snapshot.shardFor(key);
     BlockingIndexRow block =
         BlockingIndexRow.of(index.rows().get(index.tables().keys(), key), List.of());
     assertThat(block.size()).isLessThanOrEqualTo(entities.size());

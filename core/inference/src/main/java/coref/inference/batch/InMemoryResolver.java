@@ -1,17 +1,14 @@
 package coref.inference.batch;
 
 import coref.dataflow.InMemoryWorkers;
-import coref.dataflow.codec.ByteReader;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.schema.EntityIds;
-import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.Model;
 import coref.model.mentions.Mention;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
@@ -46,37 +43,25 @@ public final class InMemoryResolver extends BatchJob implements AutoCloseable {
 
   /** Gives the handles of each entity's mentions, and its id. */
   public void forEachEntity(ObjLongConsumer<long[]> consumer) {
-    for (int shard = 0; shard < workers.sharding().shards(); shard++) {
-      workers
-          .rows(shard)
-          .scan(
-              InferenceTables.of(resolution().generation()).entities(),
-              (entity, row) -> {
-                EntityMembers members = EntityMembers.readFrom(new ByteReader(row));
-                LongArrayList handles = new LongArrayList(members.handles());
-                for (EntityMembers.MemberPage page : members.pages()) {
-                  handles.addElements(handles.size(), shardFor(page.id()).page(page.id()));
-                }
-                consumer.accept(handles.toLongArray(), entity);
-                return true;
-              });
-    }
+    snapshot().forEachEntity(consumer);
   }
 
   /** The bodies that lost to another with the same id and revision. */
   public List<Mention> conflicts() {
     List<Mention> conflicts = new ArrayList<>();
-    for (int shard = 0; shard < workers.sharding().shards(); shard++) {
-      workers
-          .rows(shard)
-          .scan(InferenceTables.CONFLICTS, (key, row) -> conflicts.add(ShardLookup.mentionOf(row)));
-    }
+    snapshot()
+        .forEachRow(
+            InferenceTables.CONFLICTS, (row, key) -> conflicts.add(ShardLookup.mentionOf(row)));
     return conflicts;
   }
 
   /** The shard that holds the key. */
   public ShardLookup shardFor(long key) {
-    return new ShardLookup(workers.rows(workers.sharding().shardOf(key)), resolution());
+    return snapshot().shardFor(key);
+  }
+
+  public SnapshotRows snapshot() {
+    return new SnapshotRows(workers.sharding(), workers::rows, resolution());
   }
 
   @Override
