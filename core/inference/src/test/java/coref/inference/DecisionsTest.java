@@ -23,6 +23,7 @@ import coref.inference.stages.decisions.DecisionState.Status;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.ids.SettleIds;
 import coref.model.Decision;
+import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,7 +90,7 @@ final class DecisionsTest {
       }
       Collections.shuffle(rulings, random);
       ids.addAll(epoch(day == 1).values());
-      ids.forEach(id -> InvariantChecker.follow(id, resolver));
+      ids.forEach(id -> InvariantChecker.assertReserved(id, resolver));
       ResolutionState.RefitProgress refit = resolver.resolution().refit();
       phases.add(refit == null ? null : refit.phase());
     }
@@ -354,8 +355,11 @@ final class DecisionsTest {
   @Test
   void anEntityThatIsMergedAwayAndPartsAgainInOneEpochKeepsItsId() {
     add("a", 6, "Maria Okafor", MARIA);
-    add("s", 1, "Wei Dorsen", Map.of());
+    add("s", 1, "Maria Okafor", Map.of("birth_date", "1990-07-21"));
     long alone = epoch(false).get("s0");
+    long large = entityOf.get("a0");
+    assertThat(large).isNotEqualTo(alone);
+    published = (home, entity) -> entity == alone ? 1 : entity == large ? 6 : 0;
 
     // The search merges it for its revision, and the decision then takes it out again.
     mentions.add(
@@ -375,7 +379,15 @@ final class DecisionsTest {
         revoke(standing.iterator().next());
       }
       IntStream.range(0, 20).forEach(i -> ruleAtRandom());
+      Map<String, Mention> bodies = new HashMap<>(corpus);
       IntStream.range(0, 6).forEach(i -> reviseAtRandom());
+      // An entity loses its id if half of its mentions are corrected to another party.
+      before
+          .keySet()
+          .removeIf(
+              members ->
+                  2 * members.stream().filter(id -> isCorrected(bodies.get(id))).count()
+                      >= members.size());
       mentions.addAll(people.mentions("n" + epoch + "-", epoch < 20 ? 5 : 0, 40));
       Map<Long, Long> sizes = new HashMap<>();
       entityOf.values().forEach(entity -> sizes.merge(entity, 1L, Long::sum));
@@ -385,6 +397,10 @@ final class DecisionsTest {
       assertThat(after).containsAllEntriesOf(before);
       before = after;
     }
+  }
+
+  private boolean isCorrected(Mention old) {
+    return PartyComparison.areStrangers(old, corpus.get(old.id()));
   }
 
   private static Map<Set<String>, Long> idsByMembers(Map<String, Long> entityOf) {

@@ -86,7 +86,7 @@ final class EpochResolverTest {
           phases.add(resolution.refit().phase());
         }
         ids.addAll(InvariantChecker.of(resolver, corpus).values());
-        ids.forEach(id -> InvariantChecker.follow(id, resolver));
+        ids.forEach(id -> InvariantChecker.assertReserved(id, resolver));
       }
       assertThat(phases).contains(RefitPhase.RESCORING, RefitPhase.REVIEWING);
       assertThat(resolver.resolution().model().version()).isNotEqualTo(firstModel);
@@ -436,7 +436,7 @@ final class EpochResolverTest {
       resolver.resolve(
           send(List.of(person("c1", "M. Okafo", both), person("c2", "Maria Okafor", both))));
       assertThat(InvariantChecker.of(resolver, corpus).values()).containsOnly(before.get("a1"));
-      assertThat(InvariantChecker.follow(before.get("b1"), resolver)).isEqualTo(before.get("a1"));
+      InvariantChecker.assertReserved(before.get("b1"), resolver);
     }
   }
 

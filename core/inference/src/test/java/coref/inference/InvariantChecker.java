@@ -149,14 +149,11 @@ public final class InvariantChecker {
         .sum();
   }
 
-  /** The entity that an id leads to. */
-  public static long follow(long id, InMemoryResolver resolver) {
-    while (resolver.shardFor(id).members(id) == null) {
-      long successor = resolver.shardFor(id).successor(id);
-      assertThat(successor).as("a retired id's successor").isNotIn(EntityIds.NONE, id);
-      id = successor;
+  /** A published id has to be live or retired, so that it is never drawn again. */
+  public static void assertReserved(long id, InMemoryResolver resolver) {
+    if (resolver.shardFor(id).members(id) == null) {
+      assertThat(resolver.shardFor(id).successor(id)).as("a redirect").isNotEqualTo(EntityIds.NONE);
     }
-    return id;
   }
 
   private static void checkAssignments(long entity, SnapshotRows snapshot) {

@@ -7,12 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Multimap;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.TreeMultimap;
 import coref.client.backup.ExportClient;
 import coref.client.backup.RestoreClient;
 import coref.inference.stages.decisions.DecisionEvent;
@@ -34,7 +28,6 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +36,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -311,10 +303,11 @@ class AnalystEndpointsTest {
   /** Works each epoch's changes out from its assignment and the one before. */
   private void checkChanges(long last) throws Exception {
     List<String> expected = new ArrayList<>();
+    Set<String> old = new HashSet<>();
     for (long epoch = 1; epoch <= last; epoch++) {
       Map<String, String> before = assignments(epoch - 1);
       Map<String, String> after = assignments(epoch);
-      Set<String> old = new HashSet<>(before.values());
+      old.addAll(before.values());
       for (String id : after.keySet()) {
         String from = before.get(id);
         if (!old.contains(after.get(id))) {
@@ -345,52 +338,33 @@ class AnalystEndpointsTest {
   }
 
   private static boolean isRedirect(JsonNode change) {
-    return change.path("kind").asText().equals("redirected");
+    return Set.of("redirected", "ambiguous", "restored").contains(change.path("kind").asText());
   }
 
-  /** By the feed, each retired id leads to its own side, or else to most of its mentions. */
+  /** Each id that was ever shown opens what the feed has last said of it. */
   private void checkRedirects(List<JsonNode> changes, long last) throws Exception {
-    Map<String, String> successors = new HashMap<>();
-    Multimap<String, String> lastNamed = ArrayListMultimap.create();
-    for (long epoch = 1; epoch <= last; epoch++) {
-      Map<String, String> after = assignments(epoch);
-      Maps.filterValues(assignments(epoch - 1), entity -> !after.containsValue(entity))
-          .forEach((mention, entity) -> lastNamed.put(entity, mention));
-      for (JsonNode change : changes) {
-        String entity = change.path("entity").asText();
-        if (change.path("epoch").asLong() == epoch && lastNamed.containsKey(entity)) {
-          successors.put(entity, change.at("/into/0/entity").asText());
-        }
+    Set<String> live = new HashSet<>(assignments(last).values());
+    Map<String, JsonNode> told = new HashMap<>();
+    changes.forEach(change -> told.put(change.path("entity").asText(), change));
+    for (JsonNode change : told.values()) {
+      String id = change.path("entity").asText();
+      String kind = change.path("kind").asText();
+      List<String> into = change.path("into").findValuesAsText("entity");
+      assertThat(live.contains(id))
+          .isEqualTo(Set.of("created", "split", "restored").contains(kind));
+      if (live.contains(id)) {
+        continue;
       }
-      String notes = fixture.get("/v1/snapshots/" + epoch + "/former_ids").response().body();
-      for (String id : lastNamed.keySet()) {
-        Set<String> heirs = new HashSet<>(after.values());
-        ownSides(id, notes).forEach(side -> keepThoseWithMost(side, after, heirs));
-        keepThoseWithMost(lastNamed.get(id), after, heirs);
-        assertThat(heirs).contains(successors.get(id));
+      GatewayFixture.TestResponse opened = fixture.get("/v1/entities/" + id);
+      if (kind.equals("ambiguous")) {
+        assertThat(opened.json().path("candidates").findValuesAsText("id"))
+            .containsExactlyInAnyOrderElementsOf(into);
+      } else if (into.isEmpty()) {
+        assertThat(opened.status()).isEqualTo(404);
+      } else {
+        assertThat(opened.json().path("id").asText()).isEqualTo(into.get(0));
       }
     }
-    for (String id : lastNamed.keySet()) {
-      assertThat(fixture.client().get("/v1/entities/" + id).path("id").asText())
-          .isEqualTo(successors.get(id));
-    }
-  }
-
-  /** The oldest merge first. */
-  private static Collection<Collection<String>> ownSides(String id, String formerIds) {
-    Multimap<Long, String> byMerge = TreeMultimap.create();
-    Pattern.compile("(.+)\t.*" + id + "@(\\d+)")
-        .matcher(formerIds)
-        .results()
-        .forEach(note -> byMerge.put(Long.parseLong(note.group(2)), note.group(1)));
-    return byMerge.asMap().values();
-  }
-
-  private static void keepThoseWithMost(
-      Collection<String> mentions, Map<String, String> entityOf, Set<String> entities) {
-    Multiset<String> shares = HashMultiset.create(mentions.stream().map(entityOf::get).toList());
-    int most = entities.stream().mapToInt(shares::count).max().orElseThrow();
-    entities.removeIf(entity -> shares.count(entity) < most);
   }
 
   private static List<String> forEachMention(JsonNode change) {

@@ -99,7 +99,11 @@ class BackupUpgradeTest {
 
       ExportContents restored = fresh.export();
       for (ExportFile kind : ExportFile.values()) {
-        assertThat(restored.linesAsIn(export, kind)).as(kind.label()).isEqualTo(export.lines(kind));
+        if (kind != ExportFile.ID_HISTORIES) {
+          assertThat(restored.lastingLines(kind))
+              .as(kind.label())
+              .isEqualTo(export.lastingLines(kind));
+        }
       }
       assertThat(restored.lines(ExportFile.FORMER_IDS))
           .hasSize(5)

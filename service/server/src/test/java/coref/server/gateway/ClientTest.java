@@ -360,6 +360,7 @@ class ClientTest {
             "redirects-00000.tsv",
             "bindings-00000.tsv",
             "former_ids-00000.tsv",
+            "id_histories-00000.tsv",
             "loaded-00000.ndjson",
             "conflicts-00000.ndjson",
             "superseded-00000.ndjson",

@@ -276,7 +276,7 @@ class EntityDecisionEndpointsTest {
         + GatewayFixture.mentions(0, 200);
   }
 
-  private static String person(String prefix, int first, int count, String name, int born) {
+  static String person(String prefix, int first, int count, String name, int born) {
     String line =
         """
         {"id":"%s%d","type":"person","name":"%s","attrs":{"birth_date":"%d-03-14","identifier":"X%d"}}
@@ -304,7 +304,7 @@ class EntityDecisionEndpointsTest {
     return client.latest().path("epoch").asLong();
   }
 
-  private static String entityOf(CorefClient client, String mention) throws Exception {
+  static String entityOf(CorefClient client, String mention) throws Exception {
     return client.get("/v1/mentions/" + mention).path("entity").asText();
   }
 

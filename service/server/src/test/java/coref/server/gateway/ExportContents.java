@@ -4,22 +4,21 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.client.CorefClient;
 import coref.client.backup.ExportClient;
+import coref.inference.schema.EntityIds;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.ExportVerifier;
+import coref.store.export.FormerIdsLine;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** An export, as the tests of restores and upgrades compare it. */
 record ExportContents(Path folder) {
-  private static final Pattern SIDES = Pattern.compile("([\t,]\\w+@\\w+)+$");
-
   /** Exports the newest snapshot into a new folder, and verifies it. */
   static ExportContents from(CorefClient client, Path parent)
       throws IOException, InterruptedException {
@@ -51,14 +50,21 @@ record ExportContents(Path folder) {
     return lines;
   }
 
-  /** The same without the sides of merges, if the older export has none: an upgrade adds those. */
-  Set<String> linesAsIn(ExportContents older, ExportFile kind) throws IOException {
-    if (kind != ExportFile.FORMER_IDS || older.lines(kind).stream().anyMatch(SIDES.asPredicate())) {
+  /**
+   * The lines that an upgrade has to keep as they are. Of the former ids, whose syntax has changed,
+   * those are each mention with each id that was retired while it named the mention.
+   */
+  Set<String> lastingLines(ExportFile kind) throws IOException {
+    if (kind != ExportFile.FORMER_IDS) {
       return lines(kind);
     }
-    return lines(kind).stream()
-        .map(line -> SIDES.matcher(line).replaceAll(""))
-        .filter(line -> line.contains("\t"))
-        .collect(Collectors.toCollection(TreeSet::new));
+    Set<String> named = new TreeSet<>();
+    for (String line : lines(kind)) {
+      FormerIdsLine former = FormerIdsLine.parse(line.getBytes(StandardCharsets.UTF_8));
+      former.ids().periods().stream()
+          .filter(period -> period.until() > 0)
+          .forEach(period -> named.add(former.mention() + '\t' + EntityIds.format(period.id())));
+    }
+    return named;
   }
 }

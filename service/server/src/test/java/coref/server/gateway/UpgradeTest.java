@@ -362,7 +362,7 @@ class UpgradeTest {
   private void assertHolds(ExportContents old, ExportContents now) throws Exception {
     for (ExportFile kind : ExportFile.values()) {
       if (new ExportFolder(old.folder()).header().has(kind)) {
-        assertThat(now.linesAsIn(old, kind)).as(kind.label()).containsAll(old.lines(kind));
+        assertThat(now.lastingLines(kind)).as(kind.label()).containsAll(old.lastingLines(kind));
       }
     }
     assertThat(gateway.client().get("/v1/decisions").path("decisions"))

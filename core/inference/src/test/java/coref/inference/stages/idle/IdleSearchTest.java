@@ -49,10 +49,8 @@ final class IdleSearchTest {
         score = resolver.resolution().score();
       }
       assertThat(best - score).isLessThan(missed / 4);
-      Map<String, Long> after = InvariantChecker.of(resolver, BY_ID);
-      before
-          .values()
-          .forEach(id -> assertThat(after).containsValue(InvariantChecker.follow(id, resolver)));
+      InvariantChecker.of(resolver, BY_ID);
+      before.values().forEach(id -> InvariantChecker.assertReserved(id, resolver));
     }
   }
 
