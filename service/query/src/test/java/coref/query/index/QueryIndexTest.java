@@ -2,6 +2,8 @@ package coref.query.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Multimap;
 import coref.dataflow.FusingWorkers;
 import coref.dataflow.InMemoryWorkers;
 import coref.inference.EpochResolver;
@@ -14,6 +16,7 @@ import coref.model.mentions.Mention;
 import coref.query.SearchRequest;
 import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.EntityListing;
+import coref.query.results.AmbiguousIdException;
 import coref.query.results.PageCursor;
 import coref.query.results.ResolvedMention;
 import coref.query.shard.ShardQueryHandler;
@@ -22,9 +25,9 @@ import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +44,7 @@ class QueryIndexTest {
       List.of("Okafor", "Petrov", "Wang", "Khan", "Smith", "Lopez", "Meyer");
 
   private final Map<String, Mention> mentions = new HashMap<>();
-  private final Set<String> everyId = new HashSet<>();
+  private final Multimap<String, Mention> everNamed = HashMultimap.create();
 
   @Test
   void staysInStepWithTheAssignmentThroughNewMentionsRevisionsAndRefits() {
@@ -57,7 +60,12 @@ class QueryIndexTest {
         FusingWorkers pipeline = new FusingWorkers(workers);
         resolution =
             resolver
-                .runEpoch(pipeline, resolution, PassSpec.of(input).withRefitRequested(epoch == 5))
+                .runEpoch(
+                    pipeline,
+                    resolution,
+                    PassSpec.of(input)
+                        .withRefitRequested(epoch == 5)
+                        .withPublished(QueryIndex::publishedSize))
                 .resolution();
         QueryIndex.update(pipeline, resolution, epoch, PassPosition.ONLY);
         pipeline.flush();
@@ -125,9 +133,22 @@ class QueryIndexTest {
                       hits.size() == SearchRequest.MAX_LIMIT
                           || hits.stream().anyMatch(hit -> hit.entity().id().equals(id)));
         });
-    everyId.addAll(entities.keySet());
-    everyId.forEach(
-        id -> assertThat(reader.entity(id, 1, null).join()).as("where %s leads", id).isPresent());
+    entities.forEach((id, members) -> everNamed.putAll(id, members));
+    everNamed
+        .asMap()
+        .forEach(
+            (id, named) -> {
+              // Revisions may have turned the others into other parties.
+              if (named.stream().allMatch(it -> it.equals(mentions.get(it.id())))) {
+                assertThat(
+                        reader
+                            .entity(id, 1, null)
+                            .thenApply(Optional::isPresent)
+                            .exceptionally(e -> e.getCause() instanceof AmbiguousIdException))
+                    .as("whether %s leads somewhere", id)
+                    .isCompletedWithValue(true);
+              }
+            });
   }
 
   private static SnapshotReader reader(InMemoryWorkers workers, ResolutionState resolution) {

@@ -99,15 +99,13 @@ class BackupUpgradeTest {
 
       ExportContents restored = fresh.export();
       for (ExportFile kind : ExportFile.values()) {
-        if (kind != ExportFile.ID_HISTORIES) {
-          assertThat(restored.lastingLines(kind))
-              .as(kind.label())
-              .isEqualTo(export.lastingLines(kind));
+        if (kind != ExportFile.FORMER_IDS && kind != ExportFile.ID_HISTORIES) {
+          assertThat(restored.lines(kind)).as(kind.label()).isEqualTo(export.lines(kind));
         }
       }
-      assertThat(restored.lines(ExportFile.FORMER_IDS))
-          .hasSize(5)
-          .contains("m1\te37ffa10a6@2", "m2\te37ffa10a6@joined");
+      assertThat(restored.lastingLines(ExportFile.FORMER_IDS))
+          .as("from the log of changes")
+          .containsExactly("m2\te0d4d6e576");
       assertThat(fresh.client.get("/v1/users").findValuesAsText("name")).containsExactly("ana");
     }
     assertThat(BackupFixture.filesIn(target)).isEqualTo(files);

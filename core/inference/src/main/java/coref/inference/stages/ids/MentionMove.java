@@ -68,7 +68,7 @@ record MentionMove(
     long to = Assignment.entityOf(shard.assignment(handle));
     FormerIds before = FormerIds.of(shard.rows(), handle);
     long oldParty = correctedFrom(shard, handle, before, replaced);
-    Mention now = oldParty == FormerId.UNCORRECTED ? null : shard.mention(handle);
+    Mention now = oldParty == FormerId.UNCORRECTED ? null : readableMention(shard, handle);
     return now == null || partyOf(now) == oldParty
         ? new MentionMove(handle, from, to, before, FormerId.UNCORRECTED, FormerId.UNCORRECTED)
         : new MentionMove(handle, from, to, before, oldParty, partyOf(now));
@@ -79,13 +79,15 @@ record MentionMove(
     if (replaced == null || ids.correctedFrom() != FormerId.UNCORRECTED) {
       return ids.correctedFrom();
     }
-    Mention now = shard.mention(handle);
-    // The comparison may be what fails on a mention in quarantine.
-    return now != null
-            && !shard.isQuarantined(handle)
-            && PartyComparison.areStrangers(replaced, now)
+    Mention now = readableMention(shard, handle);
+    return now != null && !replaced.isPlaceholder() && PartyComparison.areStrangers(replaced, now)
         ? partyOf(replaced)
         : FormerId.UNCORRECTED;
+  }
+
+  /** Null if it is erased or in quarantine. Going into quarantine or out of it is no correction. */
+  private static Mention readableMention(ShardLookup shard, long handle) {
+    return shard.isQuarantined(handle) ? null : shard.mention(handle);
   }
 
   /** A fingerprint, by which a correction is recognized as undone. */

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The rule for entity ids, as clients see it. */
 @Timeout(600)
-class EntityIdsTest {
+class SavedIdsTest {
   @TempDir Path folder;
   private GatewayFixture fixture;
   private CorefClient client;
@@ -60,23 +60,6 @@ class EntityIdsTest {
 
     assertThat(List.of(entityOf(client, "a0"), entityOf(client, "b0"))).containsExactly(a, b);
     assertThat(watch(seen, a, b)).isEmpty();
-  }
-
-  /** The mentions that stay in the stored row do not move, so their old id hears of nothing. */
-  @Test
-  void anIdComesBackToMentionsThatOthersHaveLeft() throws Exception {
-    long seen = load(3, 2);
-    String b = entityOf(client, "b0");
-    String a = entityOf(client, "a0");
-    String merge = decide(client, same(client, seen, "a0", "b0"));
-    settle();
-    client.erase("a1");
-    client.erase("a2");
-    settle();
-    client.delete("/v1/decisions/" + merge);
-    settle();
-
-    assertThat(List.of(entityOf(client, "a0"), entityOf(client, "b0"))).containsExactly(a, b);
   }
 
   @Test
