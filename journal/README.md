@@ -42,6 +42,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [The model: three factors](the-model.md)
 - [Rereading the model](rereading-the-model.md)
 - [Long texts, and people who are much named](long-texts.md)
+- [Names in prose: much named companies, and short forms](names-in-prose.md)
+- [Large false merges: a name counted twice, confidence, and a cautious fit](large-false-merges.md)
 - [A generative model, against the patched one](a-generative-model.md)
 - [Mixed sources: weights for each](mixed-sources.md)
 - [Namesakes with serial numbers](serial-numbers.md)
