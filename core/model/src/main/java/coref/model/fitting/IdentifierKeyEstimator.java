@@ -14,6 +14,7 @@ import coref.model.features.IdentifierScope;
 import coref.model.features.ParsedName;
 import coref.model.features.ReadingRules;
 import coref.model.mentions.Mention;
+import coref.model.sampling.WrittenSample;
 import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -10,7 +10,7 @@ import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.ParsedName;
 import coref.model.features.TokenizedField;
-import coref.model.fitting.NameVariantSample.Variant;
+import coref.model.sampling.NameVariantSample.Variant;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

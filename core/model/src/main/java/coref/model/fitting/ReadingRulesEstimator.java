@@ -10,6 +10,7 @@ import coref.model.features.ParsedName;
 import coref.model.features.ReadingRules;
 import coref.model.fitting.DateFrequencyEstimator.WrittenDates;
 import coref.model.mentions.Mention;
+import coref.model.sampling.WrittenSample;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -12,9 +12,9 @@ import coref.inference.schema.InferenceTables;
 import coref.model.SourceClassifier;
 import coref.model.TrainingSampleBySource;
 import coref.model.features.ParsedName;
-import coref.model.fitting.WordCounts;
-import coref.model.fitting.WordCounts.WordCounter;
 import coref.model.mentions.Mention;
+import coref.model.sampling.WordCounts;
+import coref.model.sampling.WordCounts.WordCounter;
 
 /**
  * Hands the distributor this shard's share of a bounded sample of each source. In the same scan it

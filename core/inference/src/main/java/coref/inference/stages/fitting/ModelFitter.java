@@ -13,7 +13,7 @@ import coref.model.SourceClassifier;
 import coref.model.Summary;
 import coref.model.TrainingSample;
 import coref.model.TrainingSampleBySource;
-import coref.model.fitting.WordCounts;
+import coref.model.sampling.WordCounts;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -8,8 +8,8 @@ import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.model.fitting.WordCounts;
-import coref.model.fitting.WordCounts.WordCounter;
+import coref.model.sampling.WordCounts;
+import coref.model.sampling.WordCounts.WordCounter;
 
 /**
  * Adds up the counts of a word at the word's shard, so that only the commonest reach the

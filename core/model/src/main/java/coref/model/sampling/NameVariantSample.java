@@ -1,4 +1,4 @@
-package coref.model.fitting;
+package coref.model.sampling;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -35,7 +35,7 @@ public final class NameVariantSample {
    *
    * @param mayBeTwin whether only a birth date ties it to the others, and several mentions have it
    */
-  record Variant(String given, String family, boolean mayBeTwin) {}
+  public record Variant(String given, String family, boolean mayBeTwin) {}
 
   private final GroupReservoir reservoir;
 
@@ -69,7 +69,7 @@ public final class NameVariantSample {
   }
 
   /** For each person who has several, the distinct pairs of a first and a last word. */
-  List<List<Variant>> byPerson() {
+  public List<List<Variant>> byPerson() {
     List<List<Variant>> persons = new ArrayList<>();
     for (List<byte[]> names : reservoir.groups()) {
       Map<String, Integer> counts = new LinkedHashMap<>();

@@ -1,4 +1,4 @@
-package coref.model.fitting;
+package coref.model.sampling;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;

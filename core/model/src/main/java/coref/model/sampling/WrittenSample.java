@@ -1,4 +1,4 @@
-package coref.model.fitting;
+package coref.model.sampling;
 
 import coref.model.mentions.Mention;
 import java.util.function.Supplier;
