@@ -24,6 +24,11 @@ class Version(NamedTuple):
         return Version(fields.get("id"), fields["revision"], fields.get("type"), digest)
 
 
+def asks_for_ticket(exchange):
+    """Whether a decision or a revocation was refused only because it could be a late try."""
+    return exchange["status"] == 409 and "ticket" in exchange["body"]
+
+
 class Record:
     """A folder with record.ndjson and streams/. Any thread may add to it."""
 

@@ -3,7 +3,18 @@
 import unittest
 
 from corefcheck import analysis
-from corefcheck.analysis import answers, durable, exact, forward, fresh, quarantine, successors, voters, whole
+from corefcheck.analysis import (
+    answers,
+    durable,
+    entity_ids,
+    exact,
+    forward,
+    fresh,
+    quarantine,
+    successors,
+    voters,
+    whole,
+)
 from corefcheck.record import Version
 
 from .valid_record import A_REVISED, B_CONFLICTING, REFUSED, A, B, C, ValidRecord, ndjson
@@ -229,7 +240,7 @@ class Answers(AnalysisTest):
 
     def test_an_entity_id_that_is_forgotten(self):
         self.record.read("forgotten", "entity", 3, status=404, id="e1")
-        self.noticed_by(answers.entity_ids_keep_answering)
+        self.noticed_by(successors.ids_answer_as_the_feed_says)
 
     def test_a_search_that_ignores_the_type(self):
         self.record["search"]["query"]["type"] = "company"
@@ -250,7 +261,7 @@ class Answers(AnalysisTest):
 
     def test_an_entity_that_changes_its_id_for_nothing(self):
         self.record.stream("assignments 2", "assignments", 2, "a\te1\nb\te1\nc\te7\n")
-        self.noticed_by(answers.unchanged_entities_keep_their_ids)
+        self.noticed_by(entity_ids.unchanged_entities_keep_their_ids)
 
     def test_a_repeat_listed_as_a_conflict(self):
         self.record["conflicts"]["body"]["conflicts"][0].update(
@@ -270,83 +281,6 @@ class RememberedAnswers(AnalysisTest):
         self.is_allowed()
         again["body"] = {"entities": [{**again["body"]["entities"][0], "name": "as it was in epoch 2"}]}
         self.noticed_by(whole.one_question_has_one_answer_in_an_epoch)
-
-
-class Successors(AnalysisTest):
-    def setUp(self):
-        """e8 went mostly into e9 in epoch 2, and e9 into e1 and e2 alike in epoch 3."""
-        super().setUp()
-        shares = {"e8": (2, {"e9": 2, "e2": 1}), "e9": (3, {"e1": 1, "e2": 1})}
-        changes = [
-            {"epoch": epoch, "entity": entity, "into": [{"entity": e, "mentions": n} for e, n in into.items()]}
-            for entity, (epoch, into) in shares.items()
-        ]
-        feed = {"from": 0, "to": 3, "changes": changes, "next": None}
-        self.record.read("merges", "merges", 3, listing="merges", body=feed)
-
-    def noticed(self, epoch, answered):
-        self.record.read("retired", "entity", epoch, id="e8", body={"id": answered})
-        return bool(list(successors.retired_ids_lead_to_most_of_their_mentions(self.record.history())))
-
-    def test_the_largest_share_is_followed_from_merge_to_merge(self):
-        self.assertIn(successors.retired_ids_lead_to_most_of_their_mentions, analysis.CHECKS)
-        for epoch, answered in [(1, "e8"), (2, "e9"), (3, "e1")]:
-            self.assertFalse(self.noticed(epoch, answered))
-
-    def test_a_smaller_share_or_a_retired_successor(self):
-        for epoch, answered in [(1, "e9"), (2, "e2"), (2, "e8"), (3, "e9"), (3, "e2")]:
-            self.assertTrue(self.noticed(epoch, answered))
-
-    def test_a_smaller_share_comes_first_only_for_an_id_that_can_have_a_side(self):
-        never_gained, gained = self.record["merges"]["body"]["changes"]
-        gained["into"][1]["mentions"] = 5
-        self.assertFalse(list(successors.only_a_side_beats_the_largest_share(self.record.history())))
-        never_gained["into"].reverse()
-        self.noticed_by(successors.only_a_side_beats_the_largest_share)
-
-    def redirect(self, *targets):
-        """A part of e9 has become e4. In epoch 4 one of e1 becomes e5, and e8 is redirected."""
-        splits = [
-            {"epoch": epoch, "entity": entity, "into": [{"entity": part, "mentions": 1}]}
-            for epoch, entity, part in [(3, "e9", "e4"), (4, "e1", "e5"), (4, "e6", "e7")]
-        ]
-        into = [{"entity": target, "mentions": 1} for target in targets]
-        splits.append({"epoch": 4, "kind": "redirected", "entity": "e8", "into": into})
-        for op, changes in [("merges", []), ("splits", splits)]:
-            feed = {"from": 2, "to": 9, "changes": changes, "next": None}
-            self.record.read(f"more {op}", op, 9, listing=f"more {op}", body=feed)
-        return list(successors.redirects_lead_where_mentions_went(self.record.history()))
-
-    def test_an_id_leads_only_where_it_was_redirected(self):
-        self.assertFalse(self.redirect("e5"))
-        self.assertFalse(self.noticed(9, "e5"))
-        for epoch, answered in [(3, "e4"), (3, "e5"), (9, "e1"), (9, "e7"), (9, "e8"), (9, "e9")]:
-            self.assertTrue(self.noticed(epoch, answered))
-
-    def test_a_redirect_to_where_no_mention_can_be(self):
-        self.assertIn(successors.redirects_lead_where_mentions_went, analysis.CHECKS)
-        self.assertTrue(self.redirect("e7"))
-
-    def test_a_needless_redirect(self):
-        self.redirect("e5")
-        self.assertFalse(list(successors.no_redirect_is_needless(self.record.history())))
-        self.redirect("e9")
-        self.noticed_by(successors.no_redirect_is_needless)
-
-    def test_a_missing_redirect(self):
-        self.redirect("e5")
-        self.record.stream("former ids 5", "former_ids", 5, "a\te8>e9,e8@1\nb\te8>e9,e9>e1\nc\te8>e9,e9>e1\n")
-        self.record.stream("assignments 5", "assignments", 5, "a\te5\nb\te1\nc\te1\n")
-        self.assertFalse(list(successors.no_redirect_is_missing(self.record.history())))
-        self.record.stream("assignments 5", "assignments", 5, "a\te1\nb\te5\nc\te1\n")
-        self.noticed_by(successors.no_redirect_is_missing)
-
-    def test_a_redirect_to_nowhere_without_an_erasure(self):
-        self.assertTrue(self.redirect())
-
-    def test_a_redirect_excuses_no_unknown_id(self):
-        self.redirect("e5")
-        self.assertFalse(successors.leads_to_an_erased_entity(self.record.history())({"id": "e8", "epoch": 9}))
 
 
 class Voters(AnalysisTest):

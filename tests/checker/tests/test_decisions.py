@@ -38,6 +38,15 @@ class Decisions(AnalysisTest):
         self.lists(5, SAME, decision("different", "a", "c"))
         self.noticed_by(decisions.each_decision_is_as_it_was_last_ruled)
 
+    def test_only_a_decision_that_was_revoked_needs_a_ticket(self):
+        self.rule("again", "decide", status=409)
+        self.record["again"]["body"]["ticket"] = 7
+        self.noticed_by(decisions.only_a_possible_late_try_needs_a_ticket)
+        self.rule("revoke", "revoke")
+        self.rule("again", "decide", status=409)
+        self.record["again"]["body"]["ticket"] = 7
+        self.is_allowed()
+
     def test_a_revocation_that_is_lost(self):
         self.rule("revoke", "revoke")
         self.lists(5, SAME)

@@ -1,6 +1,17 @@
 """The checks of erasure can fail, and its exception to the promises excuses nothing else."""
 
-from corefcheck.analysis import answers, decisions, durable, erasure, explanations_and_changes, forward, fresh, whole
+from corefcheck.analysis import (
+    answers,
+    decisions,
+    durable,
+    entity_ids,
+    erasure,
+    explanations_and_changes,
+    forward,
+    fresh,
+    successors,
+    whole,
+)
 from corefcheck.record import Version
 
 from .test_analysis import AnalysisTest
@@ -142,11 +153,11 @@ class Erasure(AnalysisTest):
 
     def test_an_entity_that_is_unknown_though_a_mention_stays(self):
         self.record["e2 gone"]["id"] = "e1"
-        self.noticed_by(answers.entity_ids_keep_answering)
+        self.noticed_by(successors.ids_answer_as_the_feed_says)
 
     def test_an_entity_that_changes_its_id_when_it_loses_a_mention(self):
         self.record.streams["assignments 5"] = "a\te9\n"
-        self.noticed_by(answers.unchanged_entities_keep_their_ids)
+        self.noticed_by(entity_ids.unchanged_entities_keep_their_ids)
 
     def test_an_erased_entity_that_the_feed_leaves_out(self):
         self.record["changes"]["body"]["changes"] = []

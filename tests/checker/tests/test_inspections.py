@@ -37,7 +37,7 @@ class Inspections(AnalysisTest):
         self.record.stream("redirects 3", "redirects", 3, "")
         self.noticed_by(inspections.redirects_are_those_of_the_feed)
 
-    def test_a_redirect_that_vanishes(self):
-        self.record.stream("redirects 2", "redirects", 2, "e9\te1\n")
-        self.record.stream("redirects 3", "redirects", 3, "")
+    def test_a_redirect_of_an_id_in_use(self):
+        self.retire("e9", 3)
+        self.record.stream("redirects 3", "redirects", 3, "e9\te1\ne2\te1\n")
         self.noticed_by(inspections.redirects_are_those_of_the_feed)

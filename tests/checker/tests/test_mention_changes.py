@@ -23,8 +23,11 @@ class MentionChanges(AnalysisTest):
         self.record.stream(name, "mention-changes", to, ndjson(*rows))
         self.record[name].update(since=since, follows=to == since + 1)
 
-    def watch(self, **gained):
-        entities = [{"id": entity, "gained": ids, "lost": [], "truncated": False} for entity, ids in gained.items()]
+    def watch(self, revised=("a",), **gained):
+        self.record.feed(3, [])
+        nothing = {"gained": [], "lost": [], "revised": [], "truncated": False}
+        entities = [nothing | {"id": entity, "gained": ids} for entity, ids in gained.items()]
+        entities += [nothing | {"id": "e1", "revised": revised}] if revised and "e1" not in gained else []
         self.record.read("watch", "watch", 3, asked={"from": 1, "entities": ["e1", "e2"]}, body={"entities": entities})
 
     def history_of_c(self, *stays):
@@ -66,6 +69,11 @@ class MentionChanges(AnalysisTest):
     def test_a_watchlist_that_misses_a_change_or_makes_one_up(self):
         for gained in ({}, {"e2": []}, {"e2": ["c"], "e1": ["a"]}):
             self.watch(**gained)
+            self.noticed_by(mention_changes.watchlists_name_what_changed)
+
+    def test_a_watchlist_that_misses_a_revision_or_makes_one_up(self):
+        for revised in ([], ["a", "b"]):
+            self.watch(revised, e2=["c"])
             self.noticed_by(mention_changes.watchlists_name_what_changed)
 
     def test_a_history_with_a_wrong_epoch_or_entity(self):

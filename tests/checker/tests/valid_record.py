@@ -102,6 +102,10 @@ class ValidRecord:
         self.streams[name] = text
         self.read(name, op, epoch, pinned=epoch, listing=name, parts=1, stream=name)
 
+    def feed(self, to, merges, splits=()):
+        for op, changes in (("splits", splits), ("merges", merges)):
+            self.read(op, op, to, listing=op, body={"from": 0, "to": to, "changes": changes, "next": None})
+
     def read(self, name, op, epoch, status=200, **fields):
         self.exchange(name, op, status, epoch=epoch, **fields)
 

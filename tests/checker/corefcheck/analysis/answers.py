@@ -1,11 +1,12 @@
 """The smaller promises of docs/api.md, on the form and the sense of answers."""
 
 import collections
+import itertools
 
 from ..clients.mentions import HUGE
-from ..record import Version
+from ..record import Version, asks_for_ticket
+from .decisions import OUTCOME
 from .history import Violation, is_from_a_snapshot
-from .successors import leads_to_an_erased_entity
 
 SEARCH_PAGE = 10
 ALWAYS_ALLOWED = {None, 200, 503}
@@ -25,14 +26,13 @@ ALSO_ALLOWED = {
     "erasures": {404, 410, 429},
     "explanation": {404, 410},
     "mention": {404, 410},
-    "entity": {404, 410},
+    "entity": {300, 404, 410},
     "conflicts": {410},
     "snapshot": {404, 410},
     "assignments": {404, 410, 429},
     "mentions": {404, 410, 429},
     "superseded": {404, 410, 429},
     "redirects": {404, 410, 429},
-    "former_ids": {404, 410, 429},
     "mention-changes": {410, 429},
     "mention-history": {404, 410},
     "watch": {410},
@@ -54,7 +54,7 @@ def statuses_are_documented(history):
             epoch = history.newest_epoch_bound(exchange["end"])
             if any(history.may_be_erased(mention_id, epoch) for mention_id in named):
                 allowed = allowed | {410}
-        if exchange["status"] not in allowed:
+        if exchange["status"] not in allowed and not (exchange["op"] in OUTCOME and asks_for_ticket(exchange)):
             yield Violation("api", f"status {exchange['status']}: {exchange.get('body')}", exchange)
 
 
@@ -73,7 +73,7 @@ def _in_huge_entities(history):
 
 def only_a_person_and_a_company_get_409(history):
     """The clients' chains are far below the limit on decisions."""
-    for request in history.requests("decide"):
+    for request in itertools.filterfalse(asks_for_ticket, history.requests("decide")):
         kind, one, other = request["ruling"]
         types = history.types[one], history.types[other]
         if all(types) and request["status"] == 409 and (kind != "same" or len(types[0] | types[1]) == 1):
@@ -114,25 +114,6 @@ def acknowledgements_count_the_mentions(history):
     for write in history.acknowledged:
         if not write.get("external") and write["body"].get("acknowledged") != len(write["versions"]):
             yield Violation("api", f"{len(write['versions'])} were sent, and the answer is {write['body']}", write)
-
-
-def entity_ids_keep_answering(history):
-    """The clients ask only for ids that they were given. A retired one has a successor, unless it was erased."""
-    is_erased = leads_to_an_erased_entity(history)
-    for exchange in history.answered:
-        if exchange["op"] == "entity" and exchange["status"] == 404 and not is_erased(exchange):
-            yield Violation(
-                "entity-ids", f"{exchange['id']} was given out, and is unknown in epoch {exchange['epoch']}", exchange
-            )
-
-
-def unchanged_entities_keep_their_ids(history):
-    for (_, before), (stream, after) in history.consecutive_partitions():
-        kept = frozenset().union(*after.values())
-        ids = {members & kept: entity for entity, members in before.items()}
-        for entity, members in after.items():
-            if ids.get(members, entity) != entity:
-                yield Violation("entity-ids", f"{ids[members]} became {entity}, with the same mentions", stream.event)
 
 
 def searches_are_ordered_and_filtered(history):
@@ -191,8 +172,6 @@ CHECKS = [
     errors_are_problem_documents,
     answers_name_their_epoch,
     acknowledgements_count_the_mentions,
-    entity_ids_keep_answering,
-    unchanged_entities_keep_their_ids,
     searches_are_ordered_and_filtered,
     searches_find_the_very_name,
     conflicts_are_real,

@@ -4,6 +4,7 @@ import collections
 import json
 import math
 
+from ..record import asks_for_ticket
 from .history import REFUSED, Violation
 
 ABSENT, STANDING, REVOKED = "absent", "standing", "revoked"
@@ -38,13 +39,26 @@ def _may_be_erased(history, ruling, epoch):
 
 def allowed_states(requests, epoch, seen_at):
     binding = [request for due, request in requests if due <= epoch]
-    last_begun = max((request["start"] for request in binding), default=-math.inf)
+    # A request with a ticket has the place in the order at which the ticket was drawn.
+    last_begun = max((request.get("ticket_asked_at", request["start"]) for request in binding), default=-math.inf)
     states = {
         OUTCOME[request["op"]]
         for _, request in requests
         if request["start"] < seen_at and (request["status"] != 200 or request["end"] >= last_begun)
     }
     return states if any(OUTCOME[request["op"]] == STANDING for request in binding) else states | {ABSENT}
+
+
+def only_a_possible_late_try_needs_a_ticket(history):
+    """That is a decision which may have been revoked, or the revocation of one that may have been made again."""
+    requests = collections.defaultdict(list)
+    for request in [*history.rulings, *history.entity_rulings]:
+        requests[json.dumps(request.get("ruling") or request["binding"])].append(request)
+    for sent in requests.values():
+        revocations = [it["start"] for it in sent if OUTCOME[it["op"]] == REVOKED and it["status"] not in REFUSED]
+        for request in filter(asks_for_ticket, sent):
+            if "ticket_asked_at" in request or min(revocations, default=math.inf) > request["end"]:
+                yield Violation("decisions", f"a needless 409: {request['body']}", request)
 
 
 def decisions_never_change_or_vanish(history):
@@ -167,6 +181,7 @@ def state_of(decision):
 
 CHECKS = [
     each_decision_is_as_it_was_last_ruled,
+    only_a_possible_late_try_needs_a_ticket,
     decisions_never_change_or_vanish,
     snapshots_obey_their_decisions,
     contradictions_are_real_and_reported,

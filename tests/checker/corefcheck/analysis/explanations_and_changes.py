@@ -2,6 +2,7 @@
 
 import collections
 
+from ..id_feed import FOLLOWING
 from .history import Violation
 
 MAX_DESTINATIONS = 1000
@@ -37,8 +38,10 @@ def changes_are_those_of_the_assignments(history):
             feeds[pages[0]["body"]["to"]].append(pages)
     for (_, before), (stream, after) in history.consecutive_partitions():
         for pages in feeds[stream.epoch]:
-            moves = (change for change in whole_changes(pages) if change["kind"] != "redirected")  # See `successors`.
+            moves = (change for change in whole_changes(pages) if change["kind"] not in FOLLOWING)  # See `successors`.
             told = collections.Counter(map(_told, moves))
+            restored = {change["entity"] for change in whole_changes(pages) if change["kind"] == "restored"}
+            told.update(("created", entity, len(after.get(entity, ())), ()) for entity in restored)
             shown = collections.Counter(_shown(before, after))
             if told != shown:
                 detail = f"told, and not so: {list(told - shown)[:3]}; so, and not told: {list(shown - told)[:3]}"

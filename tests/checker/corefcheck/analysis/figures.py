@@ -30,7 +30,7 @@ def measure(history, fault):
     ]
     elsewhere = [exchange for exchange in during if exchange["node"] not in fault["nodes"]]
     queries = [exchange for exchange in elsewhere if exchange["op"] in QUERIES]
-    failed = [query for query in queries if query["status"] not in (200, 404, 410)]
+    failed = [query for query in queries if query["status"] not in (200, 300, 404, 410)]
     latencies = sorted(query["end"] - query["start"] for query in queries) or [0]
     # A query begun in the last moments may be answered after the healing, but no later for that.
     cut_off = [

@@ -78,6 +78,8 @@ class History:
         self.entity_rulings = self.requests("decide-entities", "revoke-entities")
         self.erasures = [request for request in self.requests("erase") if not _was_erased_before(request)]
         self.answered = [e for e in self.exchanges if is_from_a_snapshot(e) and "epoch" in e]
+        self.upgraded_epoch = max((event.get("epoch", 0) for event in self.of("upgrade")), default=0)
+        """No later epoch was published by an earlier version."""
         self.last_epoch = next((event["epoch"] for event in self.of("last")), None)
 
     def of(self, event):
@@ -293,7 +295,7 @@ class History:
 
 
 def is_from_a_snapshot(exchange):
-    statuses = (200, 404, 410) if exchange["op"] in BY_MENTION else (200, 404)
+    statuses = (200, 404, 410) if exchange["op"] in BY_MENTION else (200, 300, 404)
     return exchange["op"] not in WITHOUT_EPOCH and exchange["status"] in statuses
 
 

@@ -3,8 +3,10 @@
 import collections
 import json
 
+from ..id_feed import parse_redirects
 from ..record import Version
 from .history import Violation
+from .successors import feed_of
 
 LEASE = 10
 """Seconds after which a node that is cut off must know it: more than the longest lease."""
@@ -45,15 +47,14 @@ def no_replaced_revision_is_dropped(history):
 
 
 def redirects_are_those_of_the_feed(history):
-    """Each id that the feed has retired is listed from that epoch on, and none is dropped later."""
-    retired = {c["entity"]: c["epoch"] for page in history.answers("merges") for c in page["body"]["changes"]}
-    for slices in sorted(history.whole_listings("redirects"), key=lambda slices: slices[0]["epoch"]):
-        epoch = slices[0]["epoch"]
-        listed = {line.decode().partition("\t")[0] for part in slices for line in history.lines(part)}
-        for entity, since in retired.items():
-            if (since <= epoch) != (entity in listed):
-                yield Violation("entity-ids", f"{entity} retired in {since}, against the list of {epoch}", slices[-1])
-        retired = {**dict.fromkeys(listed, epoch), **retired}
+    """The list of an epoch has each id that the feed has retired by then, and none that is in use."""
+    feed = feed_of(history)
+    for slices in history.whole_listings("redirects"):
+        if (epoch := slices[0]["epoch"]) <= feed.read_to:
+            listed = parse_redirects(line for part in slices for line in history.lines(part)).keys()
+            odd = feed.retired(epoch) ^ listed if history.run["empty"] else feed.retired(epoch) - listed
+            if odd:
+                yield Violation("entity-ids", f"the list of epoch {epoch} differs by {sorted(odd)[:5]}", slices[-1])
 
 
 CHECKS = [no_minority_is_ready, no_replaced_revision_is_dropped, redirects_are_those_of_the_feed]

@@ -5,6 +5,7 @@ import math
 from collections.abc import Iterator
 
 from .history import NOT_READ, History, Violation
+from .successors import feed_of
 from .warehouse import Row, State, warehouse_of
 
 
@@ -69,7 +70,7 @@ def changes_are_kept(history: History) -> Iterator[Violation]:
 def watchlists_name_what_changed(history: History) -> Iterator[Violation]:
     """An id that was retired by the first epoch stands for its successor, and is not judged."""
     warehouse = warehouse_of(history)
-    retired = {c["entity"]: c["epoch"] for page in history.answers("merges") for c in page["body"]["changes"]}
+    feed = feed_of(history)
     for exchange in history.answers("watch"):
         since, to = exchange["asked"]["from"], exchange["epoch"]
         if not {since, to} <= warehouse.counts.keys():
@@ -79,9 +80,16 @@ def watchlists_name_what_changed(history: History) -> Iterator[Violation]:
             if before.entity != after.entity:
                 moves[before.entity].add(("lost", mention_id))
                 moves[after.entity].add(("gained", mention_id))
+        for mention_id in warehouse.revised(since, to):
+            if (entity := warehouse.state(mention_id, since).entity) == warehouse.state(mention_id, to).entity:
+                moves[entity].add(("revised", mention_id))
         answers = {entry["id"]: entry for entry in exchange["body"]["entities"]}
         for entity in exchange["asked"]["entities"]:
-            if retired.get(entity, math.inf) > since and not _tells(answers.get(entity), moves[entity]):
+            if (
+                to <= feed.read_to
+                and not feed.is_retired(entity, since)
+                and not _tells(answers.get(entity), moves[entity])
+            ):
                 detail = f"{entity} has {sorted(moves[entity])[:5]} since {since}, and not {answers.get(entity)}"
                 yield Violation("changes", detail, exchange)
 
@@ -89,7 +97,7 @@ def watchlists_name_what_changed(history: History) -> Iterator[Violation]:
 def _tells(entry: dict | None, moves: set[tuple[str, str]]) -> bool:
     if not entry or not moves:
         return not entry and not moves
-    told = {(way, mention_id) for way in ("gained", "lost") for mention_id in entry[way]}
+    told = {(way, mention_id) for way in ("gained", "lost", "revised") for mention_id in entry[way]}
     return told <= moves if entry["truncated"] else told == moves
 
 

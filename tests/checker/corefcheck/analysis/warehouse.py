@@ -69,8 +69,16 @@ class Warehouse:
         later = bisect.bisect(states, epoch, key=lambda entry: entry[0])
         return states[later - 1][1] if later else ABSENT
 
+    def assignment(self, epoch: int) -> dict[str, str]:
+        return {each: entity for each in self._states if (entity := self.state(each, epoch).entity)}
+
     def epochs_that_changed(self, mention_id: str) -> list[int]:
         return [epoch for epoch, _ in self._states.get(mention_id, [])]
+
+    def revised(self, since: int, to: int) -> set[str]:
+        """The mentions that got another body after one epoch and up to another, even if they have the old one again."""
+        spans = (span for span in self.spans if span.event["follows"] and since <= span.since and span.to <= to)
+        return {row.id for span in spans for row in span.rows if row.kind == "revised"}
 
     def differences(self, since: int, to: int) -> dict[str, tuple[State, State]]:
         touched = set().union(*(ids for epoch, ids in self._changed.items() if since < epoch <= to))

@@ -66,7 +66,7 @@ class Analysts:
             self._made.append((decision, ruling))
 
     def _send(self, url, op, path, ruling, **request):
-        exchange = self._api.call(url, op, path, ruling=ruling, **request)
+        exchange = self._api.rule(url, op, path, ruling=ruling, **request)
         if exchange["status"] == 200:
             self._readers.latest(None, url)
         return exchange

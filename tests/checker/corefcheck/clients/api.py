@@ -7,7 +7,7 @@ import json
 import time
 from urllib.parse import urlsplit
 
-from ..record import Version
+from ..record import Version, asks_for_ticket
 
 CONNECTION_SECONDS = 1
 """Long enough not to run out of ports. Short enough that none is left over from an earlier fault."""
@@ -34,6 +34,14 @@ class Api:
         except (OSError, http.client.HTTPException) as failure:
             exchange.update(end=self.record.now(), error=repr(failure)[:200])
         return self.record.add("exchange", **exchange)
+
+    def rule(self, url, op, path, **request):
+        """Makes or revokes a decision. If it could be a late try, the 409 has a ticket, with which it is sent again."""
+        first = self.call(url, op, path, **request)
+        if not asks_for_ticket(first):
+            return first
+        path += f"{'&' if '?' in path else '?'}ticket={first['body']['ticket']}"
+        return self.call(url, op, path, **request, ticket_asked_at=first["start"])
 
     def create_token(self, url, user):
         """Its id and its secret, or None. The answer is not recorded, since it has the secret."""

@@ -137,7 +137,7 @@ class EntityAnalysts:
         return self._write(url, "revoke-entities", f"{path}?author=checker", method="DELETE", binding=binding)
 
     def _write(self, url: str, op: str, path: str, **request: object) -> dict:
-        exchange = self._api.call(url, op, path, **request)
+        exchange = self._api.rule(url, op, path, **request)
         if exchange["status"] == 200:
             self._readers.latest(None, url)
         return exchange

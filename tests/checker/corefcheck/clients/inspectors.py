@@ -115,7 +115,7 @@ class Inspectors:
         unknown = {**body, "mentions": [pair[0], self._prefix + "never sent"]}
         self._expect(url, "decisions", "P51: an unknown mention", [404, 410], "/v1/decisions", self._author, unknown)
         data, ruling = json.dumps(body).encode(), ["different", *pair]
-        made = self._api.call(url, "decide", "/v1/decisions", data, token=self._author, ruling=ruling)
+        made = self._api.rule(url, "decide", "/v1/decisions", data=data, token=self._author, ruling=ruling)
         if made["status"] == 200 and (epoch := self._readers.latest(None, url).get("epoch")):
             self._notes.append((epoch + 2, made["body"]["id"], note))
         if due := [entry for entry in self._notes if entry[0] <= self._readers.newest]:

@@ -6,6 +6,7 @@ from functools import partial
 from typing import NamedTuple
 from urllib.parse import quote, urlencode
 
+from ..id_feed import FOLLOWING, RETIRING
 from ..record import Version
 
 
@@ -26,8 +27,6 @@ class Readers:
         self._asked = collections.deque(maxlen=40)
         self._retired = collections.deque(maxlen=300)
         self.merges_read_to = 0
-        self.retiring_kinds = "merged"
-        """The kinds of change that retire an id, of those that the running version knows."""
 
     def step(self, rng, url):
         """Asks one question at random."""
@@ -70,11 +69,13 @@ class Readers:
 
     def follow_merges(self, rng):
         """Reads which ids were split, retired or redirected since the last call. Whether it is at the newest epoch."""
-        span = {"from": self.merges_read_to, "to": self.newest, "kind": self.retiring_kinds}
+        span = {"from": self.merges_read_to, "to": self.newest, "kind": ",".join(RETIRING)}
         if span["from"] >= span["to"]:
             return True
         url = rng.choice(self._urls)
-        if not self.pages(rng, url, "splits", "/v1/changes", 1000, 1000, span | {"kind": "split,redirected"}):
+        if not self.pages(
+            rng, url, "splits", "/v1/changes", 1000, 1000, span | {"kind": ",".join(["split", *FOLLOWING])}
+        ):
             return False
         pages = self.pages(rng, url, "merges", "/v1/changes", 1000, 1000, span)
         if pages:
@@ -96,8 +97,6 @@ class Readers:
             notes = {"pinned": epoch, "listing": listing, "parts": parts}
             if self._api.call(rng.choice(self._urls), what, path, timeout=30, stream=True, **notes)["status"] != 200:
                 return False
-        if what == "assignments":
-            self.stream(rng, "former_ids", epoch)
         return True
 
     def _snapshot(self, rng, url):

@@ -104,7 +104,7 @@ class Workload:
         for url in urls:
             self.add_node(url)
         self._repeat("epochs", 1, self._read_every_epoch)
-        self._repeat("merges", 3, self.readers.follow_merges)
+        self._repeat("merges", 3, lambda rng: self._is_current and self.readers.follow_merges(rng))
         self._repeat("trees", 2, lambda rng: compare_trees(self.api, rng.choice(self.urls)))
         if self._load.token_every:
             administrators = self._administrators
@@ -186,10 +186,9 @@ class Workload:
             self._repeat(f"search {url}", 1 / (self._load.logged_searches * self._share), search, url)
 
     def use_current_version(self):
-        """Not before an upgrade, since older versions have no erasure and no users."""
+        """Not before an upgrade, since older versions have no erasure and no users, and fewer kinds of change."""
         self._is_current = True
-        if self._load.erasures:
-            self.erasing, self.readers.retiring_kinds = True, "merged,erased"
+        self.erasing = bool(self._load.erasures)
 
     def _may_inspect(self):
         return self._is_current and not self._silent

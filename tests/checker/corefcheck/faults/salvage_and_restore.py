@@ -32,6 +32,8 @@ def salvage(injector, whole_bookies, shard=None):
     injector.expect_copies()
     before = export(injector)
     waiting = send_some(injector, "waiting-", cluster.nodes)
+    # A node that was drained and removed still counts as one that may have a copy.
+    salvage = ["salvage", *(["--nodes-are-gone"] if cluster.removed else [])]
     with _watching(injector, before):
         if whole_bookies:
             kill_together(cluster.nodes)
@@ -46,11 +48,11 @@ def salvage(injector, whole_bookies, shard=None):
             later = send_some(injector, "later-", cluster.nodes[:1])
             lost_ledgers.expect_record_lost(injector)
         with injector.fault(cluster.nodes, what="salvaged, and the distributor killed"):
-            with commands.start(injector, "salvage") as first:
+            with commands.start(injector, *salvage) as first:
                 time.sleep(injector.rng.uniform(2, 8))
                 injector.node_with("distributor").signal(signal.SIGKILL, "distributor")
                 first.kill()
-            listed = injector.expect("coref salvage succeeds", lambda: commands.output(injector, "salvage"))
+            listed = injector.expect("coref salvage succeeds", lambda: commands.output(injector, *salvage))
         (cluster.folder / "salvage.tsv").write_text(listed)
         after = export(injector)
         probe("durable", later.keys() <= assignments_in(after).keys(), "what was acknowledged after the loss is kept")
@@ -129,7 +131,7 @@ def _judge_ids(injector, before, after, rows):
     moved = {mention for mention in survivors if old[mention] != new[mention]}
     probe("salvage", len(moved) <= (1 - MIN_IDS_KEPT) * len(survivors), f"{len(moved)} survivors have another id")
     first, last = (json.loads((folder / "snapshot.json").read_text())["epoch"] for folder in (before, after))
-    changes = f"/v1/changes?from={first}&to={last}&kind=merged,split&limit=1000"
+    changes = f"/v1/changes?from={first}&to={last}&kind=merged,split,restored&limit=1000"
     pages = [injector.read(changes)]
     while cursor := pages[-1]["next"]:
         pages.append(injector.read(f"{changes}&cursor={quote(cursor)}"))
@@ -139,9 +141,9 @@ def _judge_ids(injector, before, after, rows):
     probe("salvage", not untold, f"the list or the feed tells of a survivor's other id: not for {sorted(untold)[:5]}")
     redirects = [dict(line.decode().split("\t") for line in lines(folder, "redirects")) for folder in (before, after)]
     kept = {new[mention] for mention in old.keys() & new.keys() if old[mention] == new[mention]}
-    reused = set(new.values()) & ((set(old.values()) - kept - told) | redirects[0].keys())
+    reused = set(new.values()) & ((set(old.values()) - kept - told) | (redirects[0].keys() - told))
     probe("entity-ids", not reused, f"after a salvage no id names someone else: {sorted(reused)[:5]}")
-    gone = redirects[0].keys() - redirects[1].keys()
+    gone = redirects[0].keys() - redirects[1].keys() - told
     admitted = any(row[0].startswith("redirect") for row in rows)
     probe("salvage", not gone or admitted, f"the list says that redirects are gone: {len(gone)} are")
 

@@ -16,7 +16,8 @@ def upgrade_under_kills(injector):
         before = workload.readers.newest
         with injector.fault(cluster.nodes, what="upgraded"):
             cluster.upgrade()
-            injector.record.add("upgrade", end=injector.record.now())
+            # The earlier version may have published one more epoch than any client has seen.
+            injector.record.add("upgrade", end=injector.record.now(), epoch=before + 1)
             injector.expect(
                 "the conversion begins, unless the format is the same",
                 lambda: cluster.rebuilds() > 0 or cluster.status().get("format", "") == old_format,

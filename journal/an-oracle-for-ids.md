@@ -1,0 +1,62 @@
+# An oracle for entity ids
+
+**Decision.** One oracle, `tests/checker/corefcheck/id_oracle.py`, judges entity ids in the checker, in `random-histories`, in the cases and in `bench/ids`.
+It replays the snapshots that clients saw, and checks the promise. It was written apart from [the rule](one-rule-for-ids.md).
+
+## The problem
+
+The checker and `random-histories` each had a copy of the service's rule, and compared its notes with the stream `former_ids`.
+So they showed that the service did what its rule said, and could not show that the rule was wrong. Both passed on 0.3.0, in which one saved id in 250 came to open only other people.
+
+## What it demands
+
+Whoever saves an id means the party with over half of its mentions then. For each set of mentions that an id has ever named:
+
+| answer | needs |
+| --- | --- |
+| 200, or an entity that shows the id | that entity may have half of the set |
+| 404 | half of the set may count for nobody |
+| 300 | the candidates may have half of the set; each has one of the id's mentions; and no entity surely has over half of every set (5/8 once the id has named over 64 mentions) |
+| a new id | no id of the last snapshot surely opens the entity and named most of its published mentions |
+
+"May" and "surely" differ only for a mention that was erased, withdrawn or revised. It may count wherever the mentions beside it went. The oracle does not say which of them it follows, nor which corrections name another party, except where no initial and no value is left.
+An epoch that a purge has hidden, or that the checker did not read, excuses a 300 for the ids that it changed. It excuses no wrong 200.
+
+## Options
+
+| option | |
+| --- | --- |
+| Copy the new rule, as before | It finds slips, and no flaw of the rule. The model's thinning of snapshots would have passed |
+| Judge by labels | `bench/ids` does, beside the oracle. It needs a truth, and sees only the histories that happen to mislead: 203 ids of 0.3.0, against the oracle's 823 findings |
+| **Judge for every possible truth** | Half of a set meets every majority of it, so counting is enough |
+
+## It fails where it should
+
+| against | result |
+| --- | --- |
+| 0.3.0, `random-histories`, seeds 1 and 2, 40 steps | "an id opens somebody else" in both, within the first three steps |
+| 0.3.0, `bench/ids` | see below |
+| a port of 0.3.0's rule, 400 random histories of four namesakes | flagged in 201 |
+| a rule that retires an id at any split | "a needless 300" in 353 |
+| the new rule's model, with snapshots dropped if within 25% of the one before | flagged in 18 |
+| the same with all snapshots | none, and none in 28 recorded histories |
+
+The dropped snapshots were a real flaw. An id names {a, a, b, b}, {a, a, b, b, b} and {a, a, a, a, b, b, b}, and the two part: it opened a, and the second saver meant b. The service therefore thins conservatively.
+
+## Six labelled sets in 20 days
+
+`bench/ids`, one run each, with the mentions shuffled. *Silent* ids once answered 200 with no mention of a party for which they had been saved.
+
+| 0.3.0 | shown | 300 | silent | oracle's findings |
+| --- | --- | --- | --- | --- |
+| all six | 51,257 | 0 | 203 (0.40%) | 823 |
+
+## What we got wrong
+
+- The first oracle held that a mention which is corrected to another party is lost to its id for good. A correction that is undone has to give the id back.
+- It let an erased mention follow only the mentions of the snapshot under judgement. If those are all another party's, it has to follow those with which it was first named.
+- It took a change of type for another party. A company that was filed as a person, under the same name, is the same party, and the service was right.
+
+## What it cannot judge
+
+An entity has three mentions of one party and two of another, and the three are erased. The id then opens the two. No snapshot tells that from the erasure of three of a party's five filings, so the oracle allows it.
