@@ -25,3 +25,6 @@ We decided against a new id in steps over several epochs: the snapshots between 
 **Test.** `EpochBuilderTest.anIdGoesToItsLargestPartThoughTheOtherIsTooLargeToMoveAtOnce`.
 
 **Cost.** That epoch takes a further pass for each 3 to 6 MB of values that change their id. One more table, which is empty in every snapshot.
+
+Under [the later rule for ids](../../an-oracle-for-ids.md), mentions that are corrected to another party take no id along. So `large-part-loses-id`, `largest-part` and `largest-part-inherits`
+became `large-correction-takes-the-id`, `correction-to-a-known-party-takes-the-id` and `decided-corrections-take-the-id`, with the same histories.

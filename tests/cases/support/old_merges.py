@@ -11,9 +11,10 @@ import tempfile
 from pathlib import Path
 
 from answers import Server
-from harness import require
+from harness import parse_assignment, require
 from merges import crowd, decide, listed, look, somebody
 from releases import run_old
+from saved_ids import offers, opens
 
 ARCHIVE = Path(__file__).with_name("old-merges-0.2.0.tar.xz")
 
@@ -32,10 +33,21 @@ def revoke_all(server):
     require(len(set(look(server)[1].values())) > len(set(before.values())), "the people did not part")
 
 
-def judge(server, first_ids):
+def judge(server, first_ids, is_logged=True):
+    """The id that survived a merge was shown for one mention of its person, and then with three of the other.
+
+    So it has to offer both once they have parted. Any other id has to open its person, if the log says who that was.
+    """
     _, at = look(server)
-    wrong = sum(server.call("GET", f"/v1/entities/{old}").json.get("id") != at[name] for name, old in first_ids.items())
-    return not wrong, f"{wrong} of {len(first_ids)} ids lead to somebody else"
+    with tarfile.open(ARCHIVE) as archive:
+        files = (archive.extractfile(it) for it in archive if it.name.startswith("export/assignments"))
+        survivors = {entity for file in files for entity in parse_assignment(file.read()).values()}
+    wrong = 0
+    for name, old in first_ids.items():
+        both = {at[f"a{name[1:]}"], at[f"b{name[1:]}"]}
+        in_doubt = (old in survivors or not is_logged) and len(both) == 2
+        wrong += not offers(server, old, *both) if in_doubt else opens(server, old) != (200, (at[name],))
+    return not wrong, f"{wrong} of {len(first_ids)} ids neither open nor offer the right people"
 
 
 def make(coref, folder):
