@@ -731,7 +731,7 @@ final class EpochLoopTest {
     assertThat(storedBlobs()).isEqualTo(blobsOf(first, second));
 
     Manifest third = publishFiles(1);
-    ErasureState purged = new ErasureState(1, 1, 1, 1, 3, 4, 0, false, 1, null, 0);
+    ErasureState purged = new ErasureState(1, 1, 1, 1, 3, 4, 0, false, 1, null, 0, List.of());
     Manifest fourth =
         new Manifest(4, 0, Cut.EMPTY, ResolutionState.EMPTY, third.segments(), EpochReport.NONE);
     fourth = fourth.with(fourth.provenance().with(purged));

@@ -119,6 +119,10 @@ public record BackupRestorer(
                 0,
                 0,
                 old.erasures().waitingSince());
+    if (newest.erasures().rewritten() > old.erasures().rewritten()) {
+      // These files have bytes that the old service had purged, so their deadline may be near.
+      storage.pointer().purges().requestPurge();
+    }
     Manifest base =
         new Manifest(
             epoch - 1,

@@ -66,6 +66,7 @@ final class BackupRun {
   private final Backup backup;
   private final BackupWriter writer;
   private final TargetState target;
+  private final ErasureDeadline deadline;
   private final Supervisor supervisor;
   private final UploadDispatcher uploads;
 
@@ -90,6 +91,7 @@ final class BackupRun {
       Backup backup,
       BackupWriter writer,
       TargetState target,
+      ErasureDeadline deadline,
       Supervisor supervisor) {
     this.storage = storage;
     this.source = source;
@@ -97,6 +99,7 @@ final class BackupRun {
     this.backup = backup;
     this.writer = writer;
     this.target = target;
+    this.deadline = deadline;
     this.supervisor = supervisor;
     this.uploads = new UploadDispatcher(source.uploaders(), backup);
   }
@@ -142,7 +145,7 @@ final class BackupRun {
 
   /**
    * Listing a large target and reading its manifests can cost more than the copying. So a schedule
-   * looks for missing and expired files only once an hour, and after a purge.
+   * looks for missing and expired files only once an hour, and when erased bytes are due.
    */
   private boolean isListingDue(PointName previous, Manifest snapshot) {
     long step =
@@ -152,7 +155,7 @@ final class BackupRun {
                 Duration.ofHours(1).toMillis(), SECONDS.toMillis(target.request().keepSeconds())));
     return target.isRequested()
         || !target.hasBackup()
-        || target.contents().purged() < snapshot.erasures().rewritten()
+        || target.contents().purged() < deadline.dueErasures(snapshot.erasures())
         || previous.takenAt() / step != takenAt / step;
   }
 
@@ -177,8 +180,9 @@ final class BackupRun {
     BackupCatalog left = checks || findings.isEmpty() ? sound : before;
     // An adopted backup has brought its period along since this attempt began.
     Duration period = Duration.ofSeconds(changed(it -> it).request().keepSeconds());
+    long due = deadline.dueErasures(snapshot.erasures());
     BackupCatalog kept =
-        left.retaining(BackupRetention.of(left.points(), left.snapshots()::contains, period));
+        left.retaining(BackupRetention.of(left.points(), left.snapshots()::contains, period, due));
     try {
       BackupGarbage garbage = new BackupGarbage(backup, kept, snapshot);
       garbage.addExpired(before);
@@ -187,7 +191,7 @@ final class BackupRun {
       writer.replacePoints(backup, before, kept);
       garbage.delete();
       garbage.requireWholeListing();
-      change(it -> it.with(it.contents().withPurged(snapshot.erasures().rewritten())));
+      change(it -> it.with(it.contents().withPurged(kept.points().get(0).purged())));
     } catch (DamagedFileException e) {
       findings.add((findings.isEmpty() ? e.getMessage() + " " : "") + "Nothing expires meanwhile.");
     } catch (IOException e) {

@@ -13,6 +13,7 @@ import coref.store.backup.TargetState;
 import coref.store.backup.TargetState.BackupOutcome;
 import coref.store.backup.writing.BackupWriter;
 import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -99,6 +100,7 @@ public final class BackupScheduler implements AutoCloseable {
   private final OperatorRequests requests;
   private final BackupSource source;
   private final HeldHistory held;
+  private final ErasureDeadline deadline;
   private final Map<String, TargetJobs> jobs = new ConcurrentHashMap<>();
 
   /** By the owner and the address. */
@@ -108,10 +110,11 @@ public final class BackupScheduler implements AutoCloseable {
   private volatile boolean closed;
 
   /** It does nothing if the source is null. */
-  public BackupScheduler(Storage storage, BackupSource source) {
+  public BackupScheduler(Storage storage, BackupSource source, Duration erasureDeadline) {
     this.storage = storage;
     this.requests = storage.pointer().requests();
     this.source = source;
+    this.deadline = new ErasureDeadline(erasureDeadline);
     this.held = new HeldHistory(storage.pointer());
   }
 
@@ -170,21 +173,30 @@ public final class BackupScheduler implements AutoCloseable {
   }
 
   private boolean isDue(TargetState target) throws IOException {
-    return isDue(target, storage.pointer().purges().collected(), System.currentTimeMillis());
+    return isDue(target, isBehindPurge(target), System.currentTimeMillis());
+  }
+
+  /** Whether its newest backup is from before the last purge, or it has bytes that are due. */
+  private boolean isBehindPurge(TargetState target) throws IOException {
+    long collected = storage.pointer().purges().collected();
+    if (target.contents() == null || target.contents().purged() >= collected) {
+      return false;
+    }
+    ErasureState erasures = storage.pointer().latest().erasures();
+    return target.contents().purged() < deadline.dueErasures(erasures)
+        || (erasures.rewritten() == collected && target.contents().epoch() < erasures.purgedEpoch());
   }
 
   /**
    * The wall clock lets a schedule outlast restarts. A wrong one only makes a backup come early.
    */
-  static boolean isDue(TargetState target, long purgedErasures, long now) {
+  private static boolean isDue(TargetState target, boolean isBehindPurge, long now) {
     long waited = Math.abs(now - target.outcome().at());
     long every = SECONDS.toMillis(target.request().everySeconds());
     boolean failed = target.outcome().error() != null;
     boolean retries = failed && waited >= RETRY_DELAY.toMillis();
-    boolean hasPurgedBytes =
-        target.contents() != null && target.contents().purged() < purgedErasures;
     return target.isRequested()
-        || (hasPurgedBytes && (!failed || retries))
+        || (isBehindPurge && (!failed || retries))
         || (target.isInUse() && every > 0 && (waited >= every || retries));
   }
 
@@ -221,6 +233,7 @@ public final class BackupScheduler implements AutoCloseable {
                   backup,
                   writer,
                   target,
+                  deadline,
                   new BackupRun.Supervisor(job::noteProgress, () -> closed))
               .run()
           ? Optional.of(new BackupOutcome(request, began, null, false))

@@ -134,7 +134,8 @@ final class BackupFixture implements AutoCloseable {
                     new FolderIdentity.LocalFolder(folder),
                     "",
                     uploader,
-                    Duration.ZERO))) {
+                    Duration.ZERO),
+                Duration.ZERO)) {
       change.applyTo(storage);
       long acknowledged = System.currentTimeMillis();
       withoutEpochs.start(new GarbageCollector(storage, Duration.ZERO, System::nanoTime));

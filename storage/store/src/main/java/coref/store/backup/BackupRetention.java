@@ -17,20 +17,21 @@ public record BackupRetention(List<PointName> points, List<PointName> whole) {
   private static final long DAY = Duration.ofDays(1).toMillis();
 
   /**
-   * Keeps what a restore to any time of the period needs, but nothing from before the last purge.
+   * Keeps what a restore to any time of the period needs, but no bytes of the erasures that are due.
    * The period ends at the newest point, so nothing expires while backups fail.
    *
    * @param all the oldest first
    * @param hasSnapshot whether the snapshot of an epoch is still there
+   * @param dueErasures a point goes unless at least so many erasures have left no byte in it
    */
   public static BackupRetention of(
-      List<PointName> all, LongPredicate hasSnapshot, Duration period) {
+      List<PointName> all, LongPredicate hasSnapshot, Duration period, long dueErasures) {
     PointName newest = all.get(all.size() - 1);
     long lastTooOld = lastBefore(period, all);
     List<PointName> points = new ArrayList<>();
     List<PointName> whole = new ArrayList<>();
     for (PointName point : all) {
-      if (point.purged() < newest.purged()) {
+      if (point.purged() < dueErasures) {
         continue;
       }
       if (hasSnapshot.test(point.epoch())
@@ -48,10 +49,11 @@ public record BackupRetention(List<PointName> points, List<PointName> whole) {
 
   /**
    * All of this hour and the last do, the first of each hour of today and yesterday, and the first
-   * of each day.
+   * of each day. So does the first after a purge, since no log leads to it.
    */
   private static boolean staysWhole(PointName point, PointName previous, PointName newest) {
-    return stepsBetween(point, newest, HOUR) <= 1
+    return point.purged() > previous.purged()
+        || stepsBetween(point, newest, HOUR) <= 1
         || stepsBetween(previous, point, stepsBetween(point, newest, DAY) <= 1 ? HOUR : DAY) != 0;
   }
 

@@ -1,6 +1,10 @@
 package coref.store.snapshot;
 
 import io.soabase.recordbuilder.core.RecordBuilder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 
 /**
  * How far a snapshot has come with erasures. They are counted from the founding of the service, and
@@ -19,6 +23,7 @@ import io.soabase.recordbuilder.core.RecordBuilder;
  * @param wanted how many erasures had taken effect at the last request for a purge
  * @param purge the one under way, or null
  * @param purgeFailures how often in a row its next step has failed
+ * @param unrequested the last finished purges that nobody has asked for, the oldest first
  */
 @RecordBuilder
 public record ErasureState(
@@ -32,9 +37,13 @@ public record ErasureState(
     boolean purgeRequested,
     long wanted,
     PurgeProgress purge,
-    int purgeFailures)
+    int purgeFailures,
+    List<UnrequestedPurge> unrequested)
     implements ErasureStateBuilder.With {
-  public static final ErasureState NONE = new ErasureState(0, 0, 0, 0, 0, 0, 0, false, 0, null, 0);
+  public static final ErasureState NONE = new ErasureState(0, 0, 0, 0, 0, 0, 0, false, 0, null, 0, List.of());
+
+  /** Every manifest has the list. A purge that drops out of it counts as requested. */
+  private static final int MAX_UNREQUESTED = 32;
 
   /** The steps of a purge, in order. */
   public enum PurgePhase {
@@ -60,11 +69,35 @@ public record ErasureState(
     }
   }
 
-  /** A manifest of an older version has neither {@code purgedEpoch} nor {@code wanted}. */
+  /**
+   * @param before the erasures that earlier purges had covered
+   * @param waitingSince when the next erasure took effect, in milliseconds since 1970
+   */
+  public record UnrequestedPurge(long before, long waitingSince) {}
+
+  /** An older version's manifest may lack {@code purgedEpoch}, {@code wanted} and the list. */
   public ErasureState {
     purgedEpoch = Math.max(purgedEpoch, rewrittenEpoch);
     wanted = purgeRequested && wanted == 0 ? applied : wanted;
     purgeRequested = wanted > rewritten;
+    long asked = wanted;
+    unrequested =
+        Objects.requireNonNullElse(unrequested, List.<UnrequestedPurge>of()).stream()
+            .filter(it -> it.before >= asked)
+            .toList();
+  }
+
+  /**
+   * How many of the rewritten erasures may have no bytes in a backup any more: those whose purge
+   * was asked for, and those that have waited so long. A time far ahead of the clock counts as old.
+   */
+  public long dueInBackups(Duration wait, long now) {
+    long due = rewritten;
+    for (UnrequestedPurge finished : unrequested) {
+      boolean isDue = Math.abs(now - finished.waitingSince) >= wait.toMillis();
+      due = isDue ? rewritten : Math.min(due, finished.before);
+    }
+    return due;
   }
 
   /** Whether some erasure is covered by no finished purge yet. */
@@ -91,7 +124,8 @@ public record ErasureState(
         false,
         purgeRequestsBeforeCut > purgeRequests ? applied + more : wanted,
         purge,
-        purgeFailures);
+        purgeFailures,
+        unrequested);
   }
 
   /**
@@ -127,6 +161,8 @@ public record ErasureState(
 
   /** The state once a purge has written its last shard, in this epoch. */
   public ErasureState afterPurge(PurgeProgress done, long epoch) {
+    List<UnrequestedPurge> purges = new ArrayList<>(unrequested);
+    purges.add(new UnrequestedPurge(rewritten, waitingSince));
     return new ErasureState(
         requests,
         purgeRequests,
@@ -138,6 +174,7 @@ public record ErasureState(
         false,
         wanted,
         null,
-        0);
+        0,
+        purges.subList(Math.max(0, purges.size() - MAX_UNREQUESTED), purges.size()));
   }
 }

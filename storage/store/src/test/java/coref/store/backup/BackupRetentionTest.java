@@ -21,7 +21,8 @@ class BackupRetentionTest {
           BackupRetention.of(
               Stream.concat(kept.points().stream(), Stream.of(newest)).toList(),
               epoch -> true,
-              week);
+              week,
+              0);
 
       assertThat(kept.whole().containsAll(next.whole().subList(0, next.whole().size() - 1)))
           .isTrue();
@@ -41,10 +42,23 @@ class BackupRetentionTest {
     PointName purged = new PointName(2, 2000, 2, 1);
     PointName plain = new PointName(2, 2000, 2, 0);
 
-    assertThat(BackupRetention.of(List.of(old, purged), epoch -> true, Duration.ofDays(7)).points())
+    assertThat(BackupRetention.of(List.of(old, purged), epoch -> true, Duration.ofDays(7), 1).points())
         .containsExactly(purged);
-    assertThat(BackupRetention.of(List.of(old, plain), epoch -> true, Duration.ZERO).points())
+    assertThat(BackupRetention.of(List.of(old, plain), epoch -> true, Duration.ZERO, 0).points())
         .containsExactly(plain);
+  }
+
+  @Test
+  void pointsFromBeforeAPurgeStayUntilTheirErasuresAreDue() {
+    PointName first = new PointName(1, STEP, 1, 0);
+    PointName second = new PointName(2, 2 * STEP, 2, 3);
+    PointName third = new PointName(3, Duration.ofDays(3).toMillis(), 3, 5);
+    List<PointName> all = List.of(first, second, third);
+    Duration week = Duration.ofDays(7);
+
+    assertThat(BackupRetention.of(all, epoch -> true, week, 0).whole()).isEqualTo(all);
+    assertThat(BackupRetention.of(all, epoch -> true, week, 3).points())
+        .containsExactly(second, third);
   }
 
   @Test
@@ -55,7 +69,7 @@ class BackupRetentionTest {
     }
 
     BackupRetention kept =
-        BackupRetention.of(all, epoch -> epoch != 2, Duration.ofMillis(2 * STEP));
+        BackupRetention.of(all, epoch -> epoch != 2, Duration.ofMillis(2 * STEP), 0);
 
     assertThat(kept.points()).isEqualTo(all.subList(1, 5));
     assertThat(kept.whole()).extracting(PointName::epoch).containsExactly(1L, 3L, 4L);
@@ -69,7 +83,7 @@ class BackupRetentionTest {
       for (long i = 0; i < 4; i++) {
         all.add(new PointName(i, now + Duration.ofDays(i + (i < 3 ? 0 : jump)).toMillis(), i, 0));
       }
-      assertThat(BackupRetention.of(all, epoch -> true, Duration.ofDays(7)).whole()).isEqualTo(all);
+      assertThat(BackupRetention.of(all, epoch -> true, Duration.ofDays(7), 0).whole()).isEqualTo(all);
     }
   }
 }
