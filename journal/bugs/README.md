@@ -534,6 +534,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A merge of entities that a salvage had revoked still held two strangers](salvage/salvage-revokes-a-merge-and-leaves-it-merged.md)
 - [A salvage left a merge contradicted by nothing](salvage/salvage-leaves-half-a-merge.md)
 - [After a repair, the model of a retained epoch answered 503 for good](salvage/repaired-model-stays-unreadable.md)
+- [The corrupt model of a retained epoch answered 503 for good](salvage/corrupt-model-stays-unreadable.md)
 - [A salvage took a trimmed log for a whole one](salvage/salvage-misses-a-trimmed-gap.md)
 
 ## Security

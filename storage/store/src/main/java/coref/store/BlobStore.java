@@ -153,7 +153,7 @@ public interface BlobStore {
     readSurvivors(segment.blob(), isGone, parts);
   }
 
-  /** False if any of these segments has been deleted. */
+  /** False if any of these segments has been deleted, or is known to have no intact copy. */
   default boolean hasAll(List<List<Segment>> stacks) throws IOException {
     return stacks.stream()
         .flatMap(List::stream)

@@ -4,6 +4,7 @@ import coref.store.BlobStore;
 import coref.store.DurableFiles;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.FileBytes;
+import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.FileSystemException;
@@ -146,6 +147,16 @@ final class LocalBlobStore implements BlobStore {
   @Override
   public List<ListedBlob> list() {
     return List.copyOf(blobs.values());
+  }
+
+  @Override
+  public boolean has(long id) {
+    return !isUnreadable(id);
+  }
+
+  @Override
+  public boolean hasAll(List<List<Segment>> stacks) {
+    return stacks.stream().flatMap(List::stream).allMatch(segment -> has(segment.blob()));
   }
 
   @Override
