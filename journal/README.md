@@ -99,6 +99,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A retired id follows its mentions](retired-ids.md) *(overtaken)*
 - [One rule for ids](one-rule-for-ids.md)
 - [An oracle for entity ids](an-oracle-for-ids.md)
+- [A plain request may not undo a revocation](late-requests-without-a-ticket.md)
 - [One reader for each kind of value](one-reader-for-each-value.md)
 - [Making and revoking in order, without a clock](ordering-rulings.md)
 - [Explanations and reconciliation from the search's own summaries](explanations-and-reconciliation.md)

@@ -17,6 +17,8 @@ A script that gives rights back with a plain `PUT`, or turns the logging off a s
 
 ## Given up
 
+For decisions this was later reversed: [a plain request may not undo a revocation](../../late-requests-without-a-ticket.md).
+
 **Decisions** (`late-decision-without-ticket`). The contract has a plain `POST /v1/decisions`. Take two histories. In one, an analyst decides, revokes, and decides again. In the other, the first try of the decision is held up, the second is
 answered, the decision is revoked, and a proxy then delivers the first try on a new connection and waits for the answer. The service gets the same bytes, on the same connections, at the same times, so it does the same in both.
 P48 and the case `decided-again` need the decision to hold in the first, and P134 needs it revoked in the second. Only the client can tell them apart, and a ticket is how it does. A plain revocation is the mirror image. What else was considered:

@@ -33,6 +33,9 @@ record ZooKeeperAdmissionLog(CuratorFramework curator) implements AdmissionLog {
 
   private static final int MAX_TRIMMED_AT_ONCE = 1000;
 
+  /** Comes before the ticket of a revocation. No ticket has this number. */
+  private static final long REVOCATION = 0;
+
   private record Bounds(long first, long end) {}
 
   @Override
@@ -95,6 +98,9 @@ record ZooKeeperAdmissionLog(CuratorFramework curator) implements AdmissionLog {
     ByteWriter out = new ByteWriter();
     for (Entry entry : batch) {
       entry.decision().writeTo(out);
+      if (entry.revokes()) {
+        out.varint(REVOCATION);
+      }
       out.varint(entry.ticket());
     }
     return out.toBytes();
@@ -103,7 +109,10 @@ record ZooKeeperAdmissionLog(CuratorFramework curator) implements AdmissionLog {
   private static List<Entry> decode(byte[] bytes) {
     List<Entry> batch = new ArrayList<>();
     for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
-      batch.add(new Entry(Decision.readFrom(in), in.varint()));
+      Decision decision = Decision.readFrom(in);
+      long number = in.varint();
+      boolean revokes = number == REVOCATION;
+      batch.add(new Entry(decision, revokes, revokes ? in.varint() : number));
     }
     return batch;
   }

@@ -91,10 +91,21 @@ class AnalystEndpointsTest {
   }
 
   private TestResponse decide(String body) throws Exception {
-    return GatewayFixture.send(
-        fixture
-            .request("/v1/decisions", TOKENS.of(TokenRole.WRITE))
-            .POST(BodyPublishers.ofString(body)));
+    return send("POST", "/v1/decisions", body);
+  }
+
+  /** It repeats the request if a 409 offers a ticket, as a live client does. */
+  private TestResponse send(String method, String path, String body) throws Exception {
+    TestResponse reply =
+        GatewayFixture.send(
+            fixture
+                .request(path, TOKENS.of(TokenRole.WRITE))
+                .method(method, BodyPublishers.ofString(body)));
+    if (reply.status() != 409 || !reply.json().has("ticket")) {
+      return reply;
+    }
+    String separator = path.contains("?") ? "&" : "?";
+    return send(method, path + separator + "ticket=" + reply.json().get("ticket"), body);
   }
 
   private TestResponse decide(Kind kind, String one, String other) throws Exception {
@@ -104,8 +115,7 @@ class AnalystEndpointsTest {
   }
 
   private TestResponse revoke(String id) throws Exception {
-    return GatewayFixture.send(
-        fixture.request("/v1/decisions/" + id + "?author=bo", TOKENS.of(TokenRole.WRITE)).DELETE());
+    return send("DELETE", "/v1/decisions/" + id + "?author=bo", "");
   }
 
   private JsonNode settled() throws Exception {

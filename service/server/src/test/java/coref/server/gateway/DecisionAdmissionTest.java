@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -113,6 +114,26 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
   }
 
   @Test
+  void noRequestWithoutATicketUndoesWhatWaitsAtAnotherGateway() {
+    assertThat(admitsEvent(one, /* revokes= */ false, /* hasTicket= */ false)).isTrue();
+    assertThat(admitsEvent(other, /* revokes= */ false, /* hasTicket= */ false)).isTrue();
+    assertThat(admitsEvent(other, /* revokes= */ true, /* hasTicket= */ false)).isTrue();
+    assertThat(admitsEvent(one, /* revokes= */ true, /* hasTicket= */ false)).isTrue();
+
+    assertThat(admitsEvent(one, /* revokes= */ false, /* hasTicket= */ false)).isFalse();
+    assertThat(admitsEvent(one, /* revokes= */ false, /* hasTicket= */ true)).isTrue();
+    assertThat(admitsEvent(other, /* revokes= */ false, /* hasTicket= */ false)).isTrue();
+    assertThat(admitsEvent(other, /* revokes= */ true, /* hasTicket= */ false)).isFalse();
+    assertThat(admitsEvent(other, /* revokes= */ true, /* hasTicket= */ true)).isTrue();
+  }
+
+  private boolean admitsEvent(DecisionAdmission gateway, boolean revokes, boolean hasTicket) {
+    Entry entry = new Entry(link(0), revokes, ++ticket);
+    OptionalLong drawn = hasTicket ? OptionalLong.empty() : OptionalLong.of(ticket);
+    return gateway.admit(entry, null, drawn, ended).join().isEmpty();
+  }
+
+  @Test
   void ofJoinsThatComeAtOnceOnlyThoseAreAdmittedThatFit() {
     admitAll(one, IntStream.range(0, 12_000).filter(link -> link % 4000 != 0));
 
@@ -159,7 +180,7 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
     List<Integer> statuses = new ArrayList<>();
     for (int next = 100; next < 159 && !statuses.contains(409); ) {
       int status =
-          one.admit(new Entry(link(next), ticket), null, completedFuture(null))
+          one.admit(new Entry(link(next), false, ticket), null, OptionalLong.empty(), completedFuture(null))
               .join()
               .map(it -> it.toReply().status())
               .orElse(200);
@@ -224,7 +245,7 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
     }
     try (LocalStorage after = LocalStorage.open(folder.resolve("other"), 1)) {
       assertThat(new LocalAdmissionLog(after).read(0).batches())
-          .isEqualTo(Map.of(0L, List.of(new Entry(link(0), 1))));
+          .isEqualTo(Map.of(0L, List.of(new Entry(link(0), false, 1))));
     }
   }
 
@@ -246,7 +267,7 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
 
   private CompletableFuture<Boolean> admits(
       DecisionAdmission gateway, Decision decision, SuggestionId answers) {
-    return gateway.admit(new Entry(decision, ticket), answers, ended).thenApply(Optional::isEmpty);
+    return gateway.admit(new Entry(decision, false, ticket), answers, OptionalLong.empty(), ended).thenApply(Optional::isEmpty);
   }
 
   private LogEntry event(Decision decision, boolean revokes) {

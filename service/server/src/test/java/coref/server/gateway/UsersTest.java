@@ -153,7 +153,10 @@ class UsersTest {
     fixture.close();
     start();
     send(bob, "DELETE", "/v1/decisions/" + made.path("id").asText(), "");
-    send(TOKENS.of(TokenRole.WRITE), "POST", "/v1/decisions", SAME + ",\"author\":\"ana\"}");
+    String shared = TOKENS.of(TokenRole.WRITE);
+    String again = SAME + ",\"author\":\"ana\"}";
+    JsonNode refusal = send(shared, "POST", "/v1/decisions", again).json();
+    send(shared, "POST", "/v1/decisions?ticket=" + refusal.required("ticket"), again);
 
     problem(send(ana, "GET", "/v1/me", ""), 401);
     assertThat(trail(Map.of("about", "m1")))

@@ -47,13 +47,7 @@ public final class LocalAdmissionLog implements AdmissionLog {
 
   private static void addTo(List<Entry> entries, LogEntry logged) {
     if (!logged.hasMentions()) {
-      logged.forEach(
-          mention -> {},
-          event -> {
-            if (!event.revokes()) {
-              entries.add(new Entry(event.decision(), event.attribution().ticket()));
-            }
-          });
+      logged.forEach(mention -> {}, event -> entries.add(Entry.of(event)));
     }
   }
 

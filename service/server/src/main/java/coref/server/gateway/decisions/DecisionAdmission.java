@@ -2,6 +2,7 @@ package coref.server.gateway.decisions;
 
 import static coref.server.gateway.decisions.WaitingDecisions.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import coref.client.ApiConstants;
 import coref.inference.stages.decisions.ChainSize;
@@ -22,6 +23,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +34,7 @@ import java.util.function.LongSupplier;
 /**
  * Admits the decisions of all gateways in one order. Each is judged by the newest snapshot together
  * with all that were admitted before it, and that the snapshot lacks. So no chain passes its limit,
- * and no suggestion is answered twice. See journal/admitting-decisions.md.
+ * no suggestion is answered twice, and no request without a ticket undoes a later one. See journal/admitting-decisions.md.
  *
  * <p>One thread judges the requests that wait, and appends those that it admits to the {@link
  * AdmissionLog}. If another gateway has appended meanwhile, it judges them again.
@@ -78,6 +80,7 @@ public final class DecisionAdmission implements AutoCloseable {
   private record Request(
       Entry entry,
       SuggestionId answers,
+      OptionalLong drawnTicket,
       CompletableFuture<?> ended,
       CompletableFuture<Optional<ProblemException>> objection) {}
 
@@ -122,14 +125,15 @@ public final class DecisionAdmission implements AutoCloseable {
   }
 
   /**
-   * Why the decision has to be refused, if it has. If not, it counts from now on.
+   * Why the decision or revocation has to be refused, if it has. If not, it counts from now on.
    *
    * @param answers the suggestion that has to be open, or null
+   * @param drawnTicket the one that the gateway has drawn, if the client has sent none
    * @param ended the caller completes it once the decision is stored or given up
    */
   public CompletableFuture<Optional<ProblemException>> admit(
-      Entry entry, SuggestionId answers, CompletableFuture<?> ended) {
-    Request request = new Request(entry, answers, ended, new CompletableFuture<>());
+      Entry entry, SuggestionId answers, OptionalLong drawnTicket, CompletableFuture<?> ended) {
+    Request request = new Request(entry, answers, drawnTicket, ended, new CompletableFuture<>());
     var objection = request.objection.orTimeout(TIMEOUT_SECONDS, SECONDS);
     requests.add(request);
     thread.execute(this::admitBatch);
@@ -157,13 +161,26 @@ public final class DecisionAdmission implements AutoCloseable {
   private void tryToAdmit(List<Request> batch) throws IOException {
     Manifest snapshot = catchUp();
     Map<Decision, Absent> absent = waiting.lookUp(batch.stream().map(Request::entry).toList());
+    LateRequestCheck lateness =
+        new LateRequestCheck(
+            batch.stream()
+                .filter(request -> request.drawnTicket.isPresent())
+                .map(request -> request.entry.decision())
+                .collect(toSet()),
+            snapshots.reader(snapshot).decisions(),
+            admitted.stream().map(it -> it.entry));
     List<Request> accepted = new ArrayList<>();
     Map<Request, ProblemException> refused = new HashMap<>();
     for (Request request : batch) {
-      Absent further = absent.get(request.entry.decision());
+      Absent further = request.entry.revokes() ? null : absent.get(request.entry.decision());
       try {
         ProblemException reason =
-            further == null ? null : reasonToRefuse(further, request.answers, snapshot);
+            request.drawnTicket.isEmpty()
+                ? null
+                : lateness.objectionTo(request.entry, request.drawnTicket.getAsLong()).orElse(null);
+        if (reason == null && further != null) {
+          reason = reasonToRefuse(further, request.answers, snapshot);
+        }
         if (reason != null) {
           refused.put(request, reason);
           continue;
@@ -239,7 +256,7 @@ public final class DecisionAdmission implements AutoCloseable {
       Admitted one = entries.next();
       one.lookedUp = true;
       Absent found = absent.get(one.entry.decision());
-      if (found == null) {
+      if (found == null || one.entry.revokes()) {
         // It may stand by an older ticket, and a later snapshot may show it revoked in between.
         continue;
       }

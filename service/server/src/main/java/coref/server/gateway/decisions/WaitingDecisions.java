@@ -56,9 +56,9 @@ final class WaitingDecisions {
     return reader.shards().epoch();
   }
 
-  /** Leaves out the decisions that stand in the snapshot. */
+  /** Leaves out revocations, and the decisions that stand in the snapshot. */
   Map<Decision, Absent> lookUp(Collection<Entry> entries) {
-    List<Decision> all = entries.stream().map(Entry::decision).distinct().toList();
+    List<Decision> all = entries.stream().filter(it -> !it.revokes()).map(Entry::decision).distinct().toList();
     List<Link> links =
         await(reader.decisions().chains(all.stream().filter(it -> !it.isOnEntities()).toList()));
     locate(links.stream().flatMap(link -> link.decision().mentions().stream()));

@@ -44,6 +44,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -263,7 +264,7 @@ public final class DecisionEndpoints implements AutoCloseable {
     return draft
         .place
         .thenCompose(
-            place -> admitAndStore(request, draft, attribute(draft, place, snapshot), ended))
+            place -> admitAndStore(request, draft, place, snapshot, ended))
         .whenComplete(
             (reply, failure) -> {
               ended.complete(null);
@@ -276,13 +277,10 @@ public final class DecisionEndpoints implements AutoCloseable {
   }
 
   private CompletableFuture<ApiResponse> admitAndStore(
-      ApiRequest request, DecisionDraft draft, DecisionEvent event, CompletableFuture<?> ended) {
-    AdmissionLog.Entry entry = new AdmissionLog.Entry(draft.decision, event.attribution().ticket());
-    CompletableFuture<Optional<ProblemException>> judged =
-        draft.revokes
-            ? completedFuture(Optional.empty())
-            : admission.admit(entry, draft.answers, ended);
-    return judged.thenCompose(
+      ApiRequest request, DecisionDraft draft, long place, Manifest snapshot, CompletableFuture<?> ended) {
+    DecisionEvent event = attribute(draft, place, snapshot);
+    OptionalLong drawn = Tickets.isIn(request) ? OptionalLong.empty() : OptionalLong.of(place);
+    return admission.admit(AdmissionLog.Entry.of(event), draft.answers, drawn, ended).thenCompose(
         objection ->
             objection.isPresent()
                 ? completedFuture(objection.get().toReply())
