@@ -536,6 +536,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [After a repair, the model of a retained epoch answered 503 for good](salvage/repaired-model-stays-unreadable.md)
 - [The corrupt model of a retained epoch answered 503 for good](salvage/corrupt-model-stays-unreadable.md)
 - [A salvage took a trimmed log for a whole one](salvage/salvage-misses-a-trimmed-gap.md)
+- [A salvage doubted the mentions that its log vouched for](salvage/salvage-doubts-what-the-log-proves.md)
 
 ## Security
 

@@ -43,8 +43,13 @@ public record PublishedLog(
    * @param streams as {@link ReplayedLog} reads them
    * @param gaplessUpTo an entry with a higher {@link ArrivalOrder} may follow one that is missing.
    *     It is {@link Long#MAX_VALUE} if none is
+   * @param hasEveryCut if not, a stream may have been lost together with the cuts that named it
    */
-  public record Stored(Cut streams, long gaplessUpTo) {}
+  public record Stored(Cut streams, long gaplessUpTo, boolean hasEveryCut) {
+    public boolean isProvenWhole() {
+      return hasEveryCut && gaplessUpTo == Long.MAX_VALUE;
+    }
+  }
 
   /**
    * Stores those since that epoch, and maybe earlier ones, with their {@link ArrivalOrder}.
@@ -86,7 +91,8 @@ public record PublishedLog(
     long gapless = lastGaplessEpoch(epoch, cuts, untrimmed, found);
     return new Stored(
         new Cut(streams),
-        gapless == published.epoch() ? Long.MAX_VALUE : ArrivalOrder.endOf(gapless));
+        gapless == published.epoch() ? Long.MAX_VALUE : ArrivalOrder.endOf(gapless),
+        cuts.subMap(epoch, true, published.epoch(), true).size() > published.epoch() - epoch);
   }
 
   /**

@@ -63,7 +63,8 @@ record ResumeAdmissionStage(
                   rows.hasHoles(IndexTables.MENTION_LOG) ? Long.MAX_VALUE : loggedSince,
                   ArrivalOrder::epochOf,
                   /* isSalvaged= */ false),
-              list);
+              list,
+              rewritten.listsSurvivors(rows));
       exchange.forEachKey(SentBody.CHANNEL, admission::admit);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -34,12 +34,14 @@ import java.util.Set;
  * @param records the segments of each shard that is rewritten, oldest first
  * @param lost the blobs among those that cannot be read
  * @param omitted tables that are left out
+ * @param logIsWhole whether the log that is replayed next has every body that the lost blobs added
  */
 record RewriteRecordStage(
     long epoch,
     Map<Integer, List<Segment>> records,
     Map<Long, LostSegment> lost,
-    Set<Table> omitted)
+    Set<Table> omitted,
+    boolean logIsWhole)
     implements Stage {
   /** The list passes through the distributor's memory. */
   private static final long MAX_LISTED = 2_000_000;
@@ -74,10 +76,16 @@ record RewriteRecordStage(
         TaskEnvironment.current().segments());
   }
 
+  /** Whether it lists each mention that a lost row may have replaced. If not, the log tells. */
+  boolean listsSurvivors(SurvivingRows rows) {
+    return !logIsWhole || rows.hasUnidentifiedFile();
+  }
+
   private byte[] listInDoubt(SurvivingRows rows, int shard) {
     LossList list = new LossList();
     long most = MAX_LISTED / Math.max(1, records.size());
     long[] found = {0};
+    if (listsSurvivors(rows)) {
     rows.scanInDoubt(
         InferenceTables.MENTIONS,
         (handle, body) -> {
@@ -87,6 +95,7 @@ record RewriteRecordStage(
           }
           return true;
         });
+    }
     if (found[0] > most) {
       list.add("more-maybe-older", shard, found[0] - most);
     }

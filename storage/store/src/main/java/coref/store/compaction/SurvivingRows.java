@@ -90,6 +90,12 @@ public final class SurvivingRows implements AutoCloseable {
             it -> it instanceof DamagedSegment damaged && !damaged.inDoubt(table.id()).isEmpty());
   }
 
+  /** Whether a damaged file does not name its segment, and so may hold older rows of another. */
+  public boolean hasUnidentifiedFile() {
+    return stored.stream()
+        .anyMatch(it -> it instanceof DamagedSegment damaged && !damaged.isIdentified() && !damaged.tables().isEmpty());
+  }
+
   /** Visits each row that a lost one may have replaced, in the order of keys for each segment. */
   public void scanInDoubt(Table table, RowReader.Visitor visitor) {
     for (int i = 0; i < stored.size(); i++) {

@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
  *     It is {@link Long#MAX_VALUE} if that lacks none
  * @param past what the surviving rows say of the bodies that an earlier version has judged
  * @param list takes the ids whose winner depends on such a guess, gap or judgement
+ * @param survivorsAreListed whether the list already has each row that may have been replaced
  */
 public record ResumedAdmission(
     Shard shard,
@@ -36,7 +37,8 @@ public record ResumedAdmission(
     LongPredicate isInexact,
     long gaplessUpTo,
     PastVerdicts past,
-    LossList list) {
+    LossList list,
+    boolean survivorsAreListed) {
   private static final List<Table> BODIES =
       List.of(InferenceTables.MENTIONS, InferenceTables.SUPERSEDED, InferenceTables.CONFLICTS);
 
@@ -84,9 +86,10 @@ public record ResumedAdmission(
       shard.put(InferenceTables.MENTIONS, handle, AdmitMentionsStage.asSubstitute(winner.row()));
       new UnresolvedBodies(handle, shard, new Counters()).dropConflict(winner);
     }
-    // A survivor that may have been replaced is listed already.
-    if (survivor == null
+    boolean mayBeReplaced = baseline.filter(Baseline::mayBeReplaced).isPresent();
+    if ((survivor == null || (mayBeReplaced && !survivorsAreListed))
         && (!isWhole
+            || (survivor != null && !isRepeated)
             || verdicts.contains(Optional.empty())
             || log.stream()
                 .anyMatch(it -> isInexact.test(it.arrival()) && competes(it.body(), winner)))) {
