@@ -7,4 +7,4 @@
 - **Test:** `upgrade-without-its-model-drops-the-tuning`, and `BackupUpgradeTest` with a missing and with a damaged file.
 - **Without a backup,** the strictness is that of the last `tune` in the audit trail, which a restore brings along (`BackupUpgradeTest.withoutABackupTheStrictnessOfALostModelComesFromTheAuditTrail`).
 - **Cost:** Such an upgrade reads the whole trail. An entry is written before its request is stored, so the last may be of one that failed.
-- **Open:** Learned weights are then lost, and the log says so (`lost-old-model-loses-its-weights`). No fix is possible. The trail says only that something was learned, the service never keeps the answers, and a tuning changes no summary. So 0.2.0 has left them in no other file. A service that this version has restored or upgraded has them in every manifest.
+- **Learned weights** are then lost. The upgrade used to say so only in its log. Such a model now counts as a loss of the kind `weights`, so the upgrade waits until the file is put back, or a salvage gives it up (`lost-old-model-loses-its-weights`). Nothing can bring them back. The trail says only that something was learned, the service never keeps the answers, and a tuning changes no summary. So 0.2.0 has left them in no other file. A service that this version has restored or upgraded has them in every manifest.

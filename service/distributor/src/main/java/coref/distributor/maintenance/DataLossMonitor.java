@@ -2,6 +2,7 @@ package coref.distributor.maintenance;
 
 import static java.util.stream.Collectors.toSet;
 
+import coref.distributor.rebuild.RestoredTuning;
 import coref.store.Storage;
 import coref.store.Storage.UnreadableData;
 import coref.store.log.Cut;
@@ -156,8 +157,10 @@ final class DataLossMonitor implements AutoCloseable {
         ledgers.add(new DataLoss.LostLedger(it.id(), Kind.LOG, null, waiting, it.downNodes()));
       } else {
         DataLoss.LostLedger blob = blobs.get(it.id());
+        Kind kind =
+            RestoredTuning.hasOnlyCopyOfWeights(it.id(), snapshot, storage) ? Kind.WEIGHTS : blob.kind();
         ledgers.add(
-            new DataLoss.LostLedger(it.id(), blob.kind(), blob.shard(), null, it.downNodes()));
+            new DataLoss.LostLedger(it.id(), kind, blob.shard(), null, it.downNodes()));
       }
     }
     return ledgers.isEmpty() ? DataLoss.NONE : new DataLoss(snapshot.epoch(), ledgers);

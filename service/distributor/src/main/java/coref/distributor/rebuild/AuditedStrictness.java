@@ -21,7 +21,12 @@ import java.util.stream.Stream;
 final class AuditedStrictness {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private record Tune(Tuning tuning, Instant time, List<Instant> importedAt) {}
+  /**
+   * One entry of the trail.
+   *
+   * @param hadWeights whether the request also had learned weights, which {@code tuning} lacks
+   */
+  record Tune(Tuning tuning, boolean hadWeights, Instant time, List<Instant> importedAt) {}
 
   private final List<Tune> tunes = new ArrayList<>();
 
@@ -29,7 +34,7 @@ final class AuditedStrictness {
   private final NavigableMap<Instant, Instant> restores = new TreeMap<>();
 
   /** The last one that no restore has undone. */
-  static Optional<Tuning> read(AccessStore trail, Provenance provenance) throws IOException {
+  static Optional<Tune> read(AccessStore trail, Provenance provenance) throws IOException {
     AuditedStrictness found = new AuditedStrictness();
     for (List<AuditRecord> some = trail.readAudit(0);
         !some.isEmpty();
@@ -41,7 +46,6 @@ final class AuditedStrictness {
     }
     return found.tunes.stream()
         .filter(it -> !found.isUndone(it))
-        .map(Tune::tuning)
         .reduce((earlier, later) -> later);
   }
 
@@ -52,7 +56,7 @@ final class AuditedStrictness {
       String action = entry.path("action").asText();
       if (action.equals("tune")) {
         Tuning tuning = Tuning.NONE.withStrictness(details.path("strictness").asDouble());
-        tunes.add(new Tune(tuning, timeOf(entry), importsOf(entry)));
+        tunes.add(new Tune(tuning, details.path("learned").asBoolean(), timeOf(entry), importsOf(entry)));
       } else if (action.equals("restore")) {
         restores.put(timeOf(entry), details.has("time") ? timeOf(details) : Instant.MAX);
       }

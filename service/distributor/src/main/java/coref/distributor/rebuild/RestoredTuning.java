@@ -52,6 +52,22 @@ public final class RestoredTuning {
             resolution.with(resolution.model(), new RefitProgress(RefitPhase.OWED, null, null, 0)));
   }
 
+  /** Whether the blob is the snapshot's model, and nothing else has the weights that it learned. */
+  public static boolean hasOnlyCopyOfWeights(long blob, Manifest snapshot, Storage storage)
+      throws IOException {
+    ResolutionState.ModelRef model = snapshot.resolution().model();
+    return model != null
+        && blob == Manifest.blobOfModel(model.address())
+        && snapshot.needsUpgrade()
+        && storage.pointer().requests().tuningFor(snapshot).isEmpty()
+        && AuditedStrictness.read(storage.access(), snapshot.provenance())
+            .filter(AuditedStrictness.Tune::hadWeights)
+            .isPresent()
+        && new OwnBackups(storage.pointer().requests(), snapshot.provenance())
+            .modelOrNewest(model.address())
+            .isEmpty();
+  }
+
   /**
    * If the model is lost, an earlier one from a backup will do: whatever has changed the tuning
    * since then is among the requests.
@@ -64,7 +80,8 @@ public final class RestoredTuning {
       try {
         return Optional.of(Model.tuningOf(BlobModelStore.bytesOf(storage.blobs(), address)));
       } catch (BlobStore.UnreadableBlobException e) {
-        if (BlobStore.isAmong(storage.blobs().list().stream()).test(blob)) {
+        if (BlobStore.isAmong(storage.blobs().list().stream()).test(blob)
+            || hasOnlyCopyOfWeights(blob, base, storage)) {
           throw e;
         }
       }
@@ -79,6 +96,6 @@ public final class RestoredTuning {
     }
     backups.requireAllRead();
     LOG.warn("The model is lost. If a restore had brought learned weights, run `coref tune` again");
-    return AuditedStrictness.read(storage.access(), base.provenance());
+    return AuditedStrictness.read(storage.access(), base.provenance()).map(AuditedStrictness.Tune::tuning);
   }
 }

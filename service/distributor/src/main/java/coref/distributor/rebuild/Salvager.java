@@ -199,6 +199,8 @@ public final class Salvager {
         taken.put(ledger.id(), cut.of(ledger.id()));
         unpublished += gone;
         ledgers.add("log", ledger.id(), gone);
+      } else if (ledger.kind() == Kind.WEIGHTS) {
+        ledgers.add("weights", ledger.id());
       } else {
         ledgers.add("segment", ledger.id(), ledger.shard());
       }

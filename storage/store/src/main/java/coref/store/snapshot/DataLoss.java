@@ -34,7 +34,9 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
     LOG,
     /** A segment of {@link TableFamily#RECORD}. */
     RECORD,
-    /** A segment of another family, or a model. */
+    /** A model of an earlier release that has the only copy of its learned weights. */
+    WEIGHTS,
+    /** A segment of another family, or any other model. */
     DERIVED,
     /** An archive of the audit trail. No epoch needs it. */
     AUDIT;
@@ -104,9 +106,9 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
     return some.isEmpty() ? NONE : new DataLoss(epoch, some);
   }
 
-  /** Those of the log and the record, which cannot be made again. Epochs wait for them. */
+  /** Those that cannot be made again. Epochs wait for them. */
   public List<LostLedger> irreplaceable() {
-    return only(kind -> kind == Kind.LOG || kind == Kind.RECORD).ledgers;
+    return only(kind -> kind != Kind.DERIVED && kind != Kind.AUDIT).ledgers;
   }
 
   /** Whether any of it stays listed until an operator gives it up. */
@@ -146,7 +148,11 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
           .formatted(ledgers.size());
     }
     String what = "";
-    if (!irreplaceable().isEmpty()) {
+    if (count(Kind.WEIGHTS) > 0) {
+      what +=
+          "No copy can be read of the model, and only it has the weights that `coref tune` has learned, so the upgrade waits. After a salvage, learn them again. ";
+    }
+    if (count(Kind.LOG) + count(Kind.RECORD) > 0) {
       what +=
           "No copy can be read of %d ledgers of the log and %d segments of the record, so epochs wait. "
               .formatted(count(Kind.LOG), count(Kind.RECORD));
