@@ -154,6 +154,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Where the end of the log is kept](cutting-the-log.md)
 - [A backup has one root](backup-catalog.md)
 - [Backups outlast a purge that nobody requested](backups-outlast-a-purge.md)
+- [A backup goes on in a branch](branches-of-a-backup.md)
 - [After an interrupted publish, two of three voters may have no epoch to serve](no-safe-epoch-on-two-disks.md)
 - [A restore gives what was there, or refuses](exact-restores.md)
 - [A newcomer follows, and does not observe](newcomers-follow.md)

@@ -9,6 +9,6 @@
 
 ## What no rule can tell
 
-A clone that runs before the original has run again has the same bytes, and finds the same target, as the original after a restart. A restart has to go on unattended, so that clone does too. The original is then refused, with an alert.
+A clone that runs before the original has run again has the same bytes, and finds the same target, as the original after a restart. A restart has to go on unattended, so that clone does too. The original then goes on in [a branch](../../branches-of-a-backup.md), with an alert.
 
-The case `early-disk-clone-takes-over-the-backup` shows that, and is expected to fail. Up to the original's return, its steps are exactly those of a restart, a purge and a rollback of the disk, and that purge has to renew the target. The device's number or the host's name would tell some clones, but a restart can change those too.
+The case `early-disk-clone-takes-over-the-backup` shows that. Up to the original's return, its steps are exactly those of a restart, a purge and a rollback of the disk, and that purge has to renew the target. The device's number or the host's name would tell some clones, but a restart can change those too.

@@ -81,6 +81,14 @@ public final class RestoreCommand implements Callable<Integer> {
           "Leaves the shared read and write tokens valid, unless the export lists them as revoked. Give it only if they were not revoked after the export.")
   boolean keepSharedTokens;
 
+  // Off, since a branch has the later backups. Turn it on if the other copy of the service was the
+  // right one. It gains no speed. See journal/branches-of-a-backup.md.
+  @Option(
+      names = "--ignore-branch",
+      description =
+          "Restores the target's own backup, although a copy of the service has gone on in TARGET/branch.")
+  boolean ignoreBranch;
+
   // Frees the disk of an upload (not measured). Off, since the upload is then lost. Turn it on if
   // the wrong export was sent, or its other slices will not come. See journal/one-rebuild.md.
   @Option(names = "--abort", description = "Drops what has been uploaded, and restores nothing.")
@@ -118,13 +126,13 @@ public final class RestoreCommand implements Callable<Integer> {
                 .formatted(BackupCommand.addressOf(sources.get(0))));
       }
       JsonNode snapshot =
-          client.restoreBackup(BackupCommand.addressOf(sources.get(0)), time, above);
+          client.restoreBackup(BackupCommand.addressOf(sources.get(0)), time, above, ignoreBranch);
       spec.commandLine().getOut().println("Restored. " + StatusCommand.describe(snapshot));
       return 0;
     }
-    if (time != null || sources.stream().anyMatch(LocalPaths::isUrl)) {
+    if (time != null || ignoreBranch || sources.stream().anyMatch(LocalPaths::isUrl)) {
       throw new BadInputException(
-          "--time and s3:// are for one backup. An export is a folder, and has one snapshot.");
+          "--time, --ignore-branch and s3:// are for one backup. An export is a folder, and has one snapshot.");
     }
     List<Path> folders = sources.stream().map(Path::of).toList();
     Runtime runtime = Runtime.getRuntime();

@@ -31,6 +31,7 @@ public record BackupClient(CorefClient client, Consumer<String> progress) {
   public JsonNode backUp(Map<String, ?> request) throws IOException, InterruptedException {
     JsonNode answer = client.post(PATH, JSON.writeValueAsString(request));
     long number = CorefClient.confirm(answer, "request").asLong();
+    String address = answer.path("target").asText();
     JsonNode seen = JSON.nullNode();
     for (long changedAt = System.nanoTime();
         System.nanoTime() - changedAt < SILENCE_LIMIT.toNanos();
@@ -40,12 +41,16 @@ public record BackupClient(CorefClient client, Consumer<String> progress) {
         continue; // Another node may not have heard of the request yet.
       }
       JsonNode target =
-          find(answer.path("target").asText(), listing)
+          find(address, listing)
               .orElseThrow(
                   () ->
                       new IOException("The target was forgotten before its backup was complete."));
       if (target.path("answered").asLong() >= number) {
-        return requireSuccess(target, number);
+        if (!target.hasNonNull("branch")) {
+          return requireSuccess(target, number);
+        }
+        progress.accept("Warning: " + target.path("error").asText());
+        address = target.path("branch").asText();
       }
       if (target.hasNonNull("progress") && !target.path("progress").equals(seen)) {
         seen = target.path("progress");

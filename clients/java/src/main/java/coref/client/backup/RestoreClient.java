@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.client.CorefClient;
 import coref.store.export.ExportFolder;
 import coref.store.export.ExportVerifier;
+import coref.store.backup.BackupTarget;
 import coref.store.restore.StagedChunk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -138,8 +139,9 @@ public final class RestoreClient {
    * Has the service restore a backup, and returns the newest snapshot.
    *
    * @param time null for all that the backup holds
+   * @param ignoresBranch whether to take the target's own backup, also if it has a branch
    */
-  public JsonNode restoreBackup(String target, String time, long above)
+  public JsonNode restoreBackup(String target, String time, long above, boolean ignoresBranch)
       throws IOException, InterruptedException {
     JsonNode before = client.get(PATH, "state");
     if (before.path("state").asText().equals("restored")) {
@@ -152,9 +154,16 @@ public final class RestoreClient {
             .put("from", target)
             .put("time", time)
             .put("above", above)
+            .put("ignore_branch", ignoresBranch)
             .put("keep_shared_tokens", keepSharedTokens);
     JsonNode state = client.post("/v1/backups/restore", request.toString());
     CorefClient.confirm(state, "state");
+    String taken = state.path("target").asText(target);
+    if (!taken.equals(BackupTarget.normalize(target))) {
+      progress.accept(
+          "The last backups went to the branch %s, which is restored. --ignore-branch would give what another copy of the service wrote before."
+              .formatted(taken));
+    }
     progress.accept("The service is copying the backup, and finishes also without this command.");
     JsonNode restored = outcome.await(state.path("export").asText(), above);
     new RestrictionsClient(client).enforceAfterBackup(keepSharedTokens, progress);

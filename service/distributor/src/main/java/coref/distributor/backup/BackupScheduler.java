@@ -6,9 +6,11 @@ import coref.distributor.disk.GarbageCollector;
 import coref.store.Storage;
 import coref.store.ThreadPools;
 import coref.store.backup.Backup;
+import coref.store.backup.BackupBranch;
 import coref.store.backup.BackupPoint.PublishedCut;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.BackupState;
+import coref.store.backup.ForkedBackupException;
 import coref.store.backup.TargetState;
 import coref.store.backup.TargetState.BackupOutcome;
 import coref.store.backup.writing.BackupWriter;
@@ -225,7 +227,7 @@ public final class BackupScheduler implements AutoCloseable {
     long began = System.currentTimeMillis();
     try {
       BackupWriter writer = writerOf(state, target.address());
-      Backup backup = writer.open(target.isRequested());
+      Backup backup = open(writer, target);
       return new BackupRun(
                   storage,
                   source,
@@ -252,6 +254,19 @@ public final class BackupScheduler implements AutoCloseable {
               System.currentTimeMillis(),
               describe(e),
               e instanceof BackupRefusedException));
+    }
+  }
+
+  /** A purge alone begins no branch, so a clone that only tries one leaves no trace. */
+  private Backup open(BackupWriter writer, TargetState target) throws IOException {
+    try {
+      return writer.open(target.isRequested());
+    } catch (ForkedBackupException e) {
+      if (target.isRequested() || target.hasMissedSchedule(System.currentTimeMillis())) {
+        BackupBranch.begin(target.address());
+        var unused = BackupState.update(requests, all -> all.withBranchOf(target));
+      }
+      throw e;
     }
   }
 

@@ -94,7 +94,7 @@ final class BackupFixture implements AutoCloseable {
   }
 
   JsonNode restore(Path target, String time) throws Exception {
-    return new RestoreClient(client, line -> {}).restoreBackup(target.toString(), time, 0);
+    return new RestoreClient(client, line -> {}).restoreBackup(target.toString(), time, 0, false);
   }
 
   void restoreExport(Path export) throws Exception {

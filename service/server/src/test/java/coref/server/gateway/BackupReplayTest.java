@@ -211,7 +211,7 @@ class BackupReplayTest {
 
     long first =
         new RestoreClient(fresh.client, said::add)
-            .restoreBackup(target.toString(), null, 0)
+            .restoreBackup(target.toString(), null, 0, false)
             .path("epoch")
             .asLong();
 

@@ -99,6 +99,15 @@ public record BackupState(
     return new BackupState(service, counter, all, written, lastListed);
   }
 
+  /** With the target's {@link BackupBranch}, which takes over its last request and its schedule. */
+  public BackupState withBranchOf(TargetState trunk) {
+    String address = BackupBranch.addressIn(trunk.address());
+    TargetState branch = target(address).orElse(TargetState.unused(address));
+    return target(trunk.address()).isPresent() && branch.request().number() < trunk.request().number()
+        ? with(branch.with(trunk.request()))
+        : this;
+  }
+
   /** A target that has been forgotten stays so. */
   public BackupState changing(String address, UnaryOperator<TargetState> change) {
     return target(address).map(change).map(this::with).orElse(this);

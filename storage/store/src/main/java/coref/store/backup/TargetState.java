@@ -132,6 +132,12 @@ public record TargetState(
     return request.number > outcome.request;
   }
 
+  /** Whether it has a schedule, and no backup within the last interval. */
+  public boolean hasMissedSchedule(long now) {
+    long every = Duration.ofSeconds(request.everySeconds).toMillis();
+    return every > 0 && (!hasBackup() || Math.abs(now - contents.takenAt) >= every);
+  }
+
   public boolean isCheckRequested() {
     return request.lastCheck > outcome.request;
   }

@@ -9,6 +9,7 @@ import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
+import coref.store.backup.BackupBranch;
 import coref.store.backup.BackupState;
 import coref.store.backup.BackupTarget;
 import coref.store.backup.TargetState;
@@ -46,6 +47,7 @@ public record BackupEndpoints(
       long answered,
       String error,
       boolean refused,
+      String branch,
       NewestJson newest,
       BackupProgress progress) {}
 
@@ -144,11 +146,11 @@ public record BackupEndpoints(
         json -> {
           json.writeNumberField("requests", state.counter());
           json.writeObjectField(
-              "targets", state.targets().stream().map(BackupEndpoints::describe).toList());
+              "targets", state.targets().stream().map(it -> describe(it, state)).toList());
         });
   }
 
-  private static TargetJson describe(TargetState target) {
+  private static TargetJson describe(TargetState target, BackupState state) {
     BackupContents held = target.contents();
     NewestJson newest =
         target.hasBackup()
@@ -169,6 +171,11 @@ public record BackupEndpoints(
         target.outcome().request(),
         target.error(),
         target.outcome().refused(),
+        state
+            .target(BackupBranch.addressIn(target.address()))
+            .filter(it -> target.outcome().refused() && it.request().number() >= asked.number())
+            .map(TargetState::address)
+            .orElse(null),
         newest,
         target.progress());
   }

@@ -10,6 +10,7 @@ import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.TokenRole;
 import coref.store.backup.AccessRestore;
 import coref.store.backup.Backup;
+import coref.store.backup.BackupBranch;
 import coref.store.backup.BackupPoint;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.LastRestore;
@@ -56,8 +57,7 @@ public record BackupRestoreRequest(
       throws IOException {
     BodyFields body =
         BodyFields.parse(
-            in.readNBytes(BodyFields.MAX_BYTES), "from", "time", "above", "keep_shared_tokens");
-    String address = body.target("from");
+            in.readNBytes(BodyFields.MAX_BYTES), "from", "time", "above", "keep_shared_tokens", "ignore_branch");
     long time = body.time("time").orElse(RestorePlan.NEWEST);
     long above = body.number("above").orElse(0);
     Set<String> revoked =
@@ -68,7 +68,8 @@ public record BackupRestoreRequest(
     BackupPoint base;
     Instant lastHeard;
     try {
-      Backup backup = Backup.open(address);
+      String from = body.target("from");
+      Backup backup = body.flag("ignore_branch") ? Backup.open(from) : BackupBranch.lastContinued(from);
       plan = RestorePlan.of(backup, time);
       base = backup.point(plan.base());
       Manifest newest = backup.manifest(plan.newest().epoch());
@@ -104,8 +105,8 @@ public record BackupRestoreRequest(
     return new BackupRestoreRequest(
         submission,
         time == RestorePlan.NEWEST
-            ? Map.of("target", address)
-            : Map.of("target", address, "time", Instant.ofEpochMilli(time).toString()),
+            ? Map.of("target", plan.address())
+            : Map.of("target", plan.address(), "time", Instant.ofEpochMilli(time).toString()),
         Instant.ofEpochMilli(Math.min(time, plan.newest().takenAt())),
         lastHeard);
   }

@@ -177,6 +177,8 @@ public final class RestoreEndpoints implements AutoCloseable {
           return describe(
                   epochs.lastSeen(),
                   Map.of(
+                      "target",
+                      staged.details().get("target"),
                       "mentions_until",
                       staged.mentionsUntil(),
                       "erasures_until",
@@ -258,7 +260,7 @@ public final class RestoreEndpoints implements AutoCloseable {
     return snapshot.isEmpty() && ingest.waiting(snapshot) == 0;
   }
 
-  private ApiResponse describe(Manifest snapshot, Map<String, Instant> times) throws IOException {
+  private ApiResponse describe(Manifest snapshot, Map<String, ?> fields) throws IOException {
     RestoreStaging.StagingState staged = snapshot.isEmpty() ? staging.state() : null;
     return ApiResponse.object(
         json -> {
@@ -272,8 +274,8 @@ public final class RestoreEndpoints implements AutoCloseable {
           } else {
             write(staged, json);
           }
-          for (var time : new TreeMap<>(times).entrySet()) {
-            json.writeStringField(time.getKey(), time.getValue().toString());
+          for (var field : new TreeMap<>(fields).entrySet()) {
+            json.writeStringField(field.getKey(), field.getValue().toString());
           }
         });
   }

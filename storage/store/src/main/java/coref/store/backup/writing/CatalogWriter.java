@@ -77,12 +77,14 @@ final class CatalogWriter {
    * A copy of the service knows the same catalog, until one of the two writes the next. Format 1
    * recorded no folders, but a copy that knows the newest backup was made after it.
    */
-  void requireSameFolders(TargetState target) throws IOException {
-    boolean isCopy =
-        target.lastCommit() == null
+  boolean runsOnCopiedFolders(TargetState target) throws IOException {
+    return target.lastCommit() == null
             ? target.hasBackup() && !folders.existedAt(target.contents().takenAt())
             : Collections.disjoint(target.lastCommit().folders(), folders.read());
-    if (isCopy) {
+  }
+
+  void requireSameFolders(TargetState target) throws IOException {
+    if (runsOnCopiedFolders(target)) {
       throw new BackupRefusedException(
           "The service's folders seem to have been copied or moved since it last wrote to %s, so another service may still use that target. Name a new one. If no other service uses it, run `coref backup --to %s --forget`, and back up again. Nothing was changed."
               .formatted(address, address));

@@ -9,6 +9,7 @@ import coref.store.backup.BackupRefusedException;
 import coref.store.backup.BackupTarget;
 import coref.store.backup.CatalogFiles;
 import coref.store.backup.DamagedFileException;
+import coref.store.backup.ForkedBackupException;
 import coref.store.backup.ListedCatalog;
 import coref.store.backup.TargetState;
 import java.io.IOException;
@@ -23,7 +24,7 @@ import java.util.List;
  * the target has                          the service
  * the catalog that was last written there goes on
  * another of the service's catalogs       goes on from that one, on request
- * any other catalog                       is refused
+ * any other catalog                       is refused, and may go on in a branch
  * its own backup of format 1              adds a catalog
  * its own backup, with no intact catalog  adds one, on a request to check
  * nothing                                 claims it, unless it has written there before
@@ -114,7 +115,7 @@ record TargetClaim(
     }
     boolean isCurrent = writer.isCurrent(catalog);
     if (!isCurrent && !writer.isOwn(catalog)) {
-      throw unknown();
+      throw writer.runsOnCopiedFolders(state) ? unknown() : new ForkedBackupException(state.address());
     }
     writer.requireSameFolders(state);
     if (!isCurrent) {
