@@ -194,7 +194,8 @@ public final class EpochLoop implements AutoCloseable {
     try (GarbageCollector collector =
             new GarbageCollector(
                 storage, settings.retention(), settings.erasureDeadline(), System::nanoTime);
-        BackupScheduler backups = new BackupScheduler(storage, backupSource, settings.erasureDeadline());
+        BackupScheduler backups =
+            new BackupScheduler(storage, backupSource, settings.erasureDeadline());
         Maintenance maintenance =
             new Maintenance(
                 storage,

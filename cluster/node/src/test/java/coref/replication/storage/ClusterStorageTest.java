@@ -280,7 +280,8 @@ class ClusterStorageTest extends StorageContract {
       assertThat(curator.getChildren().forPath(PageIndex.ROOT)).hasSizeBetween(2, 64);
 
       Manifest next = after(pointer.latest());
-      ErasureState purged = new ErasureState(1, 1, 1, 1, 1, next.epoch(), 0, false, 1, null, 0, List.of());
+      ErasureState purged =
+          new ErasureState(1, 1, 1, 1, 1, next.epoch(), 0, false, 1, null, 0, List.of());
       pointer.publish(next.with(next.provenance().with(purged)));
       pointer.retireBefore(next.epoch());
       assertThat(curator.getChildren().forPath(PageIndex.ROOT)).hasSize(1);

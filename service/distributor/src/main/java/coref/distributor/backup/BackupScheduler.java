@@ -186,7 +186,8 @@ public final class BackupScheduler implements AutoCloseable {
     }
     ErasureState erasures = storage.pointer().latest().erasures();
     return target.contents().purged() < deadline.dueErasures(erasures)
-        || (erasures.rewritten() == collected && target.contents().epoch() < erasures.purgedEpoch());
+        || (erasures.rewritten() == collected
+            && target.contents().epoch() < erasures.purgedEpoch());
   }
 
   /**

@@ -158,9 +158,10 @@ final class DataLossMonitor implements AutoCloseable {
       } else {
         DataLoss.LostLedger blob = blobs.get(it.id());
         Kind kind =
-            RestoredTuning.hasOnlyCopyOfWeights(it.id(), snapshot, storage) ? Kind.WEIGHTS : blob.kind();
-        ledgers.add(
-            new DataLoss.LostLedger(it.id(), kind, blob.shard(), null, it.downNodes()));
+            RestoredTuning.hasOnlyCopyOfWeights(it.id(), snapshot, storage)
+                ? Kind.WEIGHTS
+                : blob.kind();
+        ledgers.add(new DataLoss.LostLedger(it.id(), kind, blob.shard(), null, it.downNodes()));
       }
     }
     return ledgers.isEmpty() ? DataLoss.NONE : new DataLoss(snapshot.epoch(), ledgers);

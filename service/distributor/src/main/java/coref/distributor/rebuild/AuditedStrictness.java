@@ -44,9 +44,7 @@ final class AuditedStrictness {
           .filter(line -> line.contains("\"tune\"") || line.contains("\"restore\""))
           .forEach(found::add);
     }
-    return found.tunes.stream()
-        .filter(it -> !found.isUndone(it))
-        .reduce((earlier, later) -> later);
+    return found.tunes.stream().filter(it -> !found.isUndone(it)).reduce((earlier, later) -> later);
   }
 
   private void add(String line) {
@@ -56,7 +54,8 @@ final class AuditedStrictness {
       String action = entry.path("action").asText();
       if (action.equals("tune")) {
         Tuning tuning = Tuning.NONE.withStrictness(details.path("strictness").asDouble());
-        tunes.add(new Tune(tuning, details.path("learned").asBoolean(), timeOf(entry), importsOf(entry)));
+        tunes.add(
+            new Tune(tuning, details.path("learned").asBoolean(), timeOf(entry), importsOf(entry)));
       } else if (action.equals("restore")) {
         restores.put(timeOf(entry), details.has("time") ? timeOf(details) : Instant.MAX);
       }

@@ -114,7 +114,12 @@ final class RecordSalvager {
     }
 
     RewriteRecordStage rewriting =
-        new RewriteRecordStage(published.epoch() + 1, damaged, lostSegments(older), Set.of(), logged.isProvenWhole() && older.lastEpochOfOtherRule() == 0);
+        new RewriteRecordStage(
+            published.epoch() + 1,
+            damaged,
+            lostSegments(older),
+            Set.of(),
+            logged.isProvenWhole() && older.lastEpochOfOtherRule() == 0);
     List<List<Segment>> rewritten = rewrite(published.withSegments(stacks), rewriting, listParts);
     List<List<Segment>> whole =
         IntStream.range(0, stacks.size())

@@ -96,6 +96,7 @@ public final class RestoredTuning {
     }
     backups.requireAllRead();
     LOG.warn("The model is lost. If a restore had brought learned weights, run `coref tune` again");
-    return AuditedStrictness.read(storage.access(), base.provenance()).map(AuditedStrictness.Tune::tuning);
+    return AuditedStrictness.read(storage.access(), base.provenance())
+        .map(AuditedStrictness.Tune::tuning);
   }
 }

@@ -86,15 +86,15 @@ record RewriteRecordStage(
     long most = MAX_LISTED / Math.max(1, records.size());
     long[] found = {0};
     if (listsSurvivors(rows)) {
-    rows.scanInDoubt(
-        InferenceTables.MENTIONS,
-        (handle, body) -> {
-          if (found[0]++ < most) {
-            Mention mention = ShardLookup.mentionOf(body);
-            list.add("maybe-older", mention.id(), mention.revision());
-          }
-          return true;
-        });
+      rows.scanInDoubt(
+          InferenceTables.MENTIONS,
+          (handle, body) -> {
+            if (found[0]++ < most) {
+              Mention mention = ShardLookup.mentionOf(body);
+              list.add("maybe-older", mention.id(), mention.revision());
+            }
+            return true;
+          });
     }
     if (found[0] > most) {
       list.add("more-maybe-older", shard, found[0] - most);

@@ -180,7 +180,11 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
     List<Integer> statuses = new ArrayList<>();
     for (int next = 100; next < 159 && !statuses.contains(409); ) {
       int status =
-          one.admit(new Entry(link(next), false, ticket), null, OptionalLong.empty(), completedFuture(null))
+          one.admit(
+                  new Entry(link(next), false, ticket),
+                  null,
+                  OptionalLong.empty(),
+                  completedFuture(null))
               .join()
               .map(it -> it.toReply().status())
               .orElse(200);
@@ -267,7 +271,9 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
 
   private CompletableFuture<Boolean> admits(
       DecisionAdmission gateway, Decision decision, SuggestionId answers) {
-    return gateway.admit(new Entry(decision, false, ticket), answers, OptionalLong.empty(), ended).thenApply(Optional::isEmpty);
+    return gateway
+        .admit(new Entry(decision, false, ticket), answers, OptionalLong.empty(), ended)
+        .thenApply(Optional::isEmpty);
   }
 
   private LogEntry event(Decision decision, boolean revokes) {

@@ -17,8 +17,8 @@ public record BackupRetention(List<PointName> points, List<PointName> whole) {
   private static final long DAY = Duration.ofDays(1).toMillis();
 
   /**
-   * Keeps what a restore to any time of the period needs, but no bytes of the erasures that are due.
-   * The period ends at the newest point, so nothing expires while backups fail.
+   * Keeps what a restore to any time of the period needs, but no bytes of the erasures that are
+   * due. The period ends at the newest point, so nothing expires while backups fail.
    *
    * @param all the oldest first
    * @param hasSnapshot whether the snapshot of an epoch is still there

@@ -103,7 +103,8 @@ public record BackupState(
   public BackupState withBranchOf(TargetState trunk) {
     String address = BackupBranch.addressIn(trunk.address());
     TargetState branch = target(address).orElse(TargetState.unused(address));
-    return target(trunk.address()).isPresent() && branch.request().number() < trunk.request().number()
+    return target(trunk.address()).isPresent()
+            && branch.request().number() < trunk.request().number()
         ? with(branch.with(trunk.request()))
         : this;
   }

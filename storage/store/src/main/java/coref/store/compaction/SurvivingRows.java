@@ -93,7 +93,11 @@ public final class SurvivingRows implements AutoCloseable {
   /** Whether a damaged file does not name its segment, and so may hold older rows of another. */
   public boolean hasUnidentifiedFile() {
     return stored.stream()
-        .anyMatch(it -> it instanceof DamagedSegment damaged && !damaged.isIdentified() && !damaged.tables().isEmpty());
+        .anyMatch(
+            it ->
+                it instanceof DamagedSegment damaged
+                    && !damaged.isIdentified()
+                    && !damaged.tables().isEmpty());
   }
 
   /** Visits each row that a lost one may have replaced, in the order of keys for each segment. */

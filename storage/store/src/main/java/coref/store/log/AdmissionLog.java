@@ -7,9 +7,10 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The decisions and revocations that gateways have admitted lately, in numbered batches. The {@link IngestLog} has
- * no order across its streams, so a gateway appends here first, and only if it has seen every
- * earlier batch. Nothing is resolved from this log, and a decision in it may never be stored.
+ * The decisions and revocations that gateways have admitted lately, in numbered batches. The {@link
+ * IngestLog} has no order across its streams, so a gateway appends here first, and only if it has
+ * seen every earlier batch. Nothing is resolved from this log, and a decision in it may never be
+ * stored.
  *
  * <p>Only one thread may use an instance.
  */

@@ -40,7 +40,8 @@ public record ErasureState(
     int purgeFailures,
     List<UnrequestedPurge> unrequested)
     implements ErasureStateBuilder.With {
-  public static final ErasureState NONE = new ErasureState(0, 0, 0, 0, 0, 0, 0, false, 0, null, 0, List.of());
+  public static final ErasureState NONE =
+      new ErasureState(0, 0, 0, 0, 0, 0, 0, false, 0, null, 0, List.of());
 
   /** Every manifest has the list. A purge that drops out of it counts as requested. */
   private static final int MAX_UNREQUESTED = 32;

@@ -42,7 +42,8 @@ class BackupRetentionTest {
     PointName purged = new PointName(2, 2000, 2, 1);
     PointName plain = new PointName(2, 2000, 2, 0);
 
-    assertThat(BackupRetention.of(List.of(old, purged), epoch -> true, Duration.ofDays(7), 1).points())
+    assertThat(
+            BackupRetention.of(List.of(old, purged), epoch -> true, Duration.ofDays(7), 1).points())
         .containsExactly(purged);
     assertThat(BackupRetention.of(List.of(old, plain), epoch -> true, Duration.ZERO, 0).points())
         .containsExactly(plain);
@@ -83,7 +84,8 @@ class BackupRetentionTest {
       for (long i = 0; i < 4; i++) {
         all.add(new PointName(i, now + Duration.ofDays(i + (i < 3 ? 0 : jump)).toMillis(), i, 0));
       }
-      assertThat(BackupRetention.of(all, epoch -> true, Duration.ofDays(7), 0).whole()).isEqualTo(all);
+      assertThat(BackupRetention.of(all, epoch -> true, Duration.ofDays(7), 0).whole())
+          .isEqualTo(all);
     }
   }
 }

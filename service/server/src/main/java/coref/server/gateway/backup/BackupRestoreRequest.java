@@ -57,7 +57,12 @@ public record BackupRestoreRequest(
       throws IOException {
     BodyFields body =
         BodyFields.parse(
-            in.readNBytes(BodyFields.MAX_BYTES), "from", "time", "above", "keep_shared_tokens", "ignore_branch");
+            in.readNBytes(BodyFields.MAX_BYTES),
+            "from",
+            "time",
+            "above",
+            "keep_shared_tokens",
+            "ignore_branch");
     long time = body.time("time").orElse(RestorePlan.NEWEST);
     long above = body.number("above").orElse(0);
     Set<String> revoked =
@@ -69,7 +74,8 @@ public record BackupRestoreRequest(
     Instant lastHeard;
     try {
       String from = body.target("from");
-      Backup backup = body.flag("ignore_branch") ? Backup.open(from) : BackupBranch.lastContinued(from);
+      Backup backup =
+          body.flag("ignore_branch") ? Backup.open(from) : BackupBranch.lastContinued(from);
       plan = RestorePlan.of(backup, time);
       base = backup.point(plan.base());
       Manifest newest = backup.manifest(plan.newest().epoch());

@@ -34,7 +34,8 @@ import java.util.function.LongSupplier;
 /**
  * Admits the decisions of all gateways in one order. Each is judged by the newest snapshot together
  * with all that were admitted before it, and that the snapshot lacks. So no chain passes its limit,
- * no suggestion is answered twice, and no request without a ticket undoes a later one. See journal/admitting-decisions.md.
+ * no suggestion is answered twice, and no request without a ticket undoes a later one. See
+ * journal/admitting-decisions.md.
  *
  * <p>One thread judges the requests that wait, and appends those that it admits to the {@link
  * AdmissionLog}. If another gateway has appended meanwhile, it judges them again.

@@ -4,9 +4,9 @@ import static coref.server.gateway.decisions.WaitingDecisions.await;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import coref.model.Decision;
 import coref.query.CompletableFutures;
 import coref.query.DecisionReader;
-import coref.model.Decision;
 import coref.server.gateway.http.ProblemException;
 import coref.store.log.AdmissionLog.Entry;
 import java.util.Optional;

@@ -58,7 +58,8 @@ final class WaitingDecisions {
 
   /** Leaves out revocations, and the decisions that stand in the snapshot. */
   Map<Decision, Absent> lookUp(Collection<Entry> entries) {
-    List<Decision> all = entries.stream().filter(it -> !it.revokes()).map(Entry::decision).distinct().toList();
+    List<Decision> all =
+        entries.stream().filter(it -> !it.revokes()).map(Entry::decision).distinct().toList();
     List<Link> links =
         await(reader.decisions().chains(all.stream().filter(it -> !it.isOnEntities()).toList()));
     locate(links.stream().flatMap(link -> link.decision().mentions().stream()));

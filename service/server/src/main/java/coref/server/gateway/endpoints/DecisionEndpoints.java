@@ -263,8 +263,7 @@ public final class DecisionEndpoints implements AutoCloseable {
     CompletableFuture<Void> ended = new CompletableFuture<>();
     return draft
         .place
-        .thenCompose(
-            place -> admitAndStore(request, draft, place, snapshot, ended))
+        .thenCompose(place -> admitAndStore(request, draft, place, snapshot, ended))
         .whenComplete(
             (reply, failure) -> {
               ended.complete(null);
@@ -277,14 +276,20 @@ public final class DecisionEndpoints implements AutoCloseable {
   }
 
   private CompletableFuture<ApiResponse> admitAndStore(
-      ApiRequest request, DecisionDraft draft, long place, Manifest snapshot, CompletableFuture<?> ended) {
+      ApiRequest request,
+      DecisionDraft draft,
+      long place,
+      Manifest snapshot,
+      CompletableFuture<?> ended) {
     DecisionEvent event = attribute(draft, place, snapshot);
     OptionalLong drawn = Tickets.isIn(request) ? OptionalLong.empty() : OptionalLong.of(place);
-    return admission.admit(AdmissionLog.Entry.of(event), draft.answers, drawn, ended).thenCompose(
-        objection ->
-            objection.isPresent()
-                ? completedFuture(objection.get().toReply())
-                : record(request, draft).thenCompose(done -> storeIfWanted(request, event)));
+    return admission
+        .admit(AdmissionLog.Entry.of(event), draft.answers, drawn, ended)
+        .thenCompose(
+            objection ->
+                objection.isPresent()
+                    ? completedFuture(objection.get().toReply())
+                    : record(request, draft).thenCompose(done -> storeIfWanted(request, event)));
   }
 
   private static Optional<ProblemException> rejectionReason(

@@ -79,8 +79,8 @@ final class CatalogWriter {
    */
   boolean runsOnCopiedFolders(TargetState target) throws IOException {
     return target.lastCommit() == null
-            ? target.hasBackup() && !folders.existedAt(target.contents().takenAt())
-            : Collections.disjoint(target.lastCommit().folders(), folders.read());
+        ? target.hasBackup() && !folders.existedAt(target.contents().takenAt())
+        : Collections.disjoint(target.lastCommit().folders(), folders.read());
   }
 
   void requireSameFolders(TargetState target) throws IOException {

@@ -115,7 +115,9 @@ record TargetClaim(
     }
     boolean isCurrent = writer.isCurrent(catalog);
     if (!isCurrent && !writer.isOwn(catalog)) {
-      throw writer.runsOnCopiedFolders(state) ? unknown() : new ForkedBackupException(state.address());
+      throw writer.runsOnCopiedFolders(state)
+          ? unknown()
+          : new ForkedBackupException(state.address());
     }
     writer.requireSameFolders(state);
     if (!isCurrent) {
