@@ -164,7 +164,10 @@ class RestoreTest {
     assertThat(fixture.get("/v1/mentions/m3").status()).isEqualTo(410);
     assertThat(fixture.client().get(revoked).path("status").asText()).isEqualTo("revoked");
     assertThat(fixture.client().get("/v1/tuning").at("/wanted/strictness").asInt()).isEqualTo(3);
-    decide(fixture, "same", "m1", "m2");
+    JsonNode ticket = fixture.client().post("/v1/tickets/decisions", "").get("ticket");
+    fixture
+        .client()
+        .post("/v1/decisions?ticket=" + ticket, "{\"kind\":\"same\",\"mentions\":[\"m1\",\"m2\"]}");
     fixture.resolve(GatewayFixture.mentions(21, 1));
     assertThat(fixture.client().get(revoked).path("status").asText()).isEqualTo("held");
   }
