@@ -6,7 +6,6 @@ import static coref.server.gateway.http.Right.DECIDE;
 import static coref.server.gateway.http.Right.ERASE;
 import static coref.server.gateway.http.Right.INGEST;
 import static coref.server.gateway.http.Right.READ;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.query.SnapshotReader;
 import coref.rpc.EventLoop;
@@ -162,6 +161,7 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/mentions/{id}/history", READ, changes::history),
             Route.get(ReconciliationEndpoint.PATH, READ, reconciliation::get),
             Route.post(ReconciliationEndpoint.PATH, READ, reconciliation::post),
+            new Route("OPTIONS", ReconciliationEndpoint.PATH, null, reconciliation::preflight),
             Route.post("/v1/mentions", INGEST, ingest::mentions),
             Route.post("/v1/loads", INGEST, ingest::beginLoad),
             Route.delete("/v1/mentions/{id}", ERASE, erasures::erase),
@@ -290,9 +290,7 @@ public final class Gateway implements AutoCloseable {
             .setPerFrameWebSocketCompressionSupported(false)
             .setPerMessageWebSocketCompressionSupported(false)
             .setMaxInitialLineLength(MAX_URL_BYTES)
-            .setMaxChunkSize(64 << 10)
-            .setIdleTimeoutUnit(MILLISECONDS)
-            .setIdleTimeout((int) (limits.idleTimeout().toMillis() + 2 * SWEEP_MILLIS));
+            .setMaxChunkSize(64 << 10);
     if (listener.tls()) {
       options
           .setSsl(true)

@@ -81,7 +81,10 @@ final class Router {
     try {
       RequestTarget target =
           RequestTarget.parse(http.path() == null ? "" : http.path(), http.query());
-      Route route = find(http, target.segments());
+      Route found = find(http, target.segments());
+      boolean reconciles = ReconciliationEndpoint.PATH.equals(http.path());
+      Route route =
+          reconciles ? ReconciliationEndpoint.open(found, http, target.parameters()) : found;
       path = route.path();
       String inUrl =
           path.equals(ReconciliationEndpoint.PATH)
@@ -190,7 +193,7 @@ final class Router {
 
   private CompletableFuture<ApiResponse> answer(
       Route route, ApiRequest request, Standing standing) {
-    if (!route.path().equals(NO_ROUTE)) {
+    if (parameters.containsKey(route)) {
       parameters.get(route).check(request.parameters().keySet());
     }
     CompletableFuture<ApiResponse> reply =

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.client.backup.ExportClient;
@@ -548,8 +549,9 @@ class AnalystEndpointsTest {
     String byNumber = "{\"properties\":[{\"pid\":\"identifier\",\"v\":42886869}]}";
     assertThat(reconcile(byNumber).at("/q/result/0/id"))
         .isEqualTo(fixture.get("/v1/mentions/m2").json().path("entity"));
-    assertThat(reconcile(byNumber.replace("identifier", "city")).path("detail").asText())
-        .contains("\"q\" has no name");
+    JsonNode batch = reconcile(byNumber + ",\"town\":" + byNumber.replace("identifier", "city"));
+    assertThat(batch.required("town").required("result")).isEmpty();
+    assertThat(batch.required("q").required("result")).isNotEmpty();
     String byId = "{\"query\":\"Apex\",\"properties\":[{\"pid\":\"org\",\"v\":[{\"id\":\"Q1\"}]}]}";
     assertThat(reconcile(byId).path("detail").asText()).contains("an \"id\" but no \"name\"");
     assertThat(reconcile("{\"query\":\" \"}").required("q").required("result")).isEmpty();
@@ -592,5 +594,24 @@ class AnalystEndpointsTest {
     assertThat(GatewayFixture.send(fixture.request(path + "guess", null)).status()).isEqualTo(401);
     String other = "/v1/status?token=" + TOKENS.of(TokenRole.READ);
     assertThat(GatewayFixture.send(fixture.request(other, null)).status()).isEqualTo(401);
+  }
+
+  @Test
+  void aPageOfAnotherOriginCanReadTheManifestAndEveryRefusal() throws Exception {
+    String batch = "/v1/reconcile?queries=%7B%7D";
+    Map.of(
+            fixture.request("/v1/reconcile", null), 200,
+            fixture.request(batch, null), 401,
+            fixture.request(batch + "&token=" + TOKENS.of(TokenRole.WRITE), null), 403,
+            fixture.request("/v1/reconcile?queries=x", TOKENS.of(TokenRole.READ)), 400,
+            fixture.request(batch + "&token=x", null).method("OPTIONS", BodyPublishers.noBody()),
+                200)
+        .forEach(
+            (request, status) -> {
+              var reply = assertDoesNotThrow(() -> GatewayFixture.send(request));
+              assertThat(reply.status()).isEqualTo(status);
+              assertThat(reply.response().headers().allValues("Access-Control-Allow-Origin"))
+                  .containsExactly("*");
+            });
   }
 }

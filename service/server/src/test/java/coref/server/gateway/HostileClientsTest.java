@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,17 @@ class HostileClientsTest {
     assertThat(GatewayFixture.send(request).status()).isEqualTo(200);
     request.POST(BodyPublishers.ofString(form.formatted("1,".repeat(1000))));
     problem(GatewayFixture.send(request), 413);
+  }
+
+  @Test
+  void aRequestThatTakesLongerThanTheIdleTimeoutIsAnswered() throws Exception {
+    fixture =
+        new GatewayFixture(
+            folder, new GatewayLimits(10_000, 99_000, 100, 20, Duration.ofSeconds(1)));
+    fixture.shardsWaitFor =
+        new CompletableFuture<Void>().completeOnTimeout(null, 4, TimeUnit.SECONDS);
+    String query = "GET /v1/snapshots/0/mentions HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n";
+    assertThat(statusLine(connect(query.formatted(TOKENS.of(TokenRole.READ))))).endsWith("200");
   }
 
   @Test

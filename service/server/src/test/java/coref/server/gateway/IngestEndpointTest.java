@@ -263,6 +263,17 @@ class IngestEndpointTest {
     }
   }
 
+  @Test
+  void soIsOneThatReadsNothingForTheIdleTimeout() throws Exception {
+    String moreThanASocketHolds = "GET /openapi.json HTTP/1.1\r\nHost: x\r\n\r\n".repeat(1500);
+    try (GatewayFixture fixture =
+            new GatewayFixture(
+                folder, new GatewayLimits(1000, 64 << 20, 100, 20, Duration.ofSeconds(1)));
+        Socket deaf = fixture.connect(moreThanASocketHolds)) {
+      GatewayFixture.await(() -> isReset(deaf));
+    }
+  }
+
   private static boolean isReset(Socket socket) {
     try {
       socket.getOutputStream().write('\n');

@@ -287,7 +287,8 @@ class QueryEndpointsTest {
   @Test
   void everyRouteNeedsItsRight() throws Exception {
     for (Route route : fixture.gateway.routes()) {
-      assertThat(route.right() != null).isEqualTo(route.path().startsWith("/v1/"));
+      assertThat(route.right() != null)
+          .isEqualTo(route.path().startsWith("/v1/") && !route.method().equals("OPTIONS"));
       if (route.right() != null) {
         problem(call(route, null), 401);
         problem(call(route, "guess"), 401);
@@ -302,7 +303,9 @@ class QueryEndpointsTest {
   }
 
   private TestResponse call(Route route, String token) throws IOException, InterruptedException {
-    String path = route.path().replaceAll("\\{.*}", "0");
+    // Without queries this route gives its manifest, which is public.
+    String path =
+        route.path().replaceAll("\\{.*}", "0").replace("reconcile", "reconcile?queries=%7B%7D");
     return GatewayFixture.send(
         fixture.request(path, token).method(route.method(), BodyPublishers.noBody()));
   }

@@ -16,7 +16,9 @@ import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.http.RequestTarget;
+import coref.server.gateway.http.Route;
 import coref.store.snapshot.Manifest;
+import io.vertx.core.http.HttpServerRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +60,7 @@ public record ReconciliationEndpoint(
 
   public CompletableFuture<ApiResponse> get(ApiRequest request) {
     String batch = request.parameter("queries");
-    return (batch == null ? completedFuture(manifest(request)) : answer(batch))
-        .thenApply(ReconciliationEndpoint::forAnyOrigin);
+    return batch == null ? completedFuture(manifest(request)) : answer(batch);
   }
 
   public CompletableFuture<ApiResponse> post(ApiRequest request) {
@@ -67,13 +68,29 @@ public record ReconciliationEndpoint(
         .receiveSmall(request, MAX_BYTES)
         .thenApply(form -> RequestTarget.parse("", new String(form, ISO_8859_1)).parameters())
         .thenApply(form -> form.getOrDefault("queries", ""))
-        .thenCompose(batch -> answer(batch.isEmpty() ? request.parameter("queries") : batch))
-        .thenApply(ReconciliationEndpoint::forAnyOrigin);
+        .thenCompose(batch -> answer(batch.isEmpty() ? request.parameter("queries") : batch));
   }
 
-  /** The specification demands it. A page of another origin still needs a token. */
-  private static ApiResponse forAnyOrigin(ApiResponse reply) {
-    return reply.withHeader("Access-Control-Allow-Origin", "*");
+  /** A browser asks this before a page of another origin may send its token in a header. */
+  public CompletableFuture<ApiResponse> preflight(ApiRequest request) {
+    return completedFuture(
+        ApiResponse.object(json -> {})
+            .withHeader("Access-Control-Allow-Methods", "GET, POST")
+            .withHeader("Access-Control-Allow-Headers", "Authorization, Content-Type"));
+  }
+
+  /**
+   * Applies the specification's rules that come before the check of a token. Every answer, a
+   * refusal too, may be read from any origin. The manifest tells how to send a token, so it needs
+   * none.
+   */
+  public static Route open(Route route, HttpServerRequest http, Map<String, String> parameters) {
+    http.response().putHeader("Access-Control-Allow-Origin", "*");
+    boolean isBare =
+        route.method().equals("GET")
+            && parameters.isEmpty()
+            && !http.headers().contains("Authorization");
+    return isBare ? Route.get(PATH, null, route.endpoint()) : route;
   }
 
   private static ApiResponse manifest(ApiRequest request) {

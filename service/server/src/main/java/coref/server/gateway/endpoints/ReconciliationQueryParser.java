@@ -73,10 +73,9 @@ final class ReconciliationQueryParser {
                 it ->
                     SearchRequest.canFindAlone(
                         Map.of(it.getKey(), String.join(";", it.getValue()))))) {
-      throw new BadInputException(
-          ("The query \"%s\" has no name, and no identifier, phone, email or address:"
-                  + " give the name in \"query\", or leave the row out.")
-              .formatted(queryKey));
+      // Nothing finds candidates for it. A refusal would cost the batch's other queries their
+      // results.
+      values.clear();
     }
     Map<String, List<String>> attrs = new TreeMap<>();
     values.forEach((key, distinct) -> attrs.put(key, List.copyOf(distinct)));

@@ -26,11 +26,14 @@ public final class ScoringExecutor implements AutoCloseable {
   private static final Duration MAX_WAIT = Duration.ofSeconds(4);
   private static final Duration MAX_WAIT_OF_A_ROW = Duration.ofMinutes(1);
 
+  private static final Duration MAX_WAIT_FOR_EARLIER_LISTS = Duration.ofSeconds(90);
+
   private final BlobStore blobs;
   private final QueryEndpoints queries;
   private final AdmissionQueue admissionQueue = new AdmissionQueue(MAX_CONCURRENT, MAX_WAIT);
   private final AdmissionQueue shortLists = new AdmissionQueue(MAX_LISTS, MAX_WAIT);
   private final AdmissionQueue longLists = new AdmissionQueue(MAX_LISTS, MAX_WAIT);
+  private final AdmissionQueue runningList = new AdmissionQueue(1, MAX_WAIT);
   private final BoundedThreadPool pool =
       BoundedThreadPool.lowPriority("scorer", Math.min(BoundedThreadPool.CORES, MAX_CONCURRENT));
   private final EntitySummaryCache summaryCache = new EntitySummaryCache(pool::execute);
@@ -49,8 +52,14 @@ public final class ScoringExecutor implements AutoCloseable {
   /**
    * Admits a list as a whole, or refuses it before any work: a row that was refused later would
    * waste all those before it. The work scores each row by {@link #withRow}.
+   *
+   * <p>Very long lists run one at a time, in their order. One is enough to keep the scorers busy,
+   * and lists that took turns would all end as late as the last.
    */
   public <T> CompletableFuture<T> admitList(int rows, Supplier<CompletableFuture<T>> work) {
+    if (rows > ReconciliationQueryParser.MAX_QUERIES) {
+      return longLists.submit(() -> runningList.submitAdmitted(MAX_WAIT_FOR_EARLIER_LISTS, work));
+    }
     return (rows > SHORT_LIST_ROWS ? longLists : shortLists).submit(work);
   }
 

@@ -121,9 +121,16 @@ public final class ConnectionLimiter {
         });
   }
 
-  /** Closes connections that do not read their replies, if those hold too much memory. */
+  /**
+   * Closes connections that do not read their replies: after the idle timeout, or sooner if the
+   * replies hold too much memory. A connection that waits for this gateway is never closed for its
+   * silence.
+   */
   public void closeStalled() {
     long now = System.nanoTime();
+    long timeout = limits.idleTimeout().toNanos();
+    List.copyOf(Maps.filterValues(writing, it -> now - it.since > timeout).keySet())
+        .forEach(this::close);
     ImmutableMap.copyOf(Maps.filterValues(writing, it -> now - it.since > STALL_TIME.toNanos()))
         .forEach((connection, write) -> unread.set(connection, write.replyBytes));
   }
