@@ -11,7 +11,9 @@ from coref import BackupFailed, Client, Erased, Mention
 from object_store import WEED, object_store
 from running import ENVIRONMENT, eventually, started, unreachable_url
 
-needs_s3 = pytest.mark.skipif(not WEED.exists(), reason="tests/acceptance/install needs micromamba to install SeaweedFS")
+needs_s3 = pytest.mark.skipif(
+    not WEED.exists(), reason="tests/acceptance/install needs micromamba to install SeaweedFS"
+)
 
 
 @pytest.fixture(scope="module")

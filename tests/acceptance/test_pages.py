@@ -444,7 +444,9 @@ def test_a_range_of_changes_includes_its_last_minute(page: Page, service: Servic
 
 def test_a_timeline_says_which_filings_it_cannot_order(page: Page, service: Service, client: Client) -> None:
     def filing(id: str, date: str | None) -> Mention:
-        return Mention(id, "person", "Tamsin Undercroft", {"birth_date": "1958-08-18", "identifier": "UD4410"}, date=date)
+        return Mention(
+            id, "person", "Tamsin Undercroft", {"birth_date": "1958-08-18", "identifier": "UD4410"}, date=date
+        )
 
     client.ingest([filing("undated1", None), filing("undated2", "soon")], wait=True)
     sign_in(page, service, f"entity?id={client.mention('undated1').entity}&order=date")

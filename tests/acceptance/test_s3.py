@@ -18,7 +18,9 @@ from object_store import WEED, object_store
 from pyarrow import fs
 from running import Service, coref
 
-pytestmark = pytest.mark.skipif(not WEED.exists(), reason="tests/acceptance/install needs micromamba to install SeaweedFS")
+pytestmark = pytest.mark.skipif(
+    not WEED.exists(), reason="tests/acceptance/install needs micromamba to install SeaweedFS"
+)
 
 
 @pytest.fixture(scope="module")

@@ -22,7 +22,10 @@ Send = Callable[..., str]
 @pytest.fixture(autouse=True)
 def built_jar(monkeypatch: pytest.MonkeyPatch, tmp_path_factory: pytest.TempPathFactory) -> None:
     jars = tmp_path_factory.mktemp("jars")
-    for built in *LAUNCHER.parent.glob("apps/cli/target/jars/*.jar"), *LAUNCHER.parent.glob("apps/spark/target/jars/hadoop-*"):
+    for built in (
+        *LAUNCHER.parent.glob("apps/cli/target/jars/*.jar"),
+        *LAUNCHER.parent.glob("apps/spark/target/jars/hadoop-*"),
+    ):
         (jars / built.name).symlink_to(built)
     monkeypatch.setattr(jar, "_JARS", jars)
 

@@ -44,7 +44,11 @@ def proxy(service: Service, client: Client, tmp_path_factory: pytest.TempPathFac
     (folder / "conf").write_text("\n".join(lines))
     with (
         daemon(
-            provider_port, "node", ROOT / "tests/acceptance/openid-provider/main.js", provider_port, variables["PUBLIC_URL"]
+            provider_port,
+            "node",
+            ROOT / "tests/acceptance/openid-provider/main.js",
+            provider_port,
+            variables["PUBLIC_URL"],
         ),
         daemon(port, "/usr/sbin/apache2", "-d", folder, "-f", folder / "conf", "-DFOREGROUND"),
     ):

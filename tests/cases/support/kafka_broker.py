@@ -85,7 +85,9 @@ def broker(folder, *settings):
     properties.write_text("\n".join([*lines, *settings]))
     storage = ["kafka.tools.StorageTool", "format", "-t", "Y29yZWYtdGVzdC1rYWZrYQ", "-c", properties]
     formatted = subprocess.run([*JAVA, *storage], capture_output=True, text=True)
-    harness.require(formatted.returncode == 0, f"Kafka is missing; run tests/acceptance/install: {formatted.stderr[-200:]}")
+    harness.require(
+        formatted.returncode == 0, f"Kafka is missing; run tests/acceptance/install: {formatted.stderr[-200:]}"
+    )
     process = subprocess.Popen([*JAVA, "kafka.Kafka", properties], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
     def listens():
