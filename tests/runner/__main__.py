@@ -53,6 +53,7 @@ def report(outcomes: list[Outcome], began: float) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="./test", description="Runs every test. `./test quick` runs the fast ones.")
+    parser.add_argument("tier", nargs="?", choices=["epochs"], help="run only the jobs that judge what epochs compute")
     parser.add_argument("--only", metavar="REGEX", default="", help="run only the jobs whose names match")
     parser.add_argument("--cores", type=int, required=True, help="how many to keep busy; all of them by default")
     parser.add_argument("--without-cases", action="store_true", help="as on a small machine")
@@ -64,6 +65,7 @@ def main() -> None:
     found = [*jobs.other_jobs(), *jobs.java_jobs(), *jobs.acceptance_jobs()]
     found += [] if options.without_cases else jobs.case_jobs()
     found = [job for job in longest_first(found) if re.search(options.only, job.name)]
+    found = [job for job in found if job.of_epochs or not options.tier]
     if not found:
         parser.error(f"no job's name matches {options.only}")
     isolated = can_isolate_networks()

@@ -18,6 +18,9 @@ DIVIDED = {
     "IdentityTest": 2,
 }
 
+# With the cases of that theme, these are the jobs of `./test epochs`.
+OF_EPOCHS = {"EpochDigestTest", "ResidentEpochsTest", "ChannelDeclarationsTest", "short-history"}
+
 # The modules whose tests connect as nodes do.
 WITH_TLS = {"rpc", "coordination", "replication", "workers", "node"}
 
@@ -32,6 +35,7 @@ class Job:
     folder: Path = ROOT
     cores: int = 1
     online: bool = False
+    of_epochs: bool = False
 
 
 def java_jobs() -> Iterator[Job]:
@@ -42,7 +46,7 @@ def java_jobs() -> Iterator[Job]:
         for file in sorted(sources.rglob("*Test.java")):
             name = ".".join(file.relative_to(sources).with_suffix("").parts)
             source = file.read_text(encoding="utf-8")
-            if '@Tag("slow")' in source:
+            if '@Tag("slow")' in source or file.stem in OF_EPOCHS:
                 yield from _slow_class(module, name, source)
             else:
                 packages[module, name.rpartition(".")[0]].append(name)
@@ -55,7 +59,7 @@ def _slow_class(module: Path, name: str, source: str) -> Iterator[Job]:
     cores = CLUSTER_CORES if re.search(r"new \w+Cluster\b", source) else 2
     parts = DIVIDED.get(simple, 1)
     if parts == 1:
-        yield Job(simple, _junit(module, [select]), module, cores)
+        yield Job(simple, _junit(module, [select]), module, cores, of_epochs=simple in OF_EPOCHS)
         return
     methods = re.findall(r"^  void (\w+)\(", source, re.MULTILINE)
     shares = ["|".join(methods[part::parts]) for part in range(1, parts)]
@@ -88,7 +92,9 @@ def case_jobs() -> Iterator[Job]:
             name = line.split()[0]
             (script,) = ROOT.glob(f"tests/cases/*/{name}")
             cores = CLUSTER_CORES if "cluster" in script.read_text(encoding="utf-8").lower() else 1
-            yield Job(f"cases/{name}", ["tests/cases/test", name], cores=cores, online=name in ONLINE)
+            of_epochs = script.parent.name == "epochs" or name in OF_EPOCHS
+            command = ["tests/cases/test", name]
+            yield Job(f"cases/{name}", command, cores=cores, online=name in ONLINE, of_epochs=of_epochs)
 
 
 def other_jobs() -> Iterator[Job]:

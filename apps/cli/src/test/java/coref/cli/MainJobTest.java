@@ -285,7 +285,7 @@ class MainJobTest {
       Files.readString(file).strip(),
       cluster.token(),
       secret.derive(
-          "sasl-5/"
+          "sasl-6/"
               + NodeIdentity.clusterOf(new LocalCluster(dir.resolve("cluster")).nodes().get(0)))
     };
     for (ProcessHandle process : cluster.processes()) {
