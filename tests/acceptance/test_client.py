@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 
 import pandas as pd
 import pytest
-from coref import BadInput, Client, Erased, Forked, Mention, NotFound, Refused, Unavailable, frames
+from coref import Ambiguous, BadInput, Client, Erased, Forked, Mention, NotFound, Refused, Unavailable, frames
 from running import Service, eventually, started, unreachable_url
 
 
@@ -257,3 +257,23 @@ def test_a_frame_refuses_the_ids_that_the_commands_refuse(id):
     frame = pd.DataFrame({"id": ["Nat", id], "name": ["Ann Lee", "Tom Orr"]})
     with pytest.raises(ValueError, match="position 1"):
         list(frames.mentions(frame, type="person", id_prefix="crm:"))
+
+
+def test_an_id_in_doubt_raises_its_candidates_and_a_watchlist_names_them(client: Client) -> None:
+    attrs = {"birth_date": "1949-05-21", "identifier": "AM6620184"}
+    pair = [Mention(f"doubt{n}", "person", "Ambrose Tewkesbury", attrs) for n in range(2)]
+    client.ingest(pair, wait=True)
+    whole, before = client.entity(client.mention("doubt0").entity), client.snapshot()
+    client.ingest([Mention(**vars(pair[0]) | {"revision": 1, "context": "Corrected."})], wait=True)
+    assert [it.revised for it in client.watch([whole.id], before).changed] == [["doubt0"]]
+
+    client.set_apart(client.entity(whole.id), ["doubt1"])
+    eventually(lambda: client.mention("doubt0").entity != client.mention("doubt1").entity)
+    parts = sorted(client.mention(mention.id).entity for mention in pair)
+    for ask in client.entity, client.profile, client.timeline, lambda id: list(client.mentions_of(id)):
+        with pytest.raises(Ambiguous) as doubt:
+            ask(whole.id)
+        assert sorted((it.id, it.size) for it in doubt.value.candidates) == [(id, 1) for id in parts]
+    [watched] = client.watch([whole.id], before).changed
+    assert (watched.now, sorted(watched.candidates)) == (None, parts)
+    assert [sorted(it.into) for it in client.changes(before.epoch) if it.kind == "ambiguous"] == [parts]

@@ -516,3 +516,69 @@ def test_the_advice_for_a_lost_node_of_three_brings_writes_back(page: Page, tmp_
             client.ingest([Mention("after", "person", "Bo Day")], wait=True)
             coref(*drain)
             expect(page.get_by_text("The cluster is fully replicated")).to_be_visible()
+
+
+def one_entity_of_two(client: Client, name: str, number: str) -> str:
+    """Two filings that are one entity, and differ in their towns. Returns its id."""
+    attrs = {"birth_date": "1962-07-14", "identifier": number}
+    client.ingest(
+        [Mention(f"{number}-{town}", "person", name, attrs | {"city": town}) for town in ("Hove", "Ely")], wait=True
+    )
+    [entity] = {client.mention(f"{number}-{town}").entity for town in ("Hove", "Ely")}
+    return entity
+
+
+@pytest.mark.parametrize(
+    ("name", "removed", "kept"), [("Marisa Okonedo", "Hove", "Ely"), ("Odile Farquhar", "Ely", "Hove")]
+)
+def test_an_analyst_stays_on_the_filing_that_she_kept_and_the_old_link_offers_both(
+    page: Page, service: Service, client: Client, name: str, removed: str, kept: str
+) -> None:
+    number = f"{name[:3].upper()}7710{len(removed)}"
+    old = one_entity_of_two(client, name, number)
+    before = client.snapshot().epoch
+    sign_in(page, service, f"entity?id={old}")
+    page.locator("li[data-row]", has_text=removed).get_by_role("button", name="Does not belong").click()
+    page.get_by_role("button", name="Remove from this entity").click()
+    expect(page.locator(".heading")).to_contain_text("1 mention ")
+    expect(page.locator("article")).to_contain_text(f"{number}-{kept}")
+
+    page.goto(f"{service.url}/#/dossier?id={old}")
+    expect(page.get_by_role("heading", name="Which one do you mean?")).to_be_visible()
+    expect(page.locator("li[data-row]")).to_have_count(2)
+    page.locator("li[data-row]", has_text=removed).get_by_role("link").click()
+    expect(page.locator(".heading")).to_contain_text(f"Dossier: {name}")
+    expect(page.locator("main")).not_to_contain_text(kept)
+
+    page.goto(f"{service.url}/#/links?id={client.mention('leeds5').entity}&shared_with={old}")
+    page.locator("li[data-row]", has_text=kept).get_by_role("link").click()
+    expect(page.locator(".heading")).to_contain_text(f"Perpetua Wainscott and {name}")
+
+    page.goto(f"{service.url}/#/changes?from={before}&kind=ambiguous")
+    expect(page.get_by_role("row", name=re.compile(f"^ambiguous {old}.*{name}.*{name}"))).to_be_visible()
+
+
+def test_each_link_opens_its_own_person_again_once_a_merge_is_revoked(
+    page: Page, service: Service, client: Client
+) -> None:
+    sizes = {"Agnes Overbury": 5, "Bertram Kettlewell": 2}
+    client.ingest(
+        [
+            Mention(f"{name}{n}", "person", name, {"identifier": f"RV88{size}014"})
+            for name, size in sizes.items()
+            for n in range(size)
+        ],
+        wait=True,
+    )
+    large, small = (client.entity(client.mention(f"{name}0").entity) for name in sizes)
+    merge = client.merge(large, small)
+    eventually(lambda: client.entity(small.id).size == 7)
+    merged = client.snapshot().epoch
+    client.revoke(merge.id)
+    eventually(lambda: client.entity(large.id).size == 5)
+
+    sign_in(page, service, f"entity?id={small.id}")
+    expect(page.locator(".heading")).to_contain_text(f"Bertram KettlewellPerson · 2 mentions · {small.id}")
+    expect(page.get_by_text("has been merged")).to_have_count(0)
+    page.goto(f"{service.url}/#/changes?from={merged}&kind=restored")
+    expect(page.get_by_role("row", name=re.compile("^restored Bertram Kettlewell"))).to_be_visible()

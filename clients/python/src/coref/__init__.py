@@ -8,6 +8,7 @@ from .backups import Backup, BackupTarget
 from .batch import resolve
 from .client import Client
 from .errors import (
+    Ambiguous,
     BackupFailed,
     BadInput,
     Conflict,
@@ -41,6 +42,7 @@ from .screening import Match, Screened
 
 __all__ = [
     "Alternative",
+    "Ambiguous",
     "AuditEntry",
     "Backup",
     "BackupFailed",

@@ -103,7 +103,7 @@ class Client(Analysis, Backups, Following, Review, Screening):
         return parse(Resolved, self._get(f"/v1/mentions/{segment(id)}"))
 
     def entity(self, id: str) -> Entity:
-        """A retired id gives its successor."""
+        """A retired id gives its successor. Raises `Ambiguous` if the id may stand for several entities."""
         return parse(Entity, self._get(f"/v1/entities/{segment(id)}", limit=1))
 
     def mentions_of(self, entity: str) -> Iterator[Mention]:

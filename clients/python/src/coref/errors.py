@@ -2,6 +2,8 @@
 
 from typing import Any
 
+from .records import Entity, parse
+
 
 class CorefError(Exception):
     """Any of the others."""
@@ -37,6 +39,16 @@ class BadInput(Refused):
 
 class NotFound(Refused):
     """The snapshot has nothing with this id."""
+
+
+class Ambiguous(Refused):
+    """The entity was split, and its id may stand for any of the `candidates`. Choose one, and keep its id."""
+
+    @property
+    def candidates(self) -> list[Entity]:
+        """Those with most of the id's mentions come first."""
+        common: dict[str, Any] = {"epoch": self.problem.get("epoch"), "attrs": {}}
+        return [parse(Entity, common | candidate) for candidate in self.problem["candidates"]]
 
 
 class Expired(Refused):

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import date, datetime
 
 from .errors import Expired, Refused
@@ -17,7 +17,7 @@ Moment = int | date | str
 
 @dataclass(frozen=True)
 class MentionChange:
-    """`kind` is added, moved, revised or erased. `mention` is the body, if that is new."""
+    """`kind` is added, moved, revised, withdrawn or erased. `mention` is the body, if that is new."""
 
     id: str
     kind: str
@@ -52,7 +52,8 @@ class MentionChanges(Iterator[MentionChange]):
 class Watched:
     """An entity that has changed. `now` is the id that it leads to, or None if all of it was erased.
 
-    `gained` and `lost` are mentions' ids. `gained_from` and `lost_to` count them by the other entity.
+    `now` is also None if the id may stand for several entities, whose ids are then the `candidates`.
+    `gained`, `lost` and `revised` are mentions' ids. `gained_from` and `lost_to` count them by the other entity.
     With `truncated`, there are more than these.
     """
 
@@ -65,6 +66,8 @@ class Watched:
     lost: list[str]
     lost_to: Mapping[str, int]
     truncated: bool
+    revised: list[str] = field(default_factory=list)
+    candidates: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -117,7 +120,7 @@ class Following(Reader):
             yield from (parse(MentionChange, json.loads(line)) for line in answer.body.splitlines())
 
     def watch(self, entities: Iterable[str], since: Moment | Snapshot | Watchlist) -> Watchlist:
-        """Those of the entities that have gained or lost mentions. `since` may be the last call's result."""
+        """Those of the entities that have gained, lost or revised mentions. `since` may be the last call's result."""
         ids = [entities] if isinstance(entities, str) else list(dict.fromkeys(entities))
         answers: list[Json] = []
         for first in range(0, len(ids) or 1, _ENTITIES_A_REQUEST):

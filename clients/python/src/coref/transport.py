@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from urllib.parse import urlencode, urlsplit
 
-from .errors import BadInput, Erased, Expired, Forked, NotFound, Refused, Unavailable
+from .errors import Ambiguous, BadInput, Erased, Expired, Forked, NotFound, Refused, Unavailable
 from .records import Json
 
 _SILENCE_SECONDS = 30
@@ -125,6 +125,9 @@ def _unless_refused(answer: Answer) -> Answer:
     if answer.status < 300:
         return answer
     problem = answer.json()
+    if "candidates" in problem:
+        detail = problem.get("detail", "The entity was split, so its id is in doubt; choose one of the `candidates`.")
+        raise Ambiguous(str(detail), answer.status, problem)
     flagged = Erased if problem.get("erased") else Forked if problem.get("forked") else None
     refusal = flagged or _REFUSALS.get(answer.status, Refused)
     raise refusal(str(problem.get("detail", problem)), answer.status, problem)

@@ -9,12 +9,9 @@ export const OVERDUE_MILLIS = 4000;
 
 /** A request that failed. The status is 0 if there was no answer. */
 export class Problem extends Error {
-  constructor(status, detail, epoch, erased, earliest) {
+  constructor(status, detail, { epoch, erased, earliest, candidates } = {}) {
     super(detail);
-    this.status = status;
-    this.epoch = epoch;
-    this.erased = erased;
-    this.earliest = earliest;
+    Object.assign(this, { status, epoch, erased, earliest, candidates });
   }
 }
 
@@ -68,12 +65,12 @@ export function get(resource, query) {
   return call("GET", resource, { query });
 }
 
-/** The same, or null if the snapshot has no such thing. */
+/** The same, or null if the snapshot has no such thing, or no one entity with this id. */
 export async function find(resource, query) {
   try {
     return await get(resource, query);
   } catch (problem) {
-    if (problem.status === 404) return null;
+    if (problem.status === 404 || problem.status === 300) return null;
     throw problem;
   }
 }
@@ -129,7 +126,7 @@ async function send(method, resource, { query = {}, body, token = user()?.token 
     const status = response?.ok === false ? response.status : 0;
     throw new Problem(status, status === 401 ? "Your session has ended; reload the page." : "The service did not answer.");
   }
-  if (!response.ok) throw new Problem(response.status, answer.detail, answer.epoch, answer.erased, answer.earliest);
+  if (!response.ok) throw new Problem(response.status, answer.detail ?? "The entity has been split.", answer);
   return answer;
 }
 

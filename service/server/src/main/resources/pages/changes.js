@@ -18,6 +18,8 @@ const TONES = {
   erased: "danger",
   mention_erased: "danger",
   redirected: "accent",
+  ambiguous: "warning",
+  restored: "good",
 };
 const TIME = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
 
@@ -75,6 +77,8 @@ function summary({ to, totals }, since, end) {
 
 function nothingWas(kind = "created, merged or split") {
   if (kind === "redirected") return "No retired id was redirected";
+  if (kind === "ambiguous") return "No id has come to stand for several entities";
+  if (kind === "restored") return "No retired id has come back";
   return kind === "mention_erased" ? "No mention was erased" : `No entity was ${kind}`;
 }
 

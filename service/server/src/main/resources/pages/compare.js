@@ -64,8 +64,8 @@ function merging(entities, seen) {
 /** Same binds two mentions, so it may move just one of them. A retired id leads to its successor. */
 async function unmergedNotice(before) {
   if (!before) return null;
-  const [first, second] = await Promise.all(before.map((id) => get(path`entities/${id}`, { limit: 1 })));
-  if (first.id === second.id) return null;
+  const [first, second] = await Promise.all(before.map((id) => find(path`entities/${id}`, { limit: 1 })));
+  if (!first || !second || first.id === second.id) return null;
   const described = ({ id, name, size }) => [entityLink(id, name), ` (${count(size, "mention")})`];
   const body = merging([first.id, second.id], [first.epoch, second.epoch]);
   const outcome = h("div");

@@ -4,6 +4,7 @@
 
 import { OVERDUE_MILLIS, Problem, identify, signOut, user } from "./api.js";
 import { changes } from "./changes.js";
+import { choice } from "./choice.js";
 import { compare } from "./compare.js";
 import { decisions } from "./decisions.js";
 import { documentView } from "./document.js";
@@ -82,6 +83,8 @@ async function load(name, parameters) {
     if (!VIEWS.has(name)) throw new Problem(404, "There is no such page.");
     return await VIEWS.get(name)(parameters);
   } catch (problem) {
+    const offered = problem.status === 300 && (await choice(name, parameters));
+    if (offered) return offered;
     if (problem.status !== 401) return trouble(problem, name, parameters);
     if (user() && !user().token) return sessionEnded(problem);
     signOut();

@@ -7,6 +7,7 @@ import { decisionButton } from "./decisions.js";
 import { address, fill, h, refresh } from "./dom.js";
 import { count } from "./format.js";
 import { attributeList, badge, card, empty, entityLink, heading, notice, pager } from "./parts.js";
+import { openKept } from "./removal.js";
 
 const PAGE = 25;
 const REASONS = {
@@ -92,7 +93,9 @@ function acceptButton(suggestion, epoch, outcome, inQueue) {
   }
   const question = `Take ${count(apartSize, "mention")} out of this entity?`;
   const body = { ...answer, entity: ids[0], apart };
-  return apart.length === apartSize && decisionButton("Split", question, body, outcome, inQueue ? shown : refresh);
+  const kept = suggestion.mentions.filter((id) => !apart.includes(id));
+  const stay = () => openKept(kept, ids[0]);
+  return apart.length === apartSize && decisionButton("Split", question, body, outcome, inQueue ? shown : stay);
 }
 
 function row(suggestion, epoch, known) {

@@ -24,7 +24,7 @@ public final class StaticPages {
   private static final List<String> FILES =
       List.of(
           """
-          answered.js confidence.js removal.js review.js tuning.js
+          answered.js choice.js confidence.js removal.js review.js tuning.js
           index.html icon.svg style.css api.js changes.js compare.js csv.js decisions.js dom.js
           document.js dossier.js entity.js filing.js format.js freshness.js links.js main.js
           mention.js operations.js parts.js search.js selection.js sign-in.js waterfall.js"""
