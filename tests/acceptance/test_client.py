@@ -119,7 +119,9 @@ def test_a_decision_splits_an_entity_and_shows_in_the_changes(client: Client) ->
     decision = client.decide("different", "py-a", "py-b", author="ana")
     eventually(lambda: [d.status for d in client.decisions(mention="py-a")] == ["held"])
     assert "py-b" in [other.mention for other in client.explain("py-a").alternatives]
-    assert ("split", why.entity) in [(change.kind, change.entity) for change in client.changes(why.epoch)]
+    halves = {client.mention(id).entity: 1 for id in ("py-a", "py-b")}
+    told = [(change.kind, change.into) for change in client.changes(why.epoch) if change.entity == why.entity]
+    assert told == [("merged", halves), ("ambiguous", halves)]
 
     client.revoke(decision.id)
     eventually(lambda: client.mention("py-a").entity == client.mention("py-b").entity)

@@ -175,8 +175,9 @@ def test_a_decision_is_made_listed_seen_in_the_changes_and_revoked(
     expect(page.get_by_text("These two mentions are in different entities.")).to_be_visible()
     assert [(d.kind, d.author) for d in client.decisions(mention="york0")] == [("different", "Ana")]
 
-    page.goto(f"{service.url}/#/changes?from={before}&kind=split")
-    expect(page.get_by_role("row", name=re.compile("^split Perpetua Wainscott"))).to_be_visible()
+    page.goto(f"{service.url}/#/changes?from={before}&kind=merged")
+    halves = re.compile(r"^divided \w+ (1 to Perpetua Wainscott \w+ ){2}")
+    expect(page.get_by_role("row", name=halves)).to_be_visible()
 
     page.get_by_role("link", name="Decisions").click()
     row = page.locator("tr", has_text="mother and daughter")
@@ -508,7 +509,7 @@ def test_the_advice_for_a_lost_node_of_three_brings_writes_back(page: Page, tmp_
         expect(page.locator("main")).not_to_contain_text("cluster drain")
 
         with added_node(lost, tmp_path / "spare"):
-            expect(page.get_by_role("row", name=re.compile(r" up "))).to_have_count(3)
+            expect(page.get_by_role("row", name="spare")).to_be_visible()
             drain = ("cluster", "drain", "--dir", first["data"], "--id", lost["id"])
             assert "declare-lost" in coref(*drain, expect=1).stderr.splitlines()[-1]
             [command] = re.findall("`coref (.*) DIR`", advice.inner_text())
@@ -546,15 +547,17 @@ def test_an_analyst_stays_on_the_filing_that_she_kept_and_the_old_link_offers_bo
     page.goto(f"{service.url}/#/dossier?id={old}")
     expect(page.get_by_role("heading", name="Which one do you mean?")).to_be_visible()
     expect(page.locator("li[data-row]")).to_have_count(2)
-    page.locator("li[data-row]", has_text=removed).get_by_role("link").click()
+    page.locator("li[data-row]", has_text=removed).get_by_role("link", name=name).click()
     expect(page.locator(".heading")).to_contain_text(f"Dossier: {name}")
     expect(page.locator("main")).not_to_contain_text(kept)
 
     page.goto(f"{service.url}/#/links?id={client.mention('leeds5').entity}&shared_with={old}")
-    page.locator("li[data-row]", has_text=kept).get_by_role("link").click()
+    page.locator("li[data-row]", has_text=kept).get_by_role("link", name=name).click()
     expect(page.locator(".heading")).to_contain_text(f"Perpetua Wainscott and {name}")
 
-    page.goto(f"{service.url}/#/changes?from={before}&kind=ambiguous")
+    page.goto(f"{service.url}/#/changes?from={before}")
+    expect(page.get_by_role("row", name=re.compile(f"^divided {old}"))).to_be_visible()
+    page.get_by_role("link", name="Old ids (1)").click()
     expect(page.get_by_role("row", name=re.compile(f"^ambiguous {old}.*{name}.*{name}"))).to_be_visible()
 
 

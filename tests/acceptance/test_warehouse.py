@@ -66,8 +66,11 @@ def test_an_export_merged_with_the_changes_is_the_later_export(
 
     watched = client.watch([*before, "e000000000"], first.published_at)
     now = members(client, watched.epoch)
-    expected = {id: (now.get(id, set()) - ids, ids - now.get(id, set())) for id, ids in before.items()}
-    named = {it.id: (set(it.gained), set(it.lost)) for it in watched.changed}
+    expected = {
+        id: (now.get(id, set()) - ids, ids - now.get(id, set()), ids & now.get(id, set()) & {revised.id})
+        for id, ids in before.items()
+    }
+    named = {it.id: (set(it.gained), set(it.lost), set(it.revised)) for it in watched.changed}
     assert named == {id: change for id, change in expected.items() if any(change)}
     assert watched.unknown == ["e000000000"]
     moved = next(it for it in changes if it.kind == "moved")

@@ -21,6 +21,10 @@ const TONES = {
   ambiguous: "warning",
   restored: "good",
 };
+
+/** What has become of retired ids. The feed has one total for these. */
+const OF_OLD_IDS = "redirected,ambiguous,restored";
+
 const TIME = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
 
 /** `from` and `to` are epochs or times. */
@@ -62,12 +66,20 @@ function isEpoch(bound) {
 }
 
 function total(totals, kind) {
-  return totals && (kind ? totals[kind] : Object.keys(TONES).reduce((sum, name) => sum + totals[name], 0));
+  const kinds = kind ? kind.split(",") : Object.keys(TONES);
+  return totals && kinds.reduce((sum, name) => sum + (totals[name] ?? 0), 0);
 }
 
 function choices(totals) {
-  const caption = (kind) => (kind ? label(kind) : "All") + (totals ? ` (${number(total(totals, kind))})` : "");
-  return ["", ...Object.keys(TONES)].map((kind) => [kind, caption(kind)]);
+  const choice = (kind, caption) => [kind, caption + (totals ? ` (${number(total(totals, kind))})` : "")];
+  const ofEntities = Object.keys(TONES).filter((kind) => !OF_OLD_IDS.split(",").includes(kind));
+  return [choice("", "All"), ...ofEntities.map((kind) => choice(kind, label(kind))), choice(OF_OLD_IDS, "Old ids")];
+}
+
+/** The feed calls any entity merged whose id is retired, also one that has fallen into halves. */
+function kindBadge({ kind, mentions, into }) {
+  const isHalved = kind === "merged" && into.length > 1 && 2 * into[0].mentions <= mentions;
+  return isHalved ? badge(TONES.split, "divided") : badge(TONES[kind], kind.replace("_", " "));
 }
 
 function summary({ to, totals }, since, end) {
@@ -76,9 +88,7 @@ function summary({ to, totals }, since, end) {
 }
 
 function nothingWas(kind = "created, merged or split") {
-  if (kind === "redirected") return "No retired id was redirected";
-  if (kind === "ambiguous") return "No id has come to stand for several entities";
-  if (kind === "restored") return "No retired id has come back";
+  if (kind === OF_OLD_IDS) return "No old id has come to lead elsewhere";
   return kind === "mention_erased" ? "No mention was erased" : `No entity was ${kind}`;
 }
 
@@ -118,7 +128,7 @@ async function changeTable({ changes: list, times }) {
   const names = new Map(found.filter(Boolean).map(({ id, name }) => [id, name]));
   const named = (id) => (names.has(id) ? [entityLink(id, names.get(id)), " ", code(id)] : entityLink(id, code(id)));
   const row = ({ epoch, kind, entity, mention, mentions, into }) => [
-    badge(TONES[kind], kind.replace("_", " ")),
+    kindBadge({ kind, mentions, into }),
     mention ? [code(mention), " of ", named(entity)] : named(entity),
     [
       into

@@ -1,9 +1,13 @@
 // An id whose entity was split may stand for any of its parts. The analyst chooses the one that was meant.
 
-import { get, path } from "./api.js";
+import { find, get, path } from "./api.js";
 import { address, h, text } from "./dom.js";
+import { filing } from "./filing.js";
 import { count, label } from "./format.js";
 import { attributeList, card, code, heading } from "./parts.js";
+
+const CANDIDATES_WITH_FILINGS = 10;
+const FILINGS_SHOWN = 2;
 
 /** By view, the parameters of its address that are ids of entities. */
 const ENTITY_PARAMETERS = { entity: ["id"], dossier: ["id"], links: ["id", "shared_with"] };
@@ -14,10 +18,20 @@ export async function choice(view, parameters) {
     const { candidates, epoch } = await get(path`entities/${parameters[name]}`, { limit: 1 }).catch((problem) => problem);
     if (candidates) {
       const addressOf = (id) => address(view, { ...parameters, [name]: id, cursor: null, seen: null });
-      return { epoch, ...offer(parameters[name], candidates, addressOf) };
+      return { epoch, ...offer(parameters[name], await withFilings(candidates), addressOf) };
     }
   }
   return null;
+}
+
+/** The parts of one entity are often so alike that only their filings tell them apart. */
+function withFilings(candidates) {
+  async function listed(entity, place) {
+    if (place >= CANDIDATES_WITH_FILINGS) return entity;
+    const page = await find(path`entities/${entity.id}`, { limit: FILINGS_SHOWN }).catch(() => null);
+    return { ...entity, mentions: page?.mentions };
+  }
+  return Promise.all(candidates.map(listed));
 }
 
 function offer(id, candidates, addressOf) {
@@ -40,7 +54,7 @@ function offer(id, candidates, addressOf) {
           h("span", { class: "muted" }, ` · ${label(entity.type)} · ${count(entity.size, "mention")} · `, code(entity.id)),
         ),
       ),
-      attributeList(entity),
+      entity.mentions?.map((mention) => filing(mention)) ?? attributeList(entity),
     );
   const content = [
     heading(title, ["The entity ", code(id), reason, " Open the right one, and save its link in place of this one."]),
