@@ -34,6 +34,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A load does not replace a stranger](strangers-under-one-id.md)
 - [A replay keeps an earlier version's verdicts](verdicts-in-a-replay.md)
 - [What one run of `ingest` tells another](notes-of-senders.md)
+- [What the readers of Senzing and FollowTheMoney do not guess](registers-json.md)
 - [The remaining leads on input](leads-on-input.md)
 - [The service says whether mentions are in](barriers-and-receipts.md)
 - [A log of changed mentions](the-log-of-changed-mentions.md)

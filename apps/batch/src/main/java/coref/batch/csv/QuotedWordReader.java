@@ -87,11 +87,11 @@ public final class QuotedWordReader extends Reader {
     return !ready.isEmpty();
   }
 
-  /** A quote opens a word unless it follows one, as an inch mark does. */
+  /** A quote that follows a word, as an inch mark does, opens none. Excel reads ="007" as text. */
   private void pairQuotes(char c, char previous) {
     if (c == '"') {
       endsInUnpairedQuote = !inQuotedWord;
-      inQuotedWord = !inQuotedWord && (previous == ' ' || previous == '(');
+      inQuotedWord = !inQuotedWord && " ([=:".indexOf(previous) >= 0;
     } else if (c != ' ') {
       endsInUnpairedQuote = false;
       inQuotedWord &= !endsValue(c);

@@ -182,9 +182,9 @@ final class ColumnLayout {
     return columns.stream().map(header::get).collect(joining(" + "));
   }
 
-  /** The word in the row's column of types, if it means neither a person nor a company. */
+  /** The word in the column "type", even an ignored one, unless it means a person or a company. */
   Optional<String> otherKind(InputTable.InputRow row) {
-    String word = join(row, sources.getOrDefault("type", List.of()));
+    String word = text(row, header.indexOf("type"));
     return word.isEmpty() || mapping.typeWords().containsKey(keyOf(word)) || TypeWords.isKnown(word)
         ? Optional.empty()
         : Optional.of(word);

@@ -241,6 +241,11 @@ final class OrdinaryFilesTest {
   }
 
   @Test
+  void excelsFormulaForTextMayFollowAQuotedValue() throws IOException {
+    assertThat(read("t.csv", "id,name,code\n1,\"Quill, Ann\",=\"007\"\n")).hasSize(1);
+  }
+
+  @Test
   void aMarkdownFenceIsNamed() {
     assertThatThrownBy(() -> read("t.csv", "```csv\nid,name\n1,Ann Quill\n```\n"))
         .hasMessageContaining("Markdown");

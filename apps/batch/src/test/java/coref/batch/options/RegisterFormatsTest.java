@@ -67,6 +67,7 @@ class RegisterFormatsTest {
     assertThat(read(records, "senzing")).extracting(Mention::id).containsExactly("3");
     assertThat(notes).anyMatch(note -> note.endsWith("TRUST 1, VEHICLE 1"));
     assertThat(read(records, "senzing", "--type", "TRUST=company")).hasSize(2);
+    assertThat(read(records, "senzing", "--ignore", "type", "--type", "person")).hasSize(1);
   }
 
   @Test
