@@ -269,6 +269,11 @@ class Answers(AnalysisTest):
         )
         self.noticed_by(answers.conflicts_are_real)
 
+    def test_a_replaced_body_is_a_conflict_only_if_it_names_another_party(self):
+        self.test_a_repeat_listed_as_a_conflict()
+        self.record["batch of write changes"]["texts"] = [("Rui Silva", "Pune"), ("Hanna", "Pune"), ("Ana", "Lyon")]
+        self.assertFalse(list(answers.conflicts_are_real(self.record.history())))
+
     def test_a_probe_that_failed(self):
         self.record.events["probe"] = {"event": "probe", "promise": "security", "held": False, "detail": "port"}
         self.assertEqual(["security"], [violation.promise for violation in analysis.violations(self.record.history())])

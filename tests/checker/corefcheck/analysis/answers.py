@@ -152,18 +152,35 @@ def searches_find_the_very_name(history):
 
 
 def conflicts_are_real(history):
-    """A repeat is no conflict, however it was laid out."""
+    """A repeat is no conflict, however it was laid out. A body that a revision of another party has replaced may be."""
     bodies = collections.Counter((version.id, version.revision) for version in history.first_sent)
+    replaced = _replaced_by_another_party(history)
     for pages in history.listings("conflicts"):
         listed = [(conflict, page) for page in pages for conflict in page["body"]["conflicts"]]
         for conflict, page in listed:
             rejected = Version(*conflict["rejected"])
-            real = rejected in history.first_sent and bodies[rejected.id, rejected.revision] > 1
+            real = rejected in history.first_sent and (
+                bodies[rejected.id, rejected.revision] > 1 or rejected in replaced
+            )
             if history.ours(rejected.id) and (not real or rejected == Version(*conflict["kept"])):
                 yield Violation("conflicts", f"{conflict} is no conflict that was sent", page)
         count = history.snapshots.get(pages[0]["epoch"], {}).get("conflicts", len(listed))
         if pages[-1]["body"]["next"] is None and count != len(listed):
             yield Violation("conflicts", f"the snapshot has {count} conflicts, and {len(listed)} are listed", pages[-1])
+
+
+def _replaced_by_another_party(history):
+    """The bodies of which a higher revision was sent with another type, name or city."""
+    sent = collections.defaultdict(list)
+    for version in history.first_sent:
+        sent[version.id].append(version)
+    return {
+        lower
+        for versions in sent.values()
+        for lower, higher in itertools.permutations(versions, 2)
+        if lower.revision < higher.revision
+        and (lower.type, history.texts.get(lower)) != (higher.type, history.texts.get(higher))
+    }
 
 
 CHECKS = [
