@@ -74,6 +74,29 @@ final class ChannelDeclarationsTest {
     assertThat(fields).extracting(field -> valueOf(field).toString()).doesNotHaveDuplicates();
   }
 
+  /** So no encoding is written far from the decoder that has to match it. */
+  @Test
+  void onlyTheFileThatDeclaresAChannelWritesItsBytes() {
+    JavaClass exchange = CLASSES.get(Exchange.class);
+    assertThat(exchange.getMethod("begin", Channel.class, long.class).getCallsOfSelf())
+        .filteredOn(call -> !call.getOriginOwner().equals(exchange))
+        .isNotEmpty()
+        .allSatisfy(
+            call ->
+                assertThat(call.getOrigin().getFieldAccesses())
+                    .filteredOn(
+                        access -> access.getTarget().getRawType().isEquivalentTo(Channel.class))
+                    .as(call.getDescription())
+                    .isNotEmpty()
+                    .allMatch(
+                        access ->
+                            fileOf(access.getTargetOwner()).equals(fileOf(call.getOriginOwner()))));
+  }
+
+  private static JavaClass fileOf(JavaClass type) {
+    return type.getEnclosingClass().map(ChannelDeclarationsTest::fileOf).orElse(type);
+  }
+
   /** In the method itself, and in all that it calls. */
   private static Set<String> channelsNamedBy(JavaCodeUnit method) {
     Set<String> names = new TreeSet<>();

@@ -10,7 +10,10 @@ import java.io.Serializable;
 public interface Stage extends Serializable {
   void run(Shard shard, Exchange exchange, Counters counters);
 
-  /** The channels that it reads and sends on. Using any other fails the pass. */
+  /**
+   * The channels that it reads and sends on. Using any other fails the pass, so a stage that wraps
+   * another has to return that one's.
+   */
   default Channels channels() {
     return new Channels();
   }
@@ -33,31 +36,6 @@ public interface Stage extends Serializable {
     @Override
     default boolean needsMail() {
       return true;
-    }
-  }
-
-  /** A stage that runs another, and is scheduled, checked and named as that one. */
-  interface Wrapper extends Stage {
-    Stage stage();
-
-    @Override
-    default Channels channels() {
-      return stage().channels();
-    }
-
-    @Override
-    default boolean needsMail() {
-      return stage().needsMail();
-    }
-
-    @Override
-    default boolean waitsForStorage() {
-      return stage().waitsForStorage();
-    }
-
-    @Override
-    default String name() {
-      return stage().name();
     }
   }
 

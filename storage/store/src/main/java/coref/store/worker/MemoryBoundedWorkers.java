@@ -1,5 +1,6 @@
 package coref.store.worker;
 
+import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.MemoryBudget;
@@ -56,7 +57,7 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes, LongConsumer
     return own;
   }
 
-  private record MemoryBoundedStage(Stage stage, long taskBytes) implements Stage.Wrapper {
+  private record MemoryBoundedStage(Stage stage, long taskBytes) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.budget().limit(taskBytes);
@@ -80,6 +81,26 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes, LongConsumer
           counters.add(EXCESS + to, exchange.bytesTo(to) - allowance);
         }
       }
+    }
+
+    @Override
+    public Channels channels() {
+      return stage.channels();
+    }
+
+    @Override
+    public boolean needsMail() {
+      return stage.needsMail();
+    }
+
+    @Override
+    public boolean waitsForStorage() {
+      return stage.waitsForStorage();
+    }
+
+    @Override
+    public String name() {
+      return stage.name();
     }
   }
 }
