@@ -125,7 +125,7 @@ function findings(status) {
   note(
     snapshot.conflicts,
     "plain",
-    `${count(snapshot.conflicts, "body", "bodies")} lost to another with the same id and revision: see /v1/conflicts.`,
+    `${count(snapshot.conflicts, "body", "bodies")} lost to another with the same id: see /v1/conflicts.`,
   );
   return found;
 }

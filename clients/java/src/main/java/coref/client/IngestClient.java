@@ -207,11 +207,8 @@ public final class IngestClient {
 
   private void sendBatch(IngestBatch batch) throws IOException, InterruptedException {
     List<String> parameters = new ArrayList<>();
-    if (batch.kind() != LineKind.MENTIONS) {
-      parameters.add(load.parameters());
-    }
-    if (batch.kind() == LineKind.ROWS_WITH_REVISIONS) {
-      parameters.add("has_revisions=true");
+    if (load != null) {
+      parameters.addAll(load.parameters(batch.kind()));
     }
     if (receipts != null) {
       receipts.begin(client);

@@ -1,6 +1,7 @@
 package coref.client;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.FileBackedOutputStream;
@@ -24,11 +25,6 @@ public final class Receipts implements Closeable {
   private final FileBackedOutputStream replayedLines = new FileBackedOutputStream(8 << 20);
   private boolean isReplaying;
 
-  /** As {@link #outrankedBy} was after the earlier runs. Null unless a topic is read. */
-  private Set<String> reportedWinners;
-
-  private final Set<String> outrankedBy = new LinkedHashSet<>();
-
   /** {@link #start}, and those of the earlier runs that this one continues. */
   private final Set<String> starts = new LinkedHashSet<>();
 
@@ -47,12 +43,8 @@ public final class Receipts implements Closeable {
     return start;
   }
 
-  /**
-   * Also counts the mentions that were displaced since earlier runs began with these receipts, and
-   * those that are still {@linkplain #outrankedBy outranked by} what those runs have reported.
-   */
-  public synchronized void continueFrom(Collection<String> earlierStarts, Set<String> winners) {
-    reportedWinners = winners;
+  /** Also counts the mentions that were displaced since earlier runs began with these receipts. */
+  public synchronized void continueFrom(Collection<String> earlierStarts) {
     starts.addAll(earlierStarts);
   }
 
@@ -74,17 +66,15 @@ public final class Receipts implements Closeable {
    */
   public synchronized Optional<String> describeConflicts(CorefClient client)
       throws IOException, InterruptedException {
-    String query = "conflicts=true" + (reportedWinners == null ? "" : "&outranked=true");
+    String query =
+        "conflicts=true" + (replayedLines.asByteSource().isEmpty() ? "" : "&outranked=true");
     List<JsonNode> answers = new ArrayList<>(check(lines, query, client));
     List<JsonNode> replayed = check(replayedLines, query + "&replayed=true", client);
-    List<String> uncorrected =
-        winnersIn(replayed, "outranked_by").filter(it -> reportedWinners.contains(it)).toList();
-    winnersIn(answers, "outranked_by").forEach(outrankedBy::add);
-    // A correction may be in another request than the conflict that it corrects.
-    winnersIn(answers, "outranking").forEach(outrankedBy::remove);
-    outrankedBy.addAll(uncorrected);
     answers.addAll(replayed);
-    long conflicts = uncorrected.size();
+    // A correction among the records may have overtaken the conflict that it corrects.
+    Set<String> corrections = winnersIn(answers, "outranking").collect(toSet());
+    long conflicts =
+        winnersIn(replayed, "outranked_by").filter(it -> !corrections.contains(it)).count();
     String example = null;
     for (JsonNode answer : answers) {
       conflicts += CorefClient.confirm(answer, "conflicts").asLong();
@@ -94,18 +84,10 @@ public final class Receipts implements Closeable {
       return Optional.of(
           ("%d mentions are left out, since a different one has the same id%s;"
                   + " /v1/conflicts lists them. Send other people with a --source of their own, and"
-                  + " corrections with a higher \"revision\" or, for a table, with --shared-ids.")
+                  + " corrections with a higher \"revision\", and with --shared-ids if they name somebody else.")
               .formatted(conflicts, example == null ? "" : ", such as \"" + example + "\""));
     }
     return Optional.empty();
-  }
-
-  /**
-   * After {@link #describeConflicts}, the higher revisions of other parties that keep mentions out.
-   * They were not sent with these, and so are no corrections of them.
-   */
-  public synchronized Set<String> outrankedBy() {
-    return Set.copyOf(outrankedBy);
   }
 
   private static Stream<String> winnersIn(List<JsonNode> answers, String field) {

@@ -2,6 +2,8 @@ package coref.client;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 
@@ -30,10 +32,24 @@ public final class TableLoad implements AutoCloseable {
     return load;
   }
 
-  /** What a request of its rows has in its query. */
-  String parameters() throws IOException, InterruptedException {
+  /** What a request of such lines has in its query. Only a load can vouch for its ids. */
+  List<String> parameters(LineKind kind) throws IOException, InterruptedException {
+    if (kind == LineKind.MENTIONS && !sharedIds) {
+      return List.of();
+    }
+    List<String> parameters = new ArrayList<>(List.of("load=" + number()));
+    if (sharedIds) {
+      parameters.add("shared_ids=true");
+    }
+    if (kind != LineKind.ROWS) {
+      parameters.add("has_revisions=true");
+    }
+    return parameters;
+  }
+
+  private long number() throws IOException, InterruptedException {
     try {
-      return "load=" + number.get() + (sharedIds ? "&shared_ids=true" : "");
+      return number.get();
     } catch (ExecutionException e) {
       Throwables.throwIfInstanceOf(e.getCause(), IOException.class);
       Throwables.throwIfUnchecked(e.getCause());

@@ -145,12 +145,12 @@ public final class ResolveOptions {
     err.printf("%d mentions name %d entities%n", resolution.mentions(), resolution.entities());
     if (resolution.conflicts() > 0 && report == null) {
       throw new IOException(
-          "%d mentions were left out of the result, since a different one has the same id and revision. Give each its own id, or pass --report to have them listed"
+          "%d mentions were left out of the result, since a different one has the same id. Give each its own id, or pass --report to have them listed"
               .formatted(resolution.conflicts()));
     }
     if (resolution.conflicts() > 0) {
       err.printf(
-          "%d mentions were left out, since a different one has the same id and revision; the report lists them%n",
+          "%d mentions were left out, since a different one has the same id; the report lists them%n",
           resolution.conflicts());
     }
   }

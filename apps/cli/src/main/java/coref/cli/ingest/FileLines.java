@@ -62,12 +62,7 @@ final class FileLines implements IngestClient.LineFormat {
       throws IOException, InterruptedException {
     progress.accept(++begun);
     if (input.formatOf(file).isEmpty()) {
-      // Only a load with shared ids gives stored filings the name of their source.
-      kinds.put(
-          file,
-          input.namesSource() && input.sharesIds()
-              ? LineKind.ROWS_WITH_REVISIONS
-              : LineKind.MENTIONS);
+      kinds.put(file, LineKind.MENTIONS);
       readNdjson(file, lines);
       return;
     }

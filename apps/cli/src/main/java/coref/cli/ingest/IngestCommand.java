@@ -40,7 +40,8 @@ public final class IngestCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private static final Set<String> FILE_OPTIONS = Set.of("--base", "--part", "--no-check");
-  private static final Set<String> SOURCE_OPTIONS = Set.of("--source", "--shared-docs");
+  private static final Set<String> SOURCE_OPTIONS =
+      Set.of("--source", "--shared-docs", "--shared-ids");
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
@@ -119,7 +120,8 @@ public final class IngestCommand implements Callable<Integer> {
     CorefClient client = service.client(TIMEOUT);
     IngestClient ingestClient = new IngestClient(client, requests, InputPart.countOf(part));
     try (InputPart unused = part;
-        TableLoad load = readsTopic() ? null : TableLoad.begin(client, input.sharesIds());
+        TableLoad load =
+            readsTopic() && !input.sharesIds() ? null : TableLoad.begin(client, input.sharesIds());
         Receipts receipts = await ? new Receipts() : null) {
       ingestClient.sendTablesAs(load);
       ingestClient.keepReceiptsIn(receipts);
@@ -177,7 +179,7 @@ public final class IngestCommand implements Callable<Integer> {
     }
     conflicts.forEach(it -> spec.commandLine().getErr().println(spec.qualifiedName() + ": " + it));
     if (topic != null && !conflicts.isEmpty()) {
-      topic.markReported(receipts.outrankedBy());
+      topic.markReported();
     } else if (topic != null) {
       kafka.confirm(topic);
     }

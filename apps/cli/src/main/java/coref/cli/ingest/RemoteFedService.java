@@ -11,7 +11,6 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 
 /** Answers a topic's reader from the service's notes and barriers. For one thread. */
 final class RemoteFedService implements FedService {
@@ -31,7 +30,6 @@ final class RemoteFedService implements FedService {
   private final String restoredHistory;
 
   private final Map<String, Boolean> lostByBarrier = new HashMap<>();
-  private final Map<String, String> winners = new HashMap<>();
   private final boolean salvaged;
   private final String receipt;
   private String barrier;
@@ -100,23 +98,6 @@ final class RemoteFedService implements FedService {
   @Override
   public boolean wasRestoredOrSalvaged() {
     return salvaged || !restoredHistory.isEmpty();
-  }
-
-  @Override
-  public String keepWinners(String fingerprints) {
-    String key = Long.toHexString(Hashes.of(fingerprints));
-    winners.putAll(
-        unchecked(() -> client.note("winners", key, fingerprints, /* replaces= */ true)));
-    return key;
-  }
-
-  @Override
-  public Optional<String> winners(String key) {
-    if (!winners.containsKey(key)) {
-      // Only a write gets an answer that does not lag.
-      winners.putAll(unchecked(() -> client.note("winners", "read", "-", /* replaces= */ true)));
-    }
-    return Optional.ofNullable(winners.get(key));
   }
 
   @Override

@@ -159,7 +159,7 @@ final class TopicIngest {
       lag.accept(topic.lag());
     } while (!untilEnd || !topic.isGroupAtEnd());
     if (receipts != null) {
-      receipts.continueFrom(topic.startingReceipts(), topic.outrankedBy());
+      receipts.continueFrom(topic.startingReceipts());
     }
   }
 

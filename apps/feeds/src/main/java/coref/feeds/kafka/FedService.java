@@ -1,7 +1,6 @@
 package coref.feeds.kafka;
 
 import java.io.IOException;
-import java.util.Optional;
 
 /** What a {@link TopicReader} asks of the service, since Kafka's offsets cannot tell it. */
 public interface FedService {
@@ -35,10 +34,4 @@ public interface FedService {
   boolean isLost(String barrier);
 
   boolean wasRestoredOrSalvaged();
-
-  /** Keeps fingerprints that an offset has no room for, and returns their key. */
-  String keepWinners(String fingerprints);
-
-  /** Empty if the service no longer has them. */
-  Optional<String> winners(String key);
 }

@@ -1,8 +1,6 @@
 package coref.feeds.kafka;
 
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -16,18 +14,10 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param receipt the service's, from before that record was first sent. Null if there is no such
  *     record, or if an earlier release has set the mark
  * @param reported the unconfirmed records before this one have had their conflicts reported
- * @param outrankedBy fingerprints of the revisions that were no correction of those conflicts, as
- *     {@link ReportedWinners} packs them
  * @param barrier of the service that has the committed records. Null if an earlier release has set
  *     the mark
  */
-record OffsetMark(
-    String topicId,
-    Long unconfirmed,
-    String receipt,
-    long reported,
-    Set<String> outrankedBy,
-    String barrier) {
+record OffsetMark(String topicId, Long unconfirmed, String receipt, long reported, String barrier) {
   private static final Pattern TEXT =
       Pattern.compile(
           "coref topic (\\S+)(?: unconfirmed (\\d{1,18})(?: since ([\\w-]+))?)?"
@@ -44,10 +34,10 @@ record OffsetMark(
                     text.group(1),
                     text.group(2) == null ? null : Long.valueOf(text.group(2)),
                     text.group(3),
-                    text.group(4) == null ? 0 : Long.parseLong(text.group(4)),
-                    text.group(5) == null
-                        ? Set.of()
-                        : Set.copyOf(List.of(text.group(5).split("\\.", -1))),
+                    // Version 0.3.0 noted there what the record now has. It is reported once more.
+                    text.group(4) == null || text.group(5) != null
+                        ? 0
+                        : Long.parseLong(text.group(4)),
                     text.group(6)));
   }
 
@@ -57,7 +47,6 @@ record OffsetMark(
         + (unconfirmed == null ? "" : " unconfirmed " + unconfirmed)
         + (receipt == null ? "" : " since " + receipt)
         + (reported == 0 ? "" : " reported " + reported)
-        + (outrankedBy.isEmpty() ? "" : " behind " + String.join(".", outrankedBy))
         + " barrier "
         + barrier;
   }

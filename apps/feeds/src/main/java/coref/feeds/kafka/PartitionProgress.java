@@ -2,7 +2,6 @@ package coref.feeds.kafka;
 
 import coref.feeds.kafka.TopicReader.Delivery;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
@@ -17,39 +16,27 @@ record PartitionProgress(
     long first,
     String receipt,
     long reported,
-    Set<String> outrankedBy,
     long committedBefore,
     OffsetAndMetadata next) {
   /**
    * At an assignment. {@code committed} is null if the group has no valid offset, and {@code
    * newReceipt} if this run confirms nothing.
    */
-  static PartitionProgress startOf(
-      long oldest, OffsetAndMetadata committed, String newReceipt, ReportedWinners winners) {
+  static PartitionProgress startOf(long oldest, OffsetAndMetadata committed, String newReceipt) {
     OffsetAndMetadata next = committed == null ? new OffsetAndMetadata(oldest) : committed;
     Optional<OffsetMark> mark = OffsetMark.of(committed).filter(it -> newReceipt != null);
     long first = mark.map(OffsetMark::unconfirmed).orElse(next.offset());
     String receipt = mark.map(OffsetMark::receipt).orElse(newReceipt);
-    // Without the winners that were reported, the records count as not reported.
-    Optional<OffsetMark> report = mark.filter(it -> winners.unpack(it.outrankedBy()).isPresent());
     return new PartitionProgress(
-        oldest,
-        first,
-        receipt,
-        report.map(OffsetMark::reported).orElse(0L),
-        report.map(OffsetMark::outrankedBy).orElse(Set.of()),
-        next.offset(),
-        next);
+        oldest, first, receipt, mark.map(OffsetMark::reported).orElse(0L), next.offset(), next);
   }
 
   PartitionProgress at(OffsetAndMetadata later) {
-    return new PartitionProgress(
-        oldest, first, receipt, reported, outrankedBy, committedBefore, later);
+    return new PartitionProgress(oldest, first, receipt, reported, committedBefore, later);
   }
 
-  PartitionProgress allReported(Set<String> winners) {
-    return new PartitionProgress(
-        oldest, first, receipt, next.offset(), winners, committedBefore, next);
+  PartitionProgress allReported() {
+    return new PartitionProgress(oldest, first, receipt, next.offset(), committedBefore, next);
   }
 
   Delivery deliveryOf(long offset) {
@@ -68,8 +55,8 @@ record PartitionProgress(
   OffsetAndMetadata toCommit(String topicId, String barrier, boolean isUnconfirmed) {
     OffsetMark mark =
         isUnconfirmed
-            ? new OffsetMark(topicId, first, receipt, reported, outrankedBy, barrier)
-            : new OffsetMark(topicId, null, null, 0, Set.of(), barrier);
+            ? new OffsetMark(topicId, first, receipt, reported, barrier)
+            : new OffsetMark(topicId, null, null, 0, barrier);
     return new OffsetAndMetadata(next.offset(), next.leaderEpoch(), mark.text());
   }
 }

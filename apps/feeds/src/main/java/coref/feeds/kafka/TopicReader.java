@@ -1,7 +1,5 @@
 package coref.feeds.kafka;
 
-import static java.util.stream.Collectors.toSet;
-
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
@@ -87,7 +85,6 @@ public final class TopicReader implements AutoCloseable {
   private long markedAt = opened;
 
   private FedService service;
-  private ReportedWinners winners;
   private OffsetValidator validator;
   private String topicId;
 
@@ -137,7 +134,6 @@ public final class TopicReader implements AutoCloseable {
     try {
       // Only now, so that a service which is down hides no mistake in the address or settings.
       reader.service = service.connect();
-      reader.winners = new ReportedWinners(reader.service);
       reader.subscribe(parts.group(2), settings.getProperty("group.id"));
       return reader;
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -193,8 +189,7 @@ public final class TopicReader implements AutoCloseable {
           .forEach(
               (partition, start) -> {
                 PartitionProgress progress =
-                    PartitionProgress.startOf(
-                        start.oldest(), start.committed(), service.receipt(), winners);
+                    PartitionProgress.startOf(start.oldest(), start.committed(), service.receipt());
                 consumer.seek(partition, progress.resumesAt());
                 assigned.put(partition, progress);
               });
@@ -280,20 +275,9 @@ public final class TopicReader implements AutoCloseable {
   }
 
   /** Notes that the user was told of the conflicts of all that was polled. It comes again. */
-  public void markReported(Set<String> outrankedBy) {
-    Optional<Set<String>> packed = winners.pack(outrankedBy);
-    if (packed.isEmpty()) {
-      return; // The next run reports them as this one has.
-    }
-    assigned.replaceAll((partition, progress) -> progress.allReported(packed.get()));
+  public void markReported() {
+    assigned.replaceAll((partition, progress) -> progress.allReported());
     commit(assigned.keySet(), options.confirms(), /* withMarks= */ true);
-  }
-
-  /** What the earlier runs have passed to {@link #markReported}. */
-  public Set<String> outrankedBy() {
-    Set<String> packed =
-        assigned.values().stream().flatMap(it -> it.outrankedBy().stream()).collect(toSet());
-    return winners.unpack(packed).orElseThrow();
   }
 
   /** Tells the user of the unconfirmed records that could not come again. */

@@ -22,7 +22,10 @@ public record InferenceTables(
   /** The winning body of each revision that a higher one replaced. */
   public static final Table SUPERSEDED = new Table(1, "superseded", Kind.TEXT);
 
-  /** Each body that lost to another with the same id and revision. */
+  /**
+   * Each body that lost to another with the same id and revision, or to another party. A {@link
+   * ConflictCause} may follow it.
+   */
   public static final Table CONFLICTS = new Table(2, "conflicts", Kind.TEXT);
 
   /**

@@ -43,6 +43,7 @@ final class Circumstances {
   private final ComparedRow other;
   private final Set<String> sameContacts = new HashSet<>();
   private final Set<String> changedContacts = new HashSet<>();
+  private boolean hasRenamedEmail;
   private final boolean moved;
   private final int comparedValues;
   private final long otherChangedValues;
@@ -59,6 +60,8 @@ final class Circumstances {
         }
       } else if (!kind.equals("email") || !emailFollowsName(key) || isManWithOtherSurname(name)) {
         changedContacts.add(kind);
+      } else {
+        hasRenamedEmail = true;
       }
     }
     boolean otherTown = keys.contains("city") && !one.agrees("city", other);
@@ -89,6 +92,11 @@ final class Circumstances {
   /** Even a postcode counts. */
   boolean shareAnyContact() {
     return !sameContacts.isEmpty();
+  }
+
+  /** Whether a contact is the same, or an email has only taken on the new name. */
+  boolean supportNewSurname() {
+    return shareAnyContact() || hasRenamedEmail;
   }
 
   /** How many of the address, a phone and an email are the same. None counts after a move. */

@@ -49,6 +49,9 @@ public final class PartyComparison {
   /** Whether the names have one legal form, and as many words. */
   private final boolean haveOneForm;
 
+  /** Whether a person's name changes as after a marriage. */
+  private final boolean hasOtherSurname;
+
   private final LastingFacts facts;
   private final Agreement born;
   private final Circumstances circumstances;
@@ -61,6 +64,12 @@ public final class PartyComparison {
     haveOneForm =
         mine.words().size() == theirs.words().size()
             && Objects.equals(mine.qualifier(), theirs.qualifier());
+    hasOtherSurname =
+        person
+            && name == NameOverlap.FIRST_WORD
+            && !mine.isMissing()
+            && !theirs.isMissing()
+            && !areSyllabic(one, other);
     facts = new LastingFacts(one, other);
     born = facts.birthDate();
     circumstances = new Circumstances(one, other, name);
@@ -68,20 +77,46 @@ public final class PartyComparison {
 
   /** Whether two bodies of one id plainly name different parties. Their order does not matter. */
   public static boolean areStrangers(Mention one, Mention other) {
+    return !of(one, other).isCorrection();
+  }
+
+  /**
+   * Whether two revisions of one id plainly name different parties. A sender who raises a revision
+   * means to change something, so one change needs no support.
+   */
+  public static boolean isReplacement(Mention lower, Mention higher) {
+    PartyComparison comparison = of(lower, higher);
+    return !comparison.isCorrection() && !comparison.isSingleChange();
+  }
+
+  private static PartyComparison of(Mention one, Mention other) {
     Mention.Type type = one.type() == other.type() ? one.type() : Mention.Type.PERSON;
     ComparedRow a = new ComparedRow(one, type);
     ComparedRow b = new ComparedRow(other, type);
     NameOverlap name = compareNames(a, b);
     boolean isNamedAfter = one.type() != other.type() && name == NameOverlap.NEAR;
-    return !new PartyComparison(a, b, isNamedAfter ? NameOverlap.WEAK : name).isCorrection();
+    return new PartyComparison(a, b, isNamedAfter ? NameOverlap.WEAK : name);
+  }
+
+  /** One lasting fact under the same name, or a new name that a party of this type may take. */
+  private boolean isSingleChange() {
+    if (name.compareTo(NameOverlap.NEAR) >= 0) {
+      return otherFacts() <= 1;
+    }
+    return (!person || name == NameOverlap.FIRST_WORD)
+        && otherFacts() == 0
+        && circumstances.changes() == 0;
+  }
+
+  private int otherFacts() {
+    return otherIdentifiers()
+        + (isOtherBirthDate() ? 1 : 0)
+        + (facts.differInGenderOrFounding() ? 1 : 0);
   }
 
   private boolean isCorrection() {
     boolean otherName = name.compareTo(NameOverlap.FIRST_WORD) < 0;
-    int otherFacts =
-        otherIdentifiers()
-            + (isOtherBirthDate() ? 1 : 0)
-            + (facts.differInGenderOrFounding() ? 1 : 0);
+    int otherFacts = otherFacts();
     int contradictions = otherFacts + (otherName ? 1 : 0);
     if (born == Agreement.SAME && facts.identifiers(Agreement.SAME) > 0) {
       // Twins may share a family's number, but each has another of their own.
@@ -123,6 +158,9 @@ public final class PartyComparison {
   /** For rows whose lasting facts do not contradict. Negative if the name itself lacks support. */
   private int allowedChanges() {
     Support support = support();
+    if (hasOtherSurname && support == Support.NONE && !circumstances.supportNewSurname()) {
+      return -1; // A bride and another woman of her given name look the same.
+    }
     int allowed = USUAL_CHANGES + support.allowance - name.steps();
     boolean contactSuffices =
         name == NameOverlap.WEAK || (name == NameOverlap.NONE && support == Support.STRONG);
@@ -151,6 +189,11 @@ public final class PartyComparison {
     return born == Agreement.PARTLY || sharedNumber ? Support.WEAK : Support.NONE;
   }
 
+  private static boolean areSyllabic(ComparedRow one, ComparedRow other) {
+    return one.isPerson()
+        && HAN_OR_HANGUL.matcher(one.mention.name() + other.mention.name()).matches();
+  }
+
   private static NameOverlap compareNames(ComparedRow one, ComparedRow other) {
     if (one.features.name().isMissing() || other.features.name().isMissing()) {
       return one.mention.name().equals(other.mention.name())
@@ -158,10 +201,8 @@ public final class PartyComparison {
           : NameOverlap.FIRST_WORD;
     }
     boolean person = one.isPerson();
-    boolean syllabic =
-        person && HAN_OR_HANGUL.matcher(one.mention.name() + other.mention.name()).matches();
     // Two aliases prove nothing: both may be "None known".
-    return syllabic
+    return areSyllabic(one, other)
         ? NameOverlap.ofSyllables(
             one.features.name(), one.mention.name(), other.features.name(), other.mention.name())
         : Stream.concat(

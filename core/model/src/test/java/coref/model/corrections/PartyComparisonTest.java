@@ -18,14 +18,14 @@ final class PartyComparisonTest {
           PERSON  | SMITH, Robert A.                  | Dr Bob Smith
           PERSON  | J. Smith/city=York                | John Smith/city=Hull
           PERSON  | Иван Петров                       | Ivan Petrov
-          PERSON  | Ann Lee                           | Ann Marsh
+          PERSON  | Ann Lee/zip=LS1                   | Ann Marsh/zip=LS1
           PERSON  | Ann Lee/dob=1971-04-09/zip=LS1    | Ann Marsh/dob=1971-04-09/zip=YO2
           PERSON  | Ann Lee/address=1 Mill St/city=A  | Ann Lee/address=9 High Rd/city=B
           PERSON  | Ann Lee/dob=1971-04-09            | Ann Lee/dob=1984-11-23
           PERSON  | Ann Lee/ssn=078-05-1121           | Tom Orr/ssn=078051121
           PERSON  | 陈刚                              | 陳 剛
           PERSON  | 王小明/address=1 Mill St          | 王小朋/address=1 Mill St
-          PERSON  | Ann Lee/title=Miss/at=2020-01-01  | Ann Marsh/title=Mrs/at=2026-12-01
+          PERSON  | Ann Lee/zip=A1/title=Miss/at=2020-01-01 | Ann Marsh/zip=A1/title=Mrs/at=2026-12-01
           PERSON  | Ann Lee/email=lee@x.org           | Ann Marsh/email=marsh@x.org
           PERSON  | Ann Lee/dob=1971-04-09/zip=LS1    | Ann Lee/dob=1971-09-04/zip=YO2
           COMPANY | Quill Ltd/email=a@q.org           | Nib plc/email=a@q.org; b@n.org
@@ -33,7 +33,7 @@ final class PartyComparisonTest {
           PERSON  | 王小敏/city=Seoul                 | 王小明/city=Seoul
           PERSON  | 김민슈                            | 김민수
           PERSON  | Ann Lee/email=A.Lee2@x.org        | Ann Marsh/email=amarsh2@x.org
-          PERSON  | Ann Lee/updated_by=tom            | Ann Marsh/updated_by=sue
+          PERSON  | Ann Lee/zip=A1/updated_by=tom     | Ann Marsh/zip=A1/updated_by=sue
           PERSON  | Ann Lee/address=1 Mill St | Ann Marsh/address=1 Mill St/business_address=2 Quay
           COMPANY | Quill/address=1 A/mailing_address=Box 1 | Nib/address=1 A/mailing_address=Box 7
           COMPANY | Quill/address_1=Unit 1/zip=LS1    | Nib/address_1=Unit 1/zip=LS1
@@ -58,7 +58,7 @@ final class PartyComparisonTest {
           COMPANY | Quill/crn=04471123/status=active  | Quill/crn=09920417/status=active
           COMPANY | Quill/crn=451287                  | Quill/crn=SC451287
           PERSON  | Ann Lee/ssn=078-05-1121           | Ann Lee/ssn=219-44-9035
-          PERSON  | Ann Lee/phone_updated=2020-03-14  | Ann Marsh/phone_updated=2026-12-01
+          PERSON  | Ann Lee/zip=A1/phone_updated=2020-03-14 | Ann Marsh/zip=A1/phone_updated=2026-12-01
           PERSON  | John M Smith/zip=LS1              | Smith John Michael/zip=YO2
           PERSON  | Mr Jane Orr/dob=1971-04-09        | Mrs Jane Orr/dob=1971-04-09
           PERSON  | Ann Lee/gender=M                  | Ann Lee/gender=F
@@ -86,6 +86,29 @@ final class PartyComparisonTest {
   void aCorrectionIsNoStranger(Mention.Type type, String before, String after) {
     assertThat(PartyComparison.areStrangers(row(type, before), row(type, after))).isFalse();
     assertThat(PartyComparison.areStrangers(row(type, after), row(type, before))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | PERSON  | Ann Lee/city=York                | Ann Marsh/city=York
+          false | PERSON  | Ann Lee/dob=1971-04-09/city=York | Ann Lee/dob=1984-11-23/city=Hull
+          false | COMPANY | Quill Ltd                        | Nib plc
+          true  | PERSON  | Ann Lee                          | Tom Orr
+          true  | PERSON  | Ann Lee                          | Tom Lee
+          true  | PERSON  | Ann Lee/city=York                | Ann Marsh/city=Hull
+          true  | PERSON  | Ann Lee/dob=1971-04-09           | Ann Marsh/dob=1984-11-23
+          true  | PERSON  | Ann Lee/dob=1971-04-09/ssn=078051121 | Ann Lee/dob=1984-11-23/ssn=219449035
+          true  | COMPANY | Quill Ltd/city=York              | Nib plc/city=Hull
+          true  | COMPANY | Quill Ltd/crn=04471123           | Nib plc/crn=09920417
+          """)
+  void aHigherRevisionSupportsOneChange(
+      boolean isReplacement, Mention.Type type, String before, String after) {
+    assertThat(PartyComparison.areStrangers(row(type, before), row(type, after))).isTrue();
+    assertThat(PartyComparison.isReplacement(row(type, before), row(type, after)))
+        .isEqualTo(isReplacement);
   }
 
   @ParameterizedTest

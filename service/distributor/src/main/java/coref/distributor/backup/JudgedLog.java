@@ -54,15 +54,13 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
       return log;
     }
     long lastOld = lastEpochOfOtherRule();
-    if (!hasGuardedRows(log, lastOld)) {
-      return log;
-    }
     PointName next =
         backup.catalog().wholePoints().stream()
             .filter(it -> it.epoch() >= plan.reached().epoch())
             .findFirst()
             .orElse(plan.newest());
-    Manifest witness = backup.manifest(next.epoch());
+    // Only the verdicts on a table's rows have to be read from a later snapshot.
+    Manifest witness = hasGuardedRows(log, lastOld) ? backup.manifest(next.epoch()) : saved;
     StampStage stamp =
         new StampStage(
             later.epoch(),

@@ -1,12 +1,10 @@
 package coref.query.shard;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import coref.dataflow.Sharding;
-import coref.dataflow.Table;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.BodyFingerprint;
+import coref.inference.schema.ConflictCause;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.corrections.PartyComparison;
@@ -21,6 +19,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,14 +32,17 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
   public enum Role {
     /** It has lost, and the resolved body has the same revision or names another party. */
     LEFT_OUT,
-    /** It is resolved, and the loser has the same revision. */
+    /** It has displaced the loser, or is resolved and has the loser's revision. */
     WINNER,
+    /** The same, and it is still resolved. */
+    STANDING_WINNER,
     /** It has lost, whatever has come since. */
     LOSER,
     /** It has lost, and the resolved body has the same revision. */
     TIED_LOSER,
     /**
-     * It has lost to another party's higher revision. The winner is found in place of the loser.
+     * It has lost to another party's higher revision, which is still resolved. The winner is found
+     * in place of the loser.
      */
     OUTRANKED,
     /** It is that higher revision, and is found itself. */
@@ -98,71 +101,80 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
   public void answer(ShardLookup shard, ByteWriter out) {
     LongSet ids = LongOpenHashSet.toSet(fingerprints.longStream().map(BodyFingerprint::idPart));
     List<Found> each = new ArrayList<>();
-    Map<String, List<Mention>> superseded = null;
-    for (Mention listed : bodies(InferenceTables.CONFLICTS, ids, shard)) {
-      Mention winner = shard.mention(shard.handleOf(listed.id()));
-      List<Mention> losers = List.of(listed);
-      if (mayHideStranger(winner, listed)) {
-        superseded = superseded == null ? superseded(ids, shard) : superseded;
-        losers = superseded.getOrDefault(listed.id(), List.of());
-      }
-      for (Mention loser : losers) {
-        if (loser.revision() == listed.revision() && counts(winner, loser)) {
-          Mention named = role == Role.OUTRANKED || role == Role.OUTRANKING ? winner : loser;
-          each.add(new Found(LongList.of(BodyFingerprint.of(named)), listed.id()));
-        }
-      }
-    }
+    conflictsById(ids, shard)
+        .forEach(
+            (id, listed) -> {
+              Mention winner = shard.mention(shard.handleOf(id));
+              long won = BodyFingerprint.of(winner);
+              boolean namesWinner = role == Role.OUTRANKED || role == Role.OUTRANKING;
+              for (Loser loser : listed) {
+                if (counts(winner, won, loser, listed)) {
+                  each.add(new Found(LongList.of(namesWinner ? won : loser.fingerprint), id));
+                }
+              }
+            });
     Found found = Found.sum(each);
     write(found.losers, out);
     out.string(found.example);
   }
 
-  /** Of two bodies of an outdated revision, the stranger may be the one that is not listed. */
-  private boolean mayHideStranger(Mention winner, Mention listed) {
-    return (role == Role.LEFT_OUT || role == Role.OUTRANKED || role == Role.OUTRANKING)
-        && listed.revision() < winner.revision()
-        && !PartyComparison.areStrangers(winner, listed);
-  }
+  private record Loser(Mention body, long fingerprint, Optional<ConflictCause> cause) {}
 
-  private Map<String, List<Mention>> superseded(LongSet ids, ShardLookup shard) {
-    return bodies(InferenceTables.SUPERSEDED, ids, shard).stream().collect(groupingBy(Mention::id));
-  }
-
-  private List<Mention> bodies(Table table, LongSet ids, ShardLookup shard) {
-    List<Mention> bodies = new ArrayList<>();
+  private Map<String, List<Loser>> conflictsById(LongSet ids, ShardLookup shard) {
+    Map<String, List<Loser>> losers = new TreeMap<>();
     shard
         .rows()
         .scan(
-            table,
+            InferenceTables.CONFLICTS,
             key(),
             Sharding.colocatedKey(key(), -1),
             (key, row) -> {
-              if (ids.contains(BodyFingerprint.idPart(ShardLookup.keyOf(ShardLookup.idOf(row))))) {
-                bodies.add(ShardLookup.mentionOf(row));
+              String id = ShardLookup.idOf(row);
+              if (ids.contains(BodyFingerprint.idPart(ShardLookup.keyOf(id)))) {
+                Mention body = ShardLookup.mentionOf(row);
+                losers
+                    .computeIfAbsent(id, absent -> new ArrayList<>())
+                    .add(new Loser(body, BodyFingerprint.of(body), ConflictCause.in(row)));
               }
               return true;
             });
-    return bodies;
+    return losers;
   }
 
-  private boolean counts(Mention winner, Mention loser) {
-    long won = BodyFingerprint.of(winner);
-    long lost = BodyFingerprint.of(loser);
-    boolean tied = winner.revision() == loser.revision();
+  private boolean counts(Mention winner, long won, Loser loser, List<Loser> listed) {
+    long lost = loser.fingerprint;
+    boolean tied = winner.revision() == loser.body.revision();
+    Optional<ConflictCause> standing = loser.cause.filter(cause -> cause.winner() == won);
     return switch (role) {
-      case WINNER -> tied && fingerprints.contains(won);
+      case WINNER, STANDING_WINNER ->
+          tied && loser.cause.isEmpty()
+              ? fingerprints.contains(won)
+              : (role == Role.WINNER ? loser.cause : standing)
+                      .filter(
+                          cause -> cause.wasDisplaced() && fingerprints.contains(cause.winner()))
+                      .isPresent()
+                  && !settlesTie(winner, loser, listed);
       case LOSER -> fingerprints.contains(lost);
       case TIED_LOSER -> tied && lost != won && fingerprints.contains(lost);
       case OUTRANKED, OUTRANKING ->
-          !tied
+          standing.isPresent()
               && fingerprints.contains(role == Role.OUTRANKED ? lost : won)
-              && PartyComparison.areStrangers(winner, loser);
+              && PartyComparison.isReplacement(loser.body, winner);
       case LEFT_OUT ->
           fingerprints.contains(lost)
               && lost != won
-              && (tied || PartyComparison.areStrangers(winner, loser));
+              && (tied || PartyComparison.isReplacement(loser.body, winner));
     };
+  }
+
+  /** A sender corrects a conflict by giving either of its bodies a higher revision. */
+  private static boolean settlesTie(Mention winner, Loser displaced, List<Loser> listed) {
+    return listed.stream()
+        .anyMatch(
+            other ->
+                other.fingerprint != displaced.fingerprint
+                    && other.body.revision() == displaced.body.revision()
+                    && !PartyComparison.isReplacement(other.body, winner));
   }
 
   @Override

@@ -78,10 +78,14 @@ public record PastVerdicts(
       if (history == null && isOld && !logged.body().repeats(first)) {
         history = new IdHistory(handle, log);
       }
-      verdicts.add(
-          history == null || !isOld || !logged.body().mention().guarded()
-              ? Optional.of(Verdict.OPEN)
-              : history.verdictOn(logged.body(), epochOf.applyAsLong(logged.arrival())));
+      if (history == null || !isOld) {
+        verdicts.add(Optional.of(Verdict.OPEN));
+      } else if (logged.body().mention().guarded()) {
+        verdicts.add(history.verdictOn(logged.body(), epochOf.applyAsLong(logged.arrival())));
+      } else {
+        // Versions up to 0.3.0 took only a table's row for a stranger.
+        verdicts.add(Optional.of(Verdict.CORRECTION));
+      }
     }
     return verdicts;
   }

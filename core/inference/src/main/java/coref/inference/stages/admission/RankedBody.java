@@ -52,6 +52,10 @@ final class RankedBody {
         (mention.extra().isEmpty() ? mention : MentionJson.withoutLayout(mention)).inLoad(0);
   }
 
+  static RankedBody of(Mention mention) {
+    return new RankedBody(rowOf(mention));
+  }
+
   static byte[] rowOf(Mention mention) {
     ByteWriter out = new ByteWriter();
     mention.writeTo(out);

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 
 /** A shard as an earlier snapshot had it. Writes reach the real one only on {@link #commit}. */
@@ -69,7 +70,23 @@ final class ScratchShard implements Shard {
 
   @Override
   public void scan(Table table, long first, long last, Visitor visitor) {
-    throw new UnsupportedOperationException();
+    // The earlier snapshot can only be asked by key, so a row that the real shard has lost is
+    // missed.
+    TreeSet<Long> keys = new TreeSet<>(writtenTo(table).keySet());
+    real.scan(
+        table,
+        first,
+        last,
+        (key, row) -> {
+          keys.add(key);
+          return true;
+        });
+    for (long key : keys.subSet(first, true, last, true)) {
+      byte[] row = get(table, key);
+      if (row != null && !visitor.visit(key, row)) {
+        return;
+      }
+    }
   }
 
   @Override

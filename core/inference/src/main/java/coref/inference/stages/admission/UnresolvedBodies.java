@@ -10,8 +10,12 @@ import coref.dataflow.Sharding;
 import coref.dataflow.Table;
 import coref.dataflow.codec.Hashes;
 import coref.inference.context.CounterNames;
+import coref.inference.schema.BodyFingerprint;
+import coref.inference.schema.ConflictCause;
 import coref.inference.schema.ShardLookup;
 import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -34,21 +38,16 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
         || shard.get(SUPERSEDED, revisionKey(body)) != null) {
       keepReplaced(body);
     } else {
-      keepSuperseded(body);
+      keepSuperseded(body).ifPresent(this::keepConflict);
     }
   }
 
   /** Keeps a body that differs from the winner, and has lost to it. */
   void keep(RankedBody loser, RankedBody winner) {
-    if (loser.sharesIds()
-        && loser.revision() < winner.revision()
-        && shard.get(SUPERSEDED, revisionKey(loser)) == null) {
-      dropConflict(loser); // It may have been taken for a stranger.
-    }
     if (loser.rank() > 0 && RankedBody.BY_VERSION.compare(loser, winner) < 0) {
       keepReplaced(loser);
     } else if (loser.revision() < winner.revision()) {
-      keepSuperseded(loser);
+      keepSuperseded(loser).ifPresent(tied -> keepOutdatedConflict(tied, winner, false));
     } else if (!isLateRepeat(loser)) {
       keepConflict(loser);
     }
@@ -98,30 +97,64 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
         || (ofRevision != null && body.repeats(new RankedBody(ofRevision)));
   }
 
-  private void keepSuperseded(RankedBody body) {
+  /** The superseded body that is filed under this revision, or null. */
+  RankedBody bestOf(String id, long revision) {
+    byte[] row = shard.get(SUPERSEDED, revisionKey(id, revision));
+    return row == null ? null : new RankedBody(row);
+  }
+
+  /** Visits the id's rows of one of the two tables. It reads all of that table's bucket. */
+  void forEach(Table table, String id, Consumer<byte[]> visitor) {
+    shard.scan(
+        table,
+        Sharding.colocatedKey(handle, 0),
+        Sharding.colocatedKey(handle, -1),
+        (key, row) -> {
+          if (ShardLookup.idOf(row).equals(id)) {
+            visitor.accept(row);
+          }
+          return true;
+        });
+  }
+
+  /** Returns the body that loses, if the revision has two. */
+  private Optional<RankedBody> keepSuperseded(RankedBody body) {
     if (isLateRepeat(body)) {
-      return;
+      return Optional.empty();
     }
     long key = revisionKey(body);
     byte[] row = shard.get(SUPERSEDED, key);
     if (row == null) {
       shard.put(SUPERSEDED, key, body.row());
-      return;
+      return Optional.empty();
     }
     RankedBody rival = new RankedBody(row);
     if (body.repeats(rival)) {
-      return;
+      return Optional.empty();
     }
     boolean replaces = body.beats(rival) && !isConflict(body);
     if (replaces) {
       shard.put(SUPERSEDED, key, body.row());
     }
-    keepConflict(replaces ? rival : body);
+    return Optional.of(replaces ? rival : body);
+  }
+
+  /** Lists a body whose revision is lower than the winner's. */
+  void keepOutdatedConflict(RankedBody loser, RankedBody winner, boolean wasDisplaced) {
+    keepConflict(loser, new ConflictCause(BodyFingerprint.of(winner.mention()), wasDisplaced));
+  }
+
+  void keepConflict(RankedBody body, ConflictCause cause) {
+    keepConflict(body, cause.appendTo(body.rowWithoutLoad()));
   }
 
   private void keepConflict(RankedBody body) {
+    keepConflict(body, body.rowWithoutLoad());
+  }
+
+  private void keepConflict(RankedBody body, byte[] row) {
     if (!isConflict(body)) {
-      shard.put(CONFLICTS, contentKey(CONFLICTS, body), body.rowWithoutLoad());
+      shard.put(CONFLICTS, contentKey(CONFLICTS, body), row);
       counters.add(CounterNames.CONFLICTS, 1);
     }
   }
@@ -150,10 +183,14 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
   }
 
   private long revisionKey(RankedBody body) {
+    return revisionKey(body.id(), body.revision());
+  }
+
+  private long revisionKey(String id, long revision) {
     return find(
         SUPERSEDED,
-        Hashes.of(handle, body.revision()),
-        other -> other.id().equals(body.id()) && other.revision() == body.revision());
+        Hashes.of(handle, revision),
+        other -> other.id().equals(id) && other.revision() == revision);
   }
 
   /** The first key from that of the hash on whose row is the one sought, or is free. */

@@ -39,7 +39,8 @@ final class AdmitMentionsStageTest {
                   new AdmitMentionsStage(0).channels(),
                   (shard, exchange, sums) ->
                       new AdmitMentionsStage(0).run(metered(shard, sums), exchange, sums)));
-      assertThat(counters.get(CounterNames.CONFLICTS)).isEqualTo(1000);
+      // The last "C" is listed too, since another party has replaced it.
+      assertThat(counters.get(CounterNames.CONFLICTS)).isEqualTo(1001);
       assertThat(counters.get("read")).isLessThan(5 * LONG);
     }
   }
@@ -101,7 +102,7 @@ final class AdmitMentionsStageTest {
       assertThat(resolved(workers)).isEqualTo("B");
       assertThat(admit(body("AA", 0).inLoad(3), workers).get(CounterNames.CONFLICTS)).isEqualTo(-1);
 
-      admit(body("Y", 1), workers);
+      admit(body("Y", 1).inLoad(3), workers);
       assertThat(admit(body("Z", 0).inLoad(4), workers).sums()).isEmpty();
       assertThat(resolved(workers)).isEqualTo("Y");
     }
@@ -156,7 +157,7 @@ final class AdmitMentionsStageTest {
   @Test
   void bodiesThatComeAgainWithTheSourceInTheirFilingMakeNoNewConflict() {
     List<Mention> file =
-        List.of(body("A", 0), body("B", 0), body("C", 1), body("D", 1)).stream()
+        List.of(body("A", 0), body("B", 0), body("A", 1), body("D", 1)).stream()
             .map(body -> body.withIds("x", "f:7"))
             .toList();
     List<Mention> shared = file.stream().map(new Source("crm:uk", true)::qualify).toList();
@@ -182,7 +183,7 @@ final class AdmitMentionsStageTest {
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
       admit(revised("Zoe Orr", 2, 1), workers);
       assertThat(admit(revised("Ann Lee", 2, 2), workers).get(CounterNames.CONFLICTS)).isOne();
-      assertThat(admit(revised("Al Roy", 1, 3), workers).get(CounterNames.CONFLICTS)).isZero();
+      assertThat(admit(revised("Zoe Or", 1, 3), workers).get(CounterNames.CONFLICTS)).isZero();
       Mention unrevised = body("Bob Day", 0).inLoad(3, true);
       assertThat(admit(unrevised, workers).get(CounterNames.CONFLICTS)).isOne();
       assertThat(admit(revised("Zoey Orr", 2, 4), workers).get(CounterNames.CONFLICTS)).isOne();
@@ -191,9 +192,70 @@ final class AdmitMentionsStageTest {
       Mention vouched = body("Bob Day", 0).inLoad(5, false);
       assertThat(admit(vouched, workers).get(CounterNames.CONFLICTS)).isEqualTo(-1);
       List<Mention> history = List.of(revised("Cy Fox", 3, 6), revised("Di Poe", 4, 6));
-      assertThat(admit(history, workers).get(CounterNames.CONFLICTS)).isZero();
+      assertThat(admit(history, workers).get(CounterNames.CONFLICTS)).isEqualTo(2);
       assertThat(resolved(workers)).isEqualTo("Di Poe");
+      Mention meant = body("Di Poe", 4).inLoad(7, false, true);
+      assertThat(admit(meant, workers).get(CounterNames.CONFLICTS)).isEqualTo(-2);
     }
+  }
+
+  @Test
+  void theSameReplacedPartiesAreListedInAnyOrderAndAnyGrouping() {
+    List<Mention> bodies =
+        List.of(
+            body("Ann Lee", 0),
+            body("Anne Lee", 1),
+            body("Bob Day", 2),
+            body("Zed Day", 2),
+            body("Bob Fox", 5),
+            body("Rob Fox", 6),
+            body("Bob Fox", 5),
+            body("Ann Lee", 9));
+    for (List<Mention> order : shuffles(bodies)) {
+      for (int atOnce : new int[] {1, 2, 3, bodies.size()}) {
+        try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
+          long count = 0;
+          for (int i = 0; i < order.size(); i += atOnce) {
+            List<Mention> pass = order.subList(i, Math.min(order.size(), i + atOnce));
+            count += admit(pass, workers).get(CounterNames.CONFLICTS);
+          }
+          assertThat(conflicts(workers))
+              .as("%s", order)
+              .containsExactlyInAnyOrder("Anne Lee", "Zed Day", "Rob Fox")
+              .hasSize((int) count);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aBodyThatAnEarlierVersionHasJudgedReplacesAnybodyWithoutAConflict() {
+    try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
+      admit(body("Ann Lee", 0), workers);
+      SentBody judged = new SentBody(0, RankedBody.rowOf(body("Bob Day", 1)), Verdict.CORRECTION);
+      workers.run(
+          (shard, exchange, sums) ->
+              AdmitMentionsStage.admitSent(
+                  ShardLookup.keyOf("x"),
+                  List.of(judged),
+                  shard,
+                  new ShardLookup(shard, InferenceTables.of(0)),
+                  sums));
+      admit(List.of(body("Ann Lee", 0), body("Bob Day", 1)), workers);
+
+      assertThat(resolved(workers)).isEqualTo("Bob Day");
+      assertThat(conflicts(workers)).isEmpty();
+    }
+  }
+
+  private static List<String> conflicts(InMemoryWorkers workers) {
+    List<String> names = new ArrayList<>();
+    workers.run(
+        (shard, exchange, sums) ->
+            shard.scan(
+                InferenceTables.CONFLICTS,
+                (key, row) -> names.add(ShardLookup.mentionOf(row).name())));
+    return names;
   }
 
   @Test

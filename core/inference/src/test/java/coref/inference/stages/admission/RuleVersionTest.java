@@ -16,11 +16,11 @@ final class RuleVersionTest {
 
   @Test
   void theRuleForStrangersIsThatOfTheModelsFormat() throws IOException {
-    String stage =
-        Files.readString(
-            Path.of("src/main/java/coref/inference/stages/admission/AdmitMentionsStage.java"));
-    int start = stage.indexOf("boolean isStrangerToday(");
-    StringBuilder source = new StringBuilder(stage.substring(start, stage.indexOf("\n  }", start)));
+    Path admission = Path.of("src/main/java/coref/inference/stages/admission");
+    String ranking = Files.readString(admission.resolve("BodyRanking.java"));
+    int start = ranking.indexOf("boolean isKeptOutToday(");
+    StringBuilder source =
+        new StringBuilder(ranking.substring(start, ranking.indexOf("\n  }", start)));
     try (Stream<Path> files =
         Files.list(Path.of("../model/src/main/java/coref/model/corrections"))) {
       for (Path file : files.sorted().toList()) {

@@ -17,11 +17,10 @@ import java.util.regex.Pattern;
 
 /**
  * Keeps what one run of {@code coref ingest} has to tell another: the id of the topic that a feed
- * reads, the winners of the conflicts that it has reported, and the files that each part has
- * listed. See journal/notes-of-senders.md.
+ * reads, and the files that each part has listed. See journal/notes-of-senders.md.
  */
 public final class NotesEndpoint implements AutoCloseable {
-  private static final Set<String> KINDS = Set.of("topics", "parts", "winners");
+  private static final Set<String> KINDS = Set.of("topics", "parts");
   private static final Pattern KEY = Pattern.compile("[\\w.-]{1,64}");
   private static final Pattern VALUE = Pattern.compile("[\\w.-]{1,3400}");
 
@@ -42,8 +41,7 @@ public final class NotesEndpoint implements AutoCloseable {
   public CompletableFuture<ApiResponse> keep(ApiRequest request) {
     String kind = request.argument();
     if (!KINDS.contains(kind)) {
-      throw new BadInputException(
-          "Notes are on \"topics\", \"parts\" or \"winners\". Nothing was stored.");
+      throw new BadInputException("Notes are on \"topics\" or \"parts\". Nothing was stored.");
     }
     String key = request.parameter("key");
     String value = request.parameter("value");

@@ -59,7 +59,7 @@ public final class ReceiptEndpoint implements AutoCloseable {
   public CompletableFuture<ApiResponse> check(ApiRequest request) {
     boolean withConflicts = request.flag("conflicts");
     boolean withWinners = request.flag("outranked");
-    Role losing = request.flag("replayed") ? Role.TIED_LOSER : Role.LEFT_OUT;
+    boolean replayed = request.flag("replayed");
     return uploads
         .receiveSmall(request, MAX_BYTES)
         .thenCompose(
@@ -67,11 +67,15 @@ public final class ReceiptEndpoint implements AutoCloseable {
                 epochs.readLatest(
                     snapshot ->
                         checks.call(
-                            () -> check(body, snapshot, withConflicts, withWinners, losing))));
+                            () -> check(body, snapshot, withConflicts, withWinners, replayed))));
   }
 
   private ApiResponse check(
-      byte[] body, Manifest snapshot, boolean withConflicts, boolean withWinners, Role losing) {
+      byte[] body,
+      Manifest snapshot,
+      boolean withConflicts,
+      boolean withWinners,
+      boolean replayed) {
     List<Lineage.Token> given =
         new String(body, US_ASCII)
             .lines()
@@ -87,7 +91,7 @@ public final class ReceiptEndpoint implements AutoCloseable {
             .filter(it -> it.values().limit() > 1 || it.lineage().leadsTo(snapshot))
             .toList();
     boolean lost = !receipts.stream().allMatch(receipt -> receipt.lineage().leadsTo(snapshot));
-    Conflicts found = withConflicts && !lost ? conflicts(receipts, losing, snapshot) : null;
+    Conflicts found = withConflicts && !lost ? conflicts(receipts, replayed, snapshot) : null;
     boolean listsWinners = withWinners && found != null;
     List<String> outrankedBy = listsWinners ? winners(receipts, Role.OUTRANKED, snapshot) : null;
     List<String> outranking = listsWinners ? winners(receipts, Role.OUTRANKING, snapshot) : null;
@@ -127,13 +131,13 @@ public final class ReceiptEndpoint implements AutoCloseable {
   }
 
   /** Those that the mentions have lost; or if there are none, those that they have newly won. */
-  private Conflicts conflicts(List<Lineage.Token> receipts, Role losing, Manifest snapshot) {
+  private Conflicts conflicts(List<Lineage.Token> receipts, boolean replayed, Manifest snapshot) {
     LongList fingerprints = fingerprintsOf(receipts);
-    Found lost = find(fingerprints, losing, snapshot);
+    Found lost = find(fingerprints, replayed ? Role.TIED_LOSER : Role.LEFT_OUT, snapshot);
     if (!lost.losers().isEmpty()) {
       return new Conflicts(lost.losers().size(), lost.example());
     }
-    Found won = find(fingerprints, Role.WINNER, snapshot);
+    Found won = find(fingerprints, replayed ? Role.STANDING_WINNER : Role.WINNER, snapshot);
     if (won.losers().isEmpty()) {
       return new Conflicts(0, "");
     }

@@ -1,0 +1,31 @@
+package coref.inference.schema;
+
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import java.util.Optional;
+
+/**
+ * What a conflict of an outdated revision first lost to. It follows the body in a row of {@link
+ * InferenceTables#CONFLICTS}, and tells a sender whether the id was corrected since. It depends on
+ * the order of arrival, so no export has it.
+ *
+ * @param winner the {@link BodyFingerprint} of the body that was resolved then
+ * @param wasDisplaced whether the loser had been resolved until that winner came
+ */
+public record ConflictCause(long winner, boolean wasDisplaced) {
+  public byte[] appendTo(byte[] body) {
+    ByteWriter row = new ByteWriter();
+    row.raw(body, 0, body.length);
+    return row.fixed64(winner).varint(wasDisplaced ? 1 : 0).toBytes();
+  }
+
+  /** Empty if the body lost to another of its own revision, or was restored from an export. */
+  public static Optional<ConflictCause> in(byte[] row) {
+    ByteReader in = new ByteReader(row);
+    var unused = Mention.readFrom(in);
+    return in.hasMore()
+        ? Optional.of(new ConflictCause(in.fixed64(), in.varint() == 1))
+        : Optional.empty();
+  }
+}
