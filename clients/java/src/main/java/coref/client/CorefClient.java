@@ -3,13 +3,16 @@ package coref.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -17,12 +20,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The calls of the HTTP API. A {@link RetryingSender} takes each to any of several gateways, and
  * this class checks that the answer is one of coref's. Thread-safe.
  */
 public final class CorefClient {
+  private static final int WITHDRAWALS_AT_ONCE = 5000;
+
   /** More than a user has rights, since each that is taken away can make a try fail. */
   private static final int MAX_REMOVAL_TRIES = 12;
 
@@ -150,6 +156,22 @@ public final class CorefClient {
     String run = response.headers().firstValue("Coref-Gateway").orElse("");
     return new Acknowledgement(
         new AcknowledgingGateway(gateway, run), answer.path("receipt").textValue());
+  }
+
+  /**
+   * Takes these mentions out of the snapshots, until they are sent again by a later command or with
+   * a higher revision. Returns once that is acknowledged.
+   */
+  public void withdraw(List<String> ids) throws IOException, InterruptedException {
+    // With one ticket for all tries, a late one cannot undo what was sent since.
+    String path = "/v1/withdrawals?ticket=" + beginLoad(new byte[0]).number();
+    for (List<String> some : Lists.partition(ids, WITHDRAWALS_AT_ONCE)) {
+      String lines =
+          some.stream()
+              .map(id -> JsonNodeFactory.instance.objectNode().put("id", id) + "\n")
+              .collect(Collectors.joining());
+      confirm(post(path, lines.getBytes(StandardCharsets.UTF_8)), "acknowledged");
+    }
   }
 
   /** Returns once the mention's erasure is acknowledged. */

@@ -35,7 +35,8 @@ public final class TableLoad implements AutoCloseable {
   /** What a request of such lines has in its query. Only a load can vouch for its ids. */
   List<String> parameters(LineKind kind) throws IOException, InterruptedException {
     if (kind == LineKind.MENTIONS && !sharedIds) {
-      return List.of();
+      // The ticket brings back what was withdrawn before the command began.
+      return List.of("ticket=" + number());
     }
     List<String> parameters = new ArrayList<>(List.of("load=" + number()));
     if (sharedIds) {

@@ -12,8 +12,8 @@ import java.util.List;
 
 /**
  * Makes the entities obey the analysts' decisions. It runs after the search, in an epoch that has
- * new or revoked decisions, or that revises a mention which a decision names, or that erases any;
- * and after a salvage.
+ * new or revoked decisions, or that revises a mention which a decision names, or that erases or
+ * withdraws any; and after a salvage.
  */
 final class ConstraintEnforcer {
   /**
@@ -58,7 +58,8 @@ final class ConstraintEnforcer {
     long pending =
         totals.get(DecisionStages.DECISION_EVENTS)
             + totals.get(DecisionStages.RELEASED)
-            + totals.get(CounterNames.ERASED);
+            + totals.get(CounterNames.ERASED)
+            + totals.get(CounterNames.WITHDRAWN);
     if (pending > 0) {
       BindingStages.restoreIfMany(workers, context, totals);
       Counters stored = DecisionStages.storeDecisions(workers);

@@ -16,6 +16,7 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.bindings.BindingStages;
 import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.erasure.ErasedBodies;
 import coref.inference.stages.erasure.RemoveErasedMentionsStage;
 import coref.inference.stages.erasure.ResampleAfterErasureStage;
 import coref.inference.stages.fitting.NewSourceDetector;
@@ -63,7 +64,10 @@ public final class EpochResolver {
     }
     Optional<Admitted> admitted = new Admission(pass, refits, given).run();
     if (admitted.isEmpty()) {
-      return new PassResult(previous, pass.totals, List.of());
+      if (pass.totals.get(CounterNames.ERASED) > 0) {
+        pass.totals.add(workers.run(ErasedBodies.deleteWithdrawn(pass.settings)));
+      }
+      return new PassResult(pass.withCounts(previous), pass.totals, List.of());
     }
     search(pass, admitted.get(), refits);
     erase(pass);
@@ -118,9 +122,9 @@ public final class EpochResolver {
         : StoppingRule.END_OF_BASE;
   }
 
-  /** Removes the mentions that the pass erases, and samples their entities again. */
+  /** Removes the mentions that the pass erases or withdraws, and samples their entities again. */
   private static void erase(PassState pass) {
-    if (pass.totals.get(CounterNames.ERASED) > 0) {
+    if (pass.totals.get(CounterNames.ERASED) + pass.totals.get(CounterNames.WITHDRAWN) > 0) {
       RoundContext context = pass.context();
       long retryRequests = pass.previous.quarantine().retryRequests();
       pass.totals.add(pass.workers.run(new RemoveErasedMentionsStage(context, retryRequests)));
@@ -210,9 +214,12 @@ public final class EpochResolver {
     return pass.result(unsettled, /* settled= */ false, pass.previous.expansions());
   }
 
-  /** Every mention is erased. No model can be fitted to nothing, so the next mentions get one. */
+  /**
+   * Every mention is erased or withdrawn. No model can be fitted to nothing, so the next mentions
+   * get one.
+   */
   private static PassResult startAfresh(PassState pass) {
     pass.workers.run(new ClearGenerationStage(0).then(new ClearGenerationStage(1)));
-    return new PassResult(ResolutionState.EMPTY, pass.totals, pass.rounds);
+    return new PassResult(pass.withCounts(ResolutionState.EMPTY), pass.totals, pass.rounds);
   }
 }

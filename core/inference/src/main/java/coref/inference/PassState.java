@@ -99,6 +99,14 @@ final class PassState {
         previous.companies() + totals.get(CounterNames.COMPANIES));
   }
 
+  /** A state without mentions, with the conflicts and decisions of those that are withdrawn. */
+  ResolutionState withCounts(ResolutionState empty) {
+    return empty
+        .withConflicts(previous.conflicts() + totals.get(CounterNames.CONFLICTS))
+        .withDecisions(previous.decisions() + totals.get(DecisionStages.ACTIVE))
+        .withContradicted(previous.contradicted() + totals.get(DecisionStages.CONTRADICTED));
+  }
+
   void addRounds(List<Counters> more) {
     rounds.addAll(more);
     more.forEach(totals::add);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.ResolutionState;
+import coref.inference.schema.Withdrawal;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
@@ -21,6 +22,7 @@ import coref.query.results.ResolvedMention;
 import coref.query.results.ResultPage;
 import coref.query.shard.ConflictsQuery;
 import coref.query.shard.ExportLinesQuery;
+import coref.query.shard.HighestRevisionQuery;
 import coref.query.shard.MentionByIdQuery;
 import coref.query.shard.QuarantineQuery;
 import coref.query.shard.ShardClient;
@@ -171,6 +173,18 @@ public final class SnapshotReader {
 
   public DecisionReader decisions() {
     return new DecisionReader(client);
+  }
+
+  /** Fails as {@link #mention} does for an erased id. */
+  public CompletableFuture<Boolean> isStoredOrWithdrawn(String id) {
+    return mentionWithoutTexts(id)
+        .thenCompose(
+            found ->
+                found.isPresent()
+                    ? completedFuture(true)
+                    : client
+                        .query(new HighestRevisionQuery(id))
+                        .thenApply(revision -> revision != Withdrawal.NO_REVISION));
   }
 
   /** A page of the conflicts. The last page may be empty. */

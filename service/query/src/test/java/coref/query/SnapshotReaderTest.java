@@ -334,7 +334,7 @@ class SnapshotReaderTest {
     List<Conflict> expected = new ArrayList<>();
     for (int i = 0; i < 23; i++) {
       Conflict conflict =
-          new Conflict(person("m" + i / 2, "Winner"), person("m" + i / 2, "Loser " + i));
+          new Conflict(person("m" + i / 2, "Winner"), person("m" + i / 2, "Loser " + i), false);
       corpus.put(conflict.kept(), entity(1));
       corpus.reject(conflict.rejected());
       expected.add(conflict);

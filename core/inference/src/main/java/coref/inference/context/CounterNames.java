@@ -13,6 +13,9 @@ public final class CounterNames {
   /** Ids that are erased for the first time. */
   public static final String ERASED = "erased";
 
+  /** Mentions that a withdrawal takes out of the snapshot. */
+  public static final String WITHDRAWN = "withdrawn";
+
   /** Ids that were erased earlier, and for which a body or a decision came since. */
   public static final String RESENT_ERASED = "resent_erased";
 

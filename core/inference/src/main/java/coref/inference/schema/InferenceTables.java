@@ -122,6 +122,9 @@ public record InferenceTables(
   /** Entity id, live or retired, to its {@link IdHistory}. */
   public static final Table ID_HISTORIES = new Table(62, "id shares", Kind.PACKED);
 
+  /** Handle to the {@link Withdrawal} of each id that has had one. */
+  public static final Table WITHDRAWALS = new Table(72, "withdrawals", Kind.TEXT);
+
   /** They belong to the record, though their ids lie among those of the query index. */
   public static final List<Table> FURTHER_OF_RECORD =
       List.of(BINDINGS, BINDINGS_TO_CHECK, OBSOLETE, FORMER_IDS, ID_HISTORIES);

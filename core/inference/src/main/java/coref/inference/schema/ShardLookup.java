@@ -33,11 +33,26 @@ public record ShardLookup(RowReader rows, InferenceTables tables) {
     }
   }
 
-  /** The id that has this handle, whether its mention is stored or erased; or null. */
+  /** The id that has this handle, whether its mention is stored, erased or withdrawn; or null. */
   public String idAt(long handle) {
     byte[] row = rows.get(InferenceTables.MENTIONS, handle);
     row = row == null ? rows.get(InferenceTables.ERASED, handle) : row;
+    row = row == null ? rows.get(InferenceTables.WITHDRAWALS, handle) : row;
     return row == null ? null : idOf(row);
+  }
+
+  /** Whether a withdrawal keeps the id out. The pass that withdraws it says so after its search. */
+  public boolean isWithdrawn(long handle) {
+    byte[] row = rows.get(InferenceTables.WITHDRAWALS, handle);
+    return row != null
+        && rows.get(InferenceTables.MENTIONS, handle) == null
+        && !Withdrawal.fromRow(row).parts().isEmpty();
+  }
+
+  /** The body that is resolved, or that would be if it were not withdrawn; or null. */
+  public Mention bestBody(long handle) {
+    Withdrawal withdrawal = Withdrawal.at(rows, handle);
+    return withdrawal == null || withdrawal.body() == null ? mention(handle) : withdrawal.body();
   }
 
   public boolean isErased(long handle) {

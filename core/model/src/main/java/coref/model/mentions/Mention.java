@@ -3,6 +3,7 @@ package coref.model.mentions;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.model.text.MissingValues;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 
@@ -20,6 +21,8 @@ import java.util.Map;
  * @param guarded whether that load may not replace a body that names another party. In no JSON
  *     either
  * @param revisioned whether that load's table has revisions, so that its number orders nothing
+ * @param ticket the number of the last command that sent this id outside a load, or 0. It ranks no
+ *     body, and only orders the id against withdrawals. In no JSON either
  */
 public record Mention(
     String id,
@@ -32,10 +35,14 @@ public record Mention(
     Map<String, String> extra,
     long load,
     boolean guarded,
-    boolean revisioned) {
+    boolean revisioned,
+    long ticket) {
 
   /** The field of {@link #extra} that holds the date of the filing. It is no evidence. */
   public static final String DATE = "date";
+
+  /** The ticket of a withdrawal that only a higher revision undoes. */
+  public static final long LAST_TICKET = Long.MAX_VALUE;
 
   private static final int MAX_FEED_LENGTH = 128;
   private static final String PLACEHOLDER_NAME = "(quarantined)";
@@ -66,7 +73,7 @@ public record Mention(
       String context,
       long revision,
       Map<String, String> extra) {
-    this(id, doc, type, name, attrs, context, revision, extra, 0, false, false);
+    this(id, doc, type, name, attrs, context, revision, extra, 0, false, false, 0);
   }
 
   /** A first revision with no unknown fields. */
@@ -91,6 +98,31 @@ public record Mention(
     return new Mention(id, null, Type.PERSON, "", Map.of(), null);
   }
 
+  /**
+   * What the ingest log holds for a withdrawal: a revision without a body. It takes the id out
+   * until a higher revision comes, or a body with a higher ticket or load.
+   */
+  public static Mention withdrawal(String id, long revision, long ticket) {
+    return new Mention(id, null, Type.PERSON, "", Map.of(), null, revision, Map.of())
+        .withTicket(ticket);
+  }
+
+  public Mention withTicket(long number) {
+    return new Mention(
+        id, doc, type, name, attrs, context, revision, extra, load, guarded, revisioned, number);
+  }
+
+  /** Without one of its further fields. */
+  public Mention without(String field) {
+    if (!extra.containsKey(field)) {
+      return this;
+    }
+    Map<String, String> others = new HashMap<>(extra);
+    others.remove(field);
+    return new Mention(
+        id, doc, type, name, attrs, context, revision, others, load, guarded, revisioned, ticket);
+  }
+
   /** As a row of a load that replaces whatever its ids named; or with 0, of no load. */
   public Mention inLoad(long number) {
     return inLoad(number, /* isGuarded= */ false);
@@ -101,15 +133,37 @@ public record Mention(
   }
 
   public Mention inLoad(long number, boolean isGuarded, boolean isRevisioned) {
-    return number == load && isGuarded == guarded && isRevisioned == revisioned
+    return number == load && isGuarded == guarded && isRevisioned == revisioned && ticket == 0
         ? this
         : new Mention(
-            id, doc, type, name, attrs, context, revision, extra, number, isGuarded, isRevisioned);
+            id,
+            doc,
+            type,
+            name,
+            attrs,
+            context,
+            revision,
+            extra,
+            number,
+            isGuarded,
+            isRevisioned,
+            0);
   }
 
   public Mention withIds(String otherId, String otherDoc) {
     return new Mention(
-        otherId, otherDoc, type, name, attrs, context, revision, extra, load, guarded, revisioned);
+        otherId,
+        otherDoc,
+        type,
+        name,
+        attrs,
+        context,
+        revision,
+        extra,
+        load,
+        guarded,
+        revisioned,
+        ticket);
   }
 
   /** What its id has before a colon, as a {@link Source} puts it there. Or else "". */
@@ -119,14 +173,25 @@ public record Mention(
   }
 
   public boolean isTombstone() {
-    return name.isEmpty();
+    return name.isEmpty() && ticket == 0;
+  }
+
+  public boolean isWithdrawal() {
+    return name.isEmpty() && ticket != 0;
   }
 
   /** The same for the binary form, without decoding it. */
   public static boolean isTombstone(ByteReader in) {
+    int flags = in.skipBytes().count();
+    in.signed();
+    return in.count() == 0 && (flags & 64) == 0;
+  }
+
+  /** Whether the binary form is that of neither a tombstone nor a withdrawal. */
+  public static boolean hasBody(ByteReader in) {
     in.skipBytes().count();
     in.signed();
-    return in.count() == 0;
+    return in.count() != 0;
   }
 
   public boolean isPlaceholder() {
@@ -135,7 +200,11 @@ public record Mention(
 
   /** Writes the binary form, which is the same for equal mentions. The id comes first. */
   public void writeTo(ByteWriter out) {
-    int optional = (doc == null ? 0 : 2) | (context == null ? 0 : 4) | (load == 0 ? 0 : 8);
+    int optional =
+        (doc == null ? 0 : 2)
+            | (context == null ? 0 : 4)
+            | (load == 0 ? 0 : 8)
+            | (ticket == 0 ? 0 : 64);
     out.string(id).varint(type.ordinal() | optional | (guarded ? 16 : 0) | (revisioned ? 32 : 0));
     out.signed(revision).string(name);
     if (doc != null) {
@@ -148,6 +217,9 @@ public record Mention(
     Attributes.of(extra).writeTo(out);
     if (load != 0) {
       out.varint(load);
+    }
+    if (ticket != 0) {
+      out.varint(ticket);
     }
   }
 
@@ -173,7 +245,8 @@ public record Mention(
         extra,
         load,
         (flags & 16) != 0,
-        (flags & 32) != 0);
+        (flags & 32) != 0,
+        (flags & 64) == 0 ? 0 : in.varint());
   }
 
   /** The type in the binary form, without decoding the rest. */

@@ -177,6 +177,40 @@ public final class MentionJson {
     }
   }
 
+  /**
+   * Parses a line that withdraws an "id", perhaps up to a "revision". Without one it has the
+   * revision {@code unknown} and the given ticket.
+   */
+  public static Mention parseWithdrawal(byte[] line, long unknown, long ticket) {
+    String id = null;
+    Long revision = null;
+    try (JsonParser json = JSON.createParser(line)) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        throw new BadInputException("the line is not a JSON object; expected {\"id\":...}");
+      }
+      for (String field; (field = json.nextFieldName()) != null; ) {
+        if (json.nextToken() != JsonToken.VALUE_NULL) {
+          switch (field) {
+            case "id" -> id = stringOrInteger(json, field);
+            case "revision" -> revision = revision(json);
+            default ->
+                throw new BadInputException(
+                    quote(field)
+                        + " is unknown; a withdrawal has an \"id\", and perhaps a \"revision\"");
+          }
+        }
+      }
+      if (json.nextToken() != null) {
+        throw new BadInputException("more follows the withdrawal; put each on a line of its own");
+      }
+    } catch (IOException e) {
+      throw new BadInputException("broken JSON; expected one JSON object on each line, in UTF-8");
+    }
+    return revision == null
+        ? Mention.withdrawal(checkId(id), unknown, ticket)
+        : Mention.withdrawal(checkId(id), revision, Mention.LAST_TICKET);
+  }
+
   static JsonParser parserAtStartOf(String value) throws IOException {
     JsonParser json = JSON.createParser(value);
     json.nextToken();

@@ -24,6 +24,7 @@ import coref.store.export.ConfirmedOrders;
 import coref.store.export.ExportFile;
 import coref.store.export.LastFit;
 import coref.store.export.SnapshotClaim;
+import coref.store.export.WithdrawalLine;
 import coref.store.log.Cut;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
@@ -242,6 +243,10 @@ final class Restorer {
     StagedChunkInput staged = new StagedChunkInput(chunks);
     switch (kind) {
       case ERASURES, MENTIONS -> {
+        return bodies.mentions(staged);
+      }
+      case WITHDRAWALS -> {
+        lastTicket = Math.max(lastTicket, WithdrawalLine.RESTORED_TICKET);
         return bodies.mentions(staged);
       }
       case CONFLICTS -> bodies.conflicts(staged);

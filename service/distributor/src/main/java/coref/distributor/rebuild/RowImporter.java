@@ -248,7 +248,8 @@ final class RowImporter {
     }
 
     private static void bind(long handle, long[] ends, Shard shard) {
-      if (shard.get(InferenceTables.MENTIONS, handle) != null) {
+      if (shard.get(InferenceTables.MENTIONS, handle) != null
+          || shard.get(InferenceTables.WITHDRAWALS, handle) != null) {
         MentionConstraints.putBindings(shard, handle, ends);
       }
     }

@@ -11,11 +11,14 @@ import coref.inference.schema.EntityIds;
  */
 public record NetChange(long handle, long was, long entity, boolean replaced) {
   /** The word used in the API. A mention that was both revised and moved is "revised". */
-  public String kind() {
+  public String kind(boolean isErased) {
     if (was == EntityIds.NONE) {
       return "added";
     }
-    return entity == EntityIds.NONE ? "erased" : replaced ? "revised" : "moved";
+    if (entity == EntityIds.NONE) {
+      return isErased ? "erased" : "withdrawn";
+    }
+    return replaced ? "revised" : "moved";
   }
 
   /** Whether the second snapshot has a body that the first lacks. */

@@ -28,8 +28,9 @@ final class MentionErasures {
   /** Takes the mention's entity before this pass, which an earlier pass may have changed. */
   void add(long handle, long entityBeforePass) {
     long entity = MultiPassChanges.publishedEntity(shard, handle, entityBeforePass);
-    if (entity != EntityIds.NONE) {
-      String id = ShardLookup.idOf(shard.get(InferenceTables.ERASED, handle));
+    byte[] row = shard.get(InferenceTables.ERASED, handle); // A withdrawn mention has none.
+    if (entity != EntityIds.NONE && row != null) {
+      String id = ShardLookup.idOf(row);
       erased.add(new EntityChange(epoch, Kind.MENTION_ERASED, entity, 1, List.of(), id));
     }
   }

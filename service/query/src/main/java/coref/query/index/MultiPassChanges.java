@@ -69,7 +69,7 @@ final class MultiPassChanges {
           IndexTables.PREVIOUS_ENTITIES,
           (handle, row) -> {
             long origin = new ByteReader(row).varint() - 1;
-            if (origin != EntityIds.NONE && !lookup.isErased(handle)) {
+            if (origin != EntityIds.NONE && lookup.assignment(handle) != null) {
               flows.add(origin, lookup.assignment(handle).entity());
             }
             return true;

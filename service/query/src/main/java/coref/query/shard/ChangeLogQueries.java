@@ -110,10 +110,12 @@ public final class ChangeLogQueries {
 
     private static void write(NetChange change, ShardLookup shard, JsonGenerator json)
         throws IOException {
-      Mention body = change.hasNewBody() ? shard.mention(change.handle()) : null;
+      Mention body = change.hasNewBody() ? shard.bestBody(change.handle()) : null;
       json.writeStartObject();
       json.writeStringField("id", body == null ? shard.idAt(change.handle()) : body.id());
-      json.writeStringField("kind", change.kind());
+      json.writeStringField(
+          "kind",
+          change.kind(change.entity() == EntityIds.NONE && shard.isErased(change.handle())));
       json.writeStringField("entity", formatOrNull(change.entity()));
       json.writeStringField("was", formatOrNull(change.was()));
       if (body != null) {
@@ -301,7 +303,7 @@ public final class ChangeLogQueries {
 
   /**
    * The entities that a mention has been in, from the span's first epoch on, oldest first. It is
-   * empty for an unknown id.
+   * empty for an unknown or withdrawn id.
    */
   public record Stays(String id, NetChanges.Span span)
       implements ShardQuery.ByMentionId<List<Stay>> {
@@ -345,13 +347,13 @@ public final class ChangeLogQueries {
       long previous = EntityIds.NONE;
       for (int left = in.count(); left > 0; left--) {
         long entity = in.fixed64();
-        if (entity != previous) {
+        if (entity != previous && entity != EntityIds.NONE) {
           stays.add(new Stay(began, entity));
         }
         previous = entity;
         began = in.varint();
       }
-      return stays;
+      return previous == EntityIds.NONE ? List.of() : stays;
     }
   }
 

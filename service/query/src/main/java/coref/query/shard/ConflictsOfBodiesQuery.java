@@ -104,7 +104,7 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
     conflictsById(ids, shard)
         .forEach(
             (id, listed) -> {
-              Mention winner = shard.mention(shard.handleOf(id));
+              Mention winner = shard.bestBody(shard.handleOf(id));
               long won = BodyFingerprint.of(winner);
               boolean namesWinner = role == Role.OUTRANKED || role == Role.OUTRANKING;
               for (Loser loser : listed) {

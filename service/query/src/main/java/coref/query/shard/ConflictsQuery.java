@@ -6,6 +6,7 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
+import coref.model.mentions.Mention;
 import coref.query.results.Conflict;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,8 @@ public record ConflictsQuery(long key, int limit, int bytes)
             return false;
           }
           long handle = shard.handleOf(ShardLookup.idOf(rejected));
-          out.varint(1).bytes(rows.get(InferenceTables.MENTIONS, handle)).bytes(rejected);
+          shard.bestBody(handle).writeTo(out.varint(1));
+          out.bytes(rejected).varint(shard.isWithdrawn(handle) ? 1 : 0);
           return true;
         });
     int used = out.size() - start;
@@ -58,7 +60,7 @@ public record ConflictsQuery(long key, int limit, int bytes)
     List<Conflict> conflicts = new ArrayList<>();
     while (in.count() == 1) {
       conflicts.add(
-          new Conflict(ShardLookup.mentionOf(in.bytes()), ShardLookup.mentionOf(in.bytes())));
+          new Conflict(Mention.readFrom(in), ShardLookup.mentionOf(in.bytes()), in.count() == 1));
     }
     return new Answer(conflicts, in.count(), in.fixed64());
   }

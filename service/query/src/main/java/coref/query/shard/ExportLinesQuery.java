@@ -11,6 +11,7 @@ import coref.inference.schema.FormerIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ShardLookup;
+import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.query.results.HandleRange;
@@ -20,6 +21,7 @@ import coref.store.export.BindingLine;
 import coref.store.export.ExportFile;
 import coref.store.export.FormerIdsLine;
 import coref.store.export.IdLines;
+import coref.store.export.WithdrawalLine;
 import java.io.ByteArrayOutputStream;
 
 /** The start of a slice, on one shard, as the lines of one kind of an export's files. */
@@ -65,7 +67,7 @@ public record ExportLinesQuery(
             slice.first(),
             covered[0],
             (handle, row) -> {
-              if (isWithheld(shard, row)) {
+              if (isWithheld(shard, handle, row)) {
                 withheldBytes[0] += row.length;
               } else {
                 lines.writeBytes(line(shard, handle, row));
@@ -80,7 +82,10 @@ public record ExportLinesQuery(
     WireCompression.write(lines.toByteArray(), out).fixed64(covered[0]);
   }
 
-  private boolean isWithheld(ShardLookup shard, byte[] row) {
+  private boolean isWithheld(ShardLookup shard, long key, byte[] row) {
+    if (file == ExportFile.WITHDRAWALS) {
+      return !shard.isWithdrawn(key);
+    }
     if (file == ExportFile.LOADED) {
       Mention mention = ShardLookup.mentionOf(row);
       return mention.load() == 0 && !mention.guarded();
@@ -89,7 +94,8 @@ public record ExportLinesQuery(
       return false;
     }
     byte[] kept = shard.rows().get(InferenceTables.MENTIONS, shard.handleOf(ShardLookup.idOf(row)));
-    return ShardLookup.mentionOf(row).revision() < ShardLookup.mentionOf(kept).revision();
+    return kept == null
+        || ShardLookup.mentionOf(row).revision() < ShardLookup.mentionOf(kept).revision();
   }
 
   private Table table() {
@@ -100,6 +106,7 @@ public record ExportLinesQuery(
       case SUPERSEDED -> InferenceTables.SUPERSEDED;
       case QUARANTINE -> InferenceTables.QUARANTINE;
       case ERASURES -> InferenceTables.ERASED;
+      case WITHDRAWALS -> InferenceTables.WITHDRAWALS;
       case BINDINGS -> InferenceTables.BINDINGS;
       case FORMER_IDS -> InferenceTables.FORMER_IDS;
       case ID_HISTORIES -> InferenceTables.ID_HISTORIES;
@@ -112,6 +119,7 @@ public record ExportLinesQuery(
       case ASSIGNMENTS -> columns(ShardLookup.idOf(row), shard.assignment(key).entity());
       case BINDINGS -> new BindingLine(shard.idAt(key), new ByteReader(row).longs()).toBytes();
       case FORMER_IDS -> new FormerIdsLine(shard.idAt(key), FormerIds.fromRow(row)).toBytes();
+      case WITHDRAWALS -> WithdrawalLine.toBytes(Withdrawal.fromRow(row), withReplaced);
       case REDIRECTS -> IdLines.ofRedirect(key, row);
       case ID_HISTORIES -> IdLines.ofHistory(key, row);
       case QUARANTINE ->

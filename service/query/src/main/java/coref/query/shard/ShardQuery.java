@@ -41,6 +41,7 @@ interface ShardQuery<A> {
     MEMBER_PLACE(ConfidenceQueries.MemberPlaceQuery::readFrom),
     MENTION_ID(ConfidenceQueries.MentionIdQuery::readFrom),
     QUARANTINE(QuarantineQuery::readFrom),
+    HIGHEST_REVISION(HighestRevisionQuery::readFrom),
     CHAIN_LIMIT(ChainLimitQuery::readFrom),
     BINDINGS_OF_MENTION(DecisionsQuery.BindingsOf::readFrom),
     CONFLICTS_OF_BODIES(ConflictsOfBodiesQuery::readFrom),

@@ -163,6 +163,7 @@ public final class Gateway implements AutoCloseable {
             Route.post(ReconciliationEndpoint.PATH, READ, reconciliation::post),
             new Route("OPTIONS", ReconciliationEndpoint.PATH, null, reconciliation::preflight),
             Route.post("/v1/mentions", INGEST, ingest::mentions),
+            Route.post("/v1/withdrawals", INGEST, ingest::withdrawals),
             Route.post("/v1/loads", INGEST, ingest::beginLoad),
             Route.delete("/v1/mentions/{id}", ERASE, erasures::erase),
             Route.post("/v1/purge", ERASE, erasures::purge),
@@ -196,6 +197,8 @@ public final class Gateway implements AutoCloseable {
                 "/v1/snapshots/{epoch}/id_histories",
                 READ,
                 snapshots.lines(ExportFile.ID_HISTORIES)),
+            Route.get(
+                "/v1/snapshots/{epoch}/withdrawals", READ, snapshots.lines(ExportFile.WITHDRAWALS)),
             Route.get("/v1/snapshots/{epoch}/loaded", READ, snapshots.lines(ExportFile.LOADED)),
             Route.get("/v1/snapshots/{epoch}/erasures", READ, snapshots.lines(ExportFile.ERASURES)),
             Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),

@@ -46,6 +46,9 @@ final class AssignmentCheck {
         new SpillFiles(buckets, bucket -> workspace.file("assignments", bucket));
     LongAdder digest = new LongAdder();
     digest.add(spillConstraints(buckets));
+    SpillFiles withdrawn = new SpillFiles(buckets, bucket -> workspace.file("withdrawn", bucket));
+    export.readWithdrawnIds(id -> withdrawn.add(Hashes.of(id), out -> out.string(id)));
+    withdrawn.finish();
     workspace.run(
         mentionFiles.size(),
         i ->
@@ -136,6 +139,16 @@ final class AssignmentCheck {
           consumer.accept(
               new ExportedMember(entity, mention, ends == null ? new long[0] : ends.toLongArray()));
         });
+    SpillFiles.read(
+        workspace.file("withdrawn", bucket),
+        in -> {
+          String id = in.string();
+          if (entities.containsKey(id)) {
+            throw invalid(id, "is withdrawn, but is assigned");
+          }
+          constraints.remove(id); // Its decisions wait for its return.
+        });
+    Files.delete(workspace.file("withdrawn", bucket));
     if (!constraints.isEmpty()) {
       throw invalid(
           constraints.keySet().iterator().next(), "has a decision, but is not among the mentions");

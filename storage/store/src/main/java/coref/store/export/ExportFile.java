@@ -12,6 +12,8 @@ public enum ExportFile {
   /** The "id" of each mention that was erased. */
   ERASURES("ndjson"),
   MENTIONS("ndjson"),
+  /** Each mention that is withdrawn, as a {@link WithdrawalLine}. */
+  WITHDRAWALS("ndjson"),
   ASSIGNMENTS("tsv"),
   DECISIONS("ndjson"),
   /**
@@ -19,7 +21,7 @@ public enum ExportFile {
    * ambiguous id follow, with commas.
    */
   REDIRECTS("tsv"),
-  /** Each body that lost to another with the same id and revision. */
+  /** Each body that lost to another with the same id and revision, or to another party. */
   CONFLICTS("ndjson"),
   /** Each revision that a higher one replaced. */
   SUPERSEDED("ndjson"),

@@ -284,6 +284,12 @@ public record ExportFolder(Path folder) {
     return digest[0];
   }
 
+  void readWithdrawnIds(Consumer<String> consumer) throws IOException {
+    for (Path file : files(ExportFile.WITHDRAWALS)) {
+      readLines(file, line -> consumer.accept(WithdrawalLine.parse(line.bytes()).id()));
+    }
+  }
+
   void readBindings(Consumer<BindingLine> consumer) throws IOException {
     for (Path file : files(ExportFile.BINDINGS)) {
       readLines(file, line -> consumer.accept(BindingLine.parse(line.bytes())));

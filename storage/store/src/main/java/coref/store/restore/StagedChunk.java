@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.Zstd;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
+import coref.inference.schema.Withdrawal;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
@@ -16,6 +17,7 @@ import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.FormerIdsLine;
 import coref.store.export.IdLines;
+import coref.store.export.WithdrawalLine;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.Serializable;
@@ -109,6 +111,13 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
           Mention.tombstone(
                   MentionJson.checkId(DecisionJson.parse(line.bytes()).path("id").textValue()))
               .writeTo(out);
+      case WITHDRAWALS -> {
+        Withdrawal withdrawal = WithdrawalLine.parse(line.bytes());
+        withdrawal.parts().forEach(part -> part.writeTo(out));
+        if (withdrawal.body() != null) {
+          withdrawal.body().writeTo(out);
+        }
+      }
       case DECISIONS -> {
         DecisionState state = DecisionJson.parseState(DecisionJson.parse(line.bytes()));
         out.bytes(state.toRow());

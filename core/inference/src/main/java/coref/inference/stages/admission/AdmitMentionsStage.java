@@ -15,6 +15,9 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LongMentions;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ShardLookup;
+import coref.inference.schema.Withdrawal;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
 import java.util.Arrays;
 import java.util.Collection;
@@ -26,7 +29,8 @@ import java.util.TreeMap;
  * one id.
  *
  * <p>A {@linkplain Mention#tombstone tombstone} marks its id as erased, and no later body of that
- * id is stored. The mention itself is removed after the search of the same pass.
+ * id is stored. The mention itself is removed after the search of the same pass. So is one that a
+ * {@link Withdrawal} covers, but its bodies are kept, and go on being ranked.
  */
 public record AdmitMentionsStage(int generation) implements Stage {
   @Override
@@ -101,7 +105,10 @@ public record AdmitMentionsStage(int generation) implements Stage {
   private static boolean admitIfPlain(
       long key, byte[] body, Shard shard, ShardLookup lookup, Counters counters) {
     byte[] stored = shard.get(InferenceTables.MENTIONS, key);
-    if (stored != null || lookup.isErased(key)) {
+    if (stored != null
+        || lookup.isErased(key)
+        || shard.get(InferenceTables.WITHDRAWALS, key) != null
+        || !Mention.hasBody(new ByteReader(body))) {
       return Arrays.equals(stored, body);
     }
     add(key, body, shard, counters);
@@ -115,24 +122,89 @@ public record AdmitMentionsStage(int generation) implements Stage {
 
   private static void admit(
       long handle, List<RankedBody> sent, Shard shard, ShardLookup lookup, Counters counters) {
+    List<RankedBody> bodies = sent.stream().filter(it -> !it.mention().isWithdrawal()).toList();
     if (lookup.isErased(handle)) {
-      counters.add(CounterNames.RESENT_ERASED, 1);
+      if (!bodies.isEmpty()) {
+        counters.add(CounterNames.RESENT_ERASED, 1);
+      }
       return;
+    }
+    Withdrawal before = Withdrawal.at(shard, handle);
+    Withdrawal withdrawal = before;
+    for (RankedBody one : sent) {
+      if (one.mention().isWithdrawal()) {
+        withdrawal =
+            (withdrawal == null ? Withdrawal.none(one.id()) : withdrawal).and(one.mention());
+      }
     }
     byte[] stored = shard.get(InferenceTables.MENTIONS, handle);
-    RankedBody held = stored == null ? null : new RankedBody(stored);
+    Mention withheld = before == null ? null : before.body();
+    RankedBody held =
+        withheld != null ? RankedBody.of(withheld) : stored == null ? null : new RankedBody(stored);
     BodyRanking ranking =
-        new BodyRanking(new UnresolvedBodies(handle, shard, counters), held, sent);
-    byte[] winner = ranking.winner().row();
-    if (stored == null) {
-      add(handle, winner, shard, counters);
-      return;
+        new BodyRanking(new UnresolvedBodies(handle, shard, counters), held, bodies);
+    Mention winner =
+        ranking.winner() == null
+            ? null
+            : withLastTicket(ranking.winner().mention(), held, bodies, withdrawal != null);
+    boolean isOut = withdrawal != null && (winner == null || withdrawal.covers(winner));
+    if (withdrawal != null && !withdrawal.with(isOut ? winner : null).equals(before)) {
+      shard.put(
+          InferenceTables.WITHDRAWALS, handle, withdrawal.with(isOut ? winner : null).toRow());
     }
-    if (!Arrays.equals(winner, stored)) {
-      overwrite(handle, winner, stored, shard, counters);
+    if (isOut) {
+      if (stored != null && withheld == null) {
+        shard.put(InferenceTables.ERASING, handle, new byte[0]);
+        counters.add(CounterNames.WITHDRAWN, 1);
+      }
+    } else if (stored == null) {
+      add(handle, RankedBody.rowOf(winner), shard, counters);
+      // The decisions that have waited for a withdrawn mention are judged again.
+      var unused = MentionConstraints.release(shard, handle, counters);
+    } else {
+      if (withheld != null) { // An earlier epoch of the same replay has withdrawn it.
+        shard.delete(InferenceTables.ERASING, handle);
+        counters.add(CounterNames.WITHDRAWN, -1);
+      }
+      boolean isRevised = ranking.isRevised() || withheld != null;
+      replace(handle, RankedBody.rowOf(winner), stored, isRevised, shard, lookup, counters);
     }
-    if (ranking.isRevised() && shard.get(InferenceTables.CHANGES, handle) == null) {
-      MentionChange change = new MentionChange(lookup.assignment(handle), held.mention());
+  }
+
+  /**
+   * The winner notes the last command that sent its party, so that an earlier withdrawal loses in
+   * any order of arrival. A row that wins has that number as its load.
+   */
+  private static Mention withLastTicket(
+      Mention winner, RankedBody held, List<RankedBody> bodies, boolean wasWithdrawn) {
+    long last = Math.max(winner.ticket(), held == null ? 0 : held.mention().ticket());
+    for (RankedBody body : bodies) {
+      long ticket = Math.max(body.mention().ticket(), wasWithdrawn ? body.load() : 0);
+      if (ticket > last
+          && !(wasWithdrawn && PartyComparison.areStrangers(body.mention(), winner))) {
+        last = ticket;
+      }
+    }
+    return winner.withTicket(last > winner.load() ? last : 0);
+  }
+
+  private static void replace(
+      long handle,
+      byte[] body,
+      byte[] stored,
+      boolean isRevised,
+      Shard shard,
+      ShardLookup lookup,
+      Counters counters) {
+    if (!Arrays.equals(body, stored)) {
+      shard.put(InferenceTables.MENTIONS, handle, body);
+      counters.add(CounterNames.COMPANIES, companies(body) - companies(stored));
+      LongMentions.count(body, 1, counters);
+      LongMentions.count(stored, -1, counters);
+    }
+    if (isRevised && shard.get(InferenceTables.CHANGES, handle) == null) {
+      MentionChange change =
+          new MentionChange(lookup.assignment(handle), ShardLookup.mentionOf(stored));
       shard.put(InferenceTables.CHANGES, handle, change.toRow());
       counters.add(CounterNames.REVISED, 1);
     }
@@ -144,14 +216,6 @@ public record AdmitMentionsStage(int generation) implements Stage {
     counters.add(CounterNames.ADDED, 1);
     counters.add(CounterNames.COMPANIES, companies(body));
     LongMentions.count(body, 1, counters);
-  }
-
-  private static void overwrite(
-      long handle, byte[] body, byte[] stored, Shard shard, Counters counters) {
-    shard.put(InferenceTables.MENTIONS, handle, body);
-    counters.add(CounterNames.COMPANIES, companies(body) - companies(stored));
-    LongMentions.count(body, 1, counters);
-    LongMentions.count(stored, -1, counters);
   }
 
   private static int companies(byte[] body) {

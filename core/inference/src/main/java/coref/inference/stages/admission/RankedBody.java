@@ -114,7 +114,7 @@ final class RankedBody {
   }
 
   byte[] rowWithoutLoad() {
-    return load() == 0 && !isSubstitute() ? row : rowOf(mention.inLoad(0));
+    return load() == 0 && mention.ticket() == 0 && !isSubstitute() ? row : rowOf(mention.inLoad(0));
   }
 
   /**

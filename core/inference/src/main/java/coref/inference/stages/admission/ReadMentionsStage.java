@@ -12,9 +12,6 @@ import coref.inference.context.ShardOverflowException;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.SendDecisionsStage;
-import coref.model.mentions.Mention;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Sends each mention of the source to the shard of its id. */
 public record ReadMentionsStage(
@@ -45,29 +42,6 @@ public record ReadMentionsStage(
     return counters;
   }
 
-  /**
-   * A log of format 5 may hold a second reading of a table's row, in a field that is not stored.
-   */
-  private static Mention migrated(Mention m) {
-    if (!m.extra().containsKey("coref:earlier")) {
-      return m;
-    }
-    Map<String, String> extra = new HashMap<>(m.extra());
-    extra.remove("coref:earlier");
-    return new Mention(
-        m.id(),
-        m.doc(),
-        m.type(),
-        m.name(),
-        m.attrs(),
-        m.context(),
-        m.revision(),
-        extra,
-        m.load(),
-        m.guarded(),
-        m.revisioned());
-  }
-
   @Override
   public Channels channels() {
     Channels channels = new Channels().sends(SentBody.CHANNEL);
@@ -89,10 +63,11 @@ public record ReadMentionsStage(
         sharding.shards(),
         (mention, epoch) -> {
           long key = ShardLookup.keyOf(mention.id());
-          migrated(mention).writeTo(body.clear());
+          // A log of format 5 may hold a second reading of a table's row, which is not stored.
+          mention.without("coref:earlier").writeTo(body.clear());
           SentBody.send(key, epoch, body, exchange);
           read[0]++;
-          if (mention.isTombstone()) {
+          if (mention.isTombstone() || mention.isWithdrawal()) {
             if (quarantines) {
               UpdateQuarantineStage.sendSuspect(mention.id(), exchange);
             }

@@ -6,7 +6,9 @@ import coref.dataflow.Table;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
+import coref.inference.schema.Withdrawal;
 import coref.model.corrections.PartyComparison;
+import coref.model.mentions.Mention;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -57,9 +59,35 @@ public record ResumedAdmission(
     LoggedBody.byId(sent).forEach((id, log) -> admit(key, id, log));
   }
 
+  /** The bodies are ranked as if none were withdrawn. The order of withdrawals does not matter. */
   private void admit(long key, String id, List<LoggedBody> log) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
     long handle = lookup.handleOf(id);
+    List<Mention> sent = log.stream().map(it -> it.body().mention()).toList();
+    Withdrawal withdrawal = Withdrawal.at(shard, handle);
+    if (withdrawal == null && sent.stream().noneMatch(Mention::isWithdrawal)) {
+      admitBodies(key, handle, id, log, lookup);
+      return;
+    }
+    withdrawal = withdrawal == null ? Withdrawal.none(id) : withdrawal;
+    if (withdrawal.body() != null && stored(handle) == null) {
+      shard.put(InferenceTables.MENTIONS, handle, RankedBody.rowOf(withdrawal.body()));
+    }
+    shard.delete(InferenceTables.WITHDRAWALS, handle);
+    List<LoggedBody> bodies =
+        log.stream().filter(it -> !it.body().mention().isWithdrawal()).toList();
+    if (!bodies.isEmpty()) {
+      admitBodies(key, handle, id, bodies, lookup);
+    }
+    for (Mention one : sent) {
+      withdrawal = one.isWithdrawal() ? withdrawal.and(one) : withdrawal;
+    }
+    // The repair of the record takes the mention out, if this covers it.
+    shard.put(InferenceTables.WITHDRAWALS, handle, withdrawal.with(null).toRow());
+  }
+
+  private void admitBodies(
+      long key, long handle, String id, List<LoggedBody> log, ShardLookup lookup) {
     RankedBody survivor = stored(handle);
     Optional<Baseline> baseline = baselines.apply(handle);
     boolean isMissing = survivor == null || survivor.isSubstitute();

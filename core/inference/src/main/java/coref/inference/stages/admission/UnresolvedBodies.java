@@ -1,7 +1,6 @@
 package coref.inference.stages.admission;
 
 import static coref.inference.schema.InferenceTables.CONFLICTS;
-import static coref.inference.schema.InferenceTables.MENTIONS;
 import static coref.inference.schema.InferenceTables.SUPERSEDED;
 
 import coref.dataflow.Counters;
@@ -12,7 +11,9 @@ import coref.dataflow.codec.Hashes;
 import coref.inference.context.CounterNames;
 import coref.inference.schema.BodyFingerprint;
 import coref.inference.schema.ConflictCause;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
+import coref.model.mentions.Mention;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -33,8 +34,8 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
   /** An export does not say what has superseded a body, and none of them is a conflict. */
   public void restoreSuperseded(byte[] row) {
     RankedBody body = new RankedBody(row);
-    byte[] resolved = shard.get(MENTIONS, handle);
-    if ((resolved != null && ShardLookup.mentionOf(resolved).revision() == body.revision())
+    Mention best = new ShardLookup(shard, InferenceTables.of(0)).bestBody(handle);
+    if ((best != null && best.revision() == body.revision())
         || shard.get(SUPERSEDED, revisionKey(body)) != null) {
       keepReplaced(body);
     } else {

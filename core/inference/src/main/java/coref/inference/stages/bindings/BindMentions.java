@@ -107,7 +107,7 @@ final class BindMentions {
       Shard shard,
       Exchange exchange,
       Counters counters) {
-    if (lookup.assignment(handle) != null) {
+    if (lookup.assignment(handle) != null || lookup.isWithdrawn(handle)) {
       LongArrayList ends = new LongArrayList(MentionConstraints.bindings(shard, handle));
       if (!ends.contains(end) && !ends.contains(Bindings.otherSide(end))) {
         ends.add(end);
@@ -194,7 +194,10 @@ final class BindMentions {
       RebindEntitiesStage.Sender sender =
           new RebindEntitiesStage.Sender(context, rescoring, shard, exchange);
       for (long handle : BoundMentions.of(shard, changed::contains)) {
-        sender.rebind(handle, BoundMentions.unbind(shard, handle, revoked));
+        long[] ends = BoundMentions.unbind(shard, handle, revoked);
+        if (!lookup.isWithdrawn(handle)) {
+          sender.rebind(handle, ends);
+        }
       }
       sender.flush();
     }

@@ -70,7 +70,8 @@ final class BindingRepair {
           any -> true,
           (handle, end) -> {
             Count count = counts.computeIfAbsent(end, absent -> new Count());
-            if (shard.get(InferenceTables.MENTIONS, handle) != null) {
+            if (shard.get(InferenceTables.MENTIONS, handle) != null
+                || new ShardLookup(shard, InferenceTables.of(0)).isWithdrawn(handle)) {
               count.stored++;
             } else {
               gone.add(handle);
@@ -176,7 +177,9 @@ final class BindingRepair {
             LongSet ended = new LongOpenHashSet(numbers);
             for (long handle : BoundMentions.of(shard, ended::contains)) {
               BoundMentions.unbind(shard, handle, ended);
-              freed.add(lookup.assignment(handle).entity());
+              if (!lookup.isWithdrawn(handle)) {
+                freed.add(lookup.assignment(handle).entity());
+              }
             }
           });
       freed.forEach((long entity) -> FreedEntitySearch.request(entity, exchange));

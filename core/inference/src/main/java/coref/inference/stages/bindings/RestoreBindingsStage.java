@@ -33,7 +33,7 @@ record RestoreBindingsStage(RoundContext context) implements Stage {
         (handle, row) -> {
           long[] bindings = MentionConstraints.bindings(shard, handle);
           if (bindings.length > 0
-              && !lookup.isErased(handle)
+              && lookup.assignment(handle) != null
               && !lookup.isQuarantined(handle)
               && !BoundMentions.isNamed(
                   ConstraintFactor.withBindings(new ByteReader(row).longs(), bindings))) {

@@ -1,5 +1,6 @@
 package coref.inference.stages.constraints;
 
+import coref.inference.schema.EntityIds;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionState.Extent;
 import coref.model.Decision;
@@ -21,6 +22,11 @@ final class EntityOutcomes {
     final LongSet entities = new LongOpenHashSet(2);
     final List<String> setApart = new ArrayList<>(0);
     long mentions;
+    boolean hasWithdrawn;
+
+    boolean isEmpty() {
+      return mentions == 0 && !hasWithdrawn;
+    }
   }
 
   private final Map<Long, Side> sides = new HashMap<>();
@@ -29,11 +35,16 @@ final class EntityOutcomes {
     batch.holdings.forEach(
         (holding, mentions) -> {
           for (long end : holding.node().bindings()) {
-            side(end).entities.add(holding.entity());
-            side(end).mentions += mentions;
+            if (holding.isWithdrawn()) {
+              side(end).hasWithdrawn = true;
+            } else {
+              side(end).entities.add(holding.entity());
+              side(end).mentions += mentions;
+            }
           }
         });
     Stream.concat(batch.mentions.values().stream(), batch.bystanders.values().stream())
+        .filter(mention -> mention.entity() != EntityIds.NONE)
         .forEach(
             mention ->
                 Arrays.stream(mention.bindings())
@@ -45,6 +56,12 @@ final class EntityOutcomes {
     return sides.computeIfAbsent(end, absent -> new Side());
   }
 
+  /** Whether the decision binds no mention, not even one that is withdrawn and may return. */
+  boolean bindsNone(Decision decision) {
+    return side(decision.number()).isEmpty()
+        && side(Bindings.secondSide(decision.number())).isEmpty();
+  }
+
   DecisionState update(DecisionState state, List<Decision> contradicts) {
     long number = state.decision().number();
     Side first = side(number);
@@ -54,13 +71,13 @@ final class EntityOutcomes {
             .distinct()
             .count();
     boolean obeyed =
-        entities
-            == (Bindings.isOfSame(number) ? 1 : first.entities.size() + second.entities.size());
+        Bindings.isOfSame(number)
+            ? entities <= 1
+            : entities == first.entities.size() + second.entities.size();
     boolean erased = state.extent().erased();
     // It was replayed onto a backup that is older than one of its entities.
     boolean lacksSide =
-        !erased
-            && (first.mentions == 0 || (second.mentions == 0 && !state.decision().keepsWhole()));
+        !erased && (first.isEmpty() || (second.isEmpty() && !state.decision().keepsWhole()));
     List<String> listed = second.setApart.stream().sorted().limit(Extent.MAX_LISTED).toList();
     return state
         .with(new Extent(first.mentions + second.mentions, second.setApart.size(), listed, erased))

@@ -9,8 +9,10 @@ import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.stages.decisions.MentionRole;
 import coref.model.factors.Bindings;
@@ -32,8 +34,15 @@ record FindBoundStage(int generation, long[] onEntities) implements Stage {
   /** Asks an entity's home to tell the decision store the entity's size. */
   static final Channel<Void> SIZE_REQUESTS = Channel.ofKeys("size_requests");
 
-  /** The mentions of one class in one entity. A quarantined one stays alone. */
-  record Holding(ConstraintResolver.Node node, long entity, boolean quarantined) {}
+  /**
+   * The mentions of one class in one entity. A quarantined one stays alone, and so does a withdrawn
+   * one, in no entity.
+   */
+  record Holding(ConstraintResolver.Node node, long entity, boolean quarantined) {
+    boolean isWithdrawn() {
+      return entity == EntityIds.NONE;
+    }
+  }
 
   /** How many mentions a holding has. */
   record HoldingCount(Holding holding, long mentions) {
@@ -88,17 +97,20 @@ record FindBoundStage(int generation, long[] onEntities) implements Stage {
         (handle, row) -> {
           LongList bindings = sorted(new ByteReader(row).longs());
           if (bindings.longStream().map(Bindings::decisionOf).anyMatch(wanted::contains)) {
-            long entity = lookup.assignment(handle).entity();
+            long entity = Assignment.entityOf(lookup.assignment(handle));
+            boolean isWithdrawn = entity == EntityIds.NONE;
             boolean person =
-                persons.computeIfAbsent(
-                    entity,
-                    absent ->
-                        LocateMentionsStage.isPerson(shard.get(InferenceTables.MENTIONS, handle)));
+                !isWithdrawn
+                    && persons.computeIfAbsent(
+                        entity,
+                        absent ->
+                            LocateMentionsStage.isPerson(
+                                shard.get(InferenceTables.MENTIONS, handle)));
             counts.merge(
                 new Holding(
                     new ConstraintResolver.Node("", person, bindings),
                     entity,
-                    lookup.isQuarantined(handle)),
+                    isWithdrawn || lookup.isQuarantined(handle)),
                 1L,
                 Long::sum);
             reportIfNamed(handle, bindings, lookup, exchange);
@@ -108,7 +120,9 @@ record FindBoundStage(int generation, long[] onEntities) implements Stage {
     counts.forEach(
         (holding, mentions) ->
             exchange.send(
-                HoldingCount.CHANNEL, holding.entity, new HoldingCount(holding, mentions)));
+                HoldingCount.CHANNEL,
+                holding.isWithdrawn() ? DecisionStore.FIRST_KEY : holding.entity,
+                new HoldingCount(holding, mentions)));
     persons.keySet().forEach(entity -> exchange.send(SIZE_REQUESTS, entity));
   }
 

@@ -146,8 +146,9 @@ record LocateMentionsStage(int generation) implements Stage {
         counters.add(CounterNames.RESENT_ERASED, 1);
       }
       exchange.send(ERASED_IDS, DecisionStore.FIRST_KEY, id);
-    } else if (assignment != null) {
-      boolean quarantined = lookup.isQuarantined(handle);
+    } else if (assignment != null || lookup.isWithdrawn(handle)) {
+      // The decisions on a withdrawn mention wait as those on a quarantined one do.
+      boolean quarantined = assignment == null || lookup.isQuarantined(handle);
       if (quarantined && role == MentionRole.REGROUPED) {
         // It stays alone. The row of constraints has its decisions judged again when it is
         // released.
@@ -161,10 +162,10 @@ record LocateMentionsStage(int generation) implements Stage {
               role,
               id,
               handle,
-              isPerson(body),
-              assignment.entity(),
+              body != null && isPerson(body),
+              Assignment.entityOf(assignment),
               MentionConstraints.current(shard, handle),
-              body.length,
+              body == null ? 0 : body.length,
               MentionConstraints.bindings(shard, handle),
               quarantined));
     } else if (role != MentionRole.BYSTANDER) {

@@ -212,7 +212,7 @@ record ResolveConstraintsStage(
                   resolver.isInForce(decision) && !excess.contains(decision),
                   resolver.against(decision));
       changed |= after.inForce() != before.inForce();
-      if (decision.isOnEntities() && after.extent().mentions() == 0) {
+      if (decision.isOnEntities() && outcomes.bindsNone(decision)) {
         if (before.extent().erased()) {
           writer.delete(one.key, before);
         } else {

@@ -160,7 +160,9 @@ record SendHoldersStage(RoundContext context, List<byte[]> classes) implements S
                 Map<Long, Target> byEntity =
                     wanted.get(FindBoundStage.sorted(new ByteReader(row).longs()));
                 Target target =
-                    byEntity == null ? null : byEntity.get(lookup.assignment(handle).entity());
+                    byEntity == null
+                        ? null
+                        : byEntity.get(Assignment.entityOf(lookup.assignment(handle)));
                 if (target != null && !excluded.contains(handle)) {
                   leaving.put(handle, target);
                 }

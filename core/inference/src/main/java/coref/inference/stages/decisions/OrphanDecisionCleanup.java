@@ -30,13 +30,18 @@ final class OrphanDecisionCleanup {
             in -> new Question(in.string(), in.fixed64()));
   }
 
-  /** A mention's entity, which is none if it is lost or erased. */
-  private record Whereabouts(long entity, boolean erased) {
+  /** A mention's entity, which is none if it is lost, erased or withdrawn. */
+  private record Whereabouts(long entity, boolean erased, boolean withdrawn) {
     static final Channel<Whereabouts> CHANNEL =
         Channel.of(
             "whereabouts",
-            (it, out) -> out.fixed64(it.entity).varint(it.erased ? 1 : 0),
-            in -> new Whereabouts(in.fixed64(), in.varint() == 1));
+            (it, out) ->
+                out.fixed64(it.entity).varint(it.erased ? 1 : 0).varint(it.withdrawn ? 1 : 0),
+            in -> new Whereabouts(in.fixed64(), in.varint() == 1, in.varint() == 1));
+
+    boolean isLost() {
+      return entity == EntityIds.NONE && !withdrawn;
+    }
   }
 
   record AskForMentionsStage() implements Stage {
@@ -76,7 +81,8 @@ final class OrphanDecisionCleanup {
             exchange.send(
                 Whereabouts.CHANNEL,
                 question.decisionKey,
-                new Whereabouts(entity, lost && lookup.isErased(handle)));
+                new Whereabouts(
+                    entity, lost && lookup.isErased(handle), lookup.isWithdrawn(handle)));
           });
     }
   }
@@ -97,18 +103,18 @@ final class OrphanDecisionCleanup {
             Decision decision = state.decision();
             if (ends.stream().anyMatch(Whereabouts::erased)) {
               shard.delete(InferenceTables.DECISION_STATES, key);
-            } else if (state.isActive()
-                && ends.stream().anyMatch(end -> end.entity == EntityIds.NONE)) {
+            } else if (state.isActive() && ends.stream().anyMatch(Whereabouts::isLost)) {
               lost.add("decision", decision.kind().label(), decision.first(), decision.second());
               shard.put(InferenceTables.DECISION_STATES, key, state.orphaned().toRow());
               if (state.inForce() && decision.kind() == Decision.Kind.SAME) {
                 // As after any revocation, the evidence decides again where the other mention is.
                 shard.put(InferenceTables.STALE_DECISIONS, key, new byte[0]);
               }
-            } else if (ends.stream().anyMatch(end -> end.entity == EntityIds.NONE)) {
+            } else if (ends.stream().anyMatch(Whereabouts::isLost)) {
               // An id that is lost cannot be erased, so no note on it may stay.
               shard.put(InferenceTables.DECISION_STATES, key, state.withoutText().toRow());
-            } else if (isStale(state, ends.get(0).entity == ends.get(1).entity)) {
+            } else if (isStale(
+                state, !ends.get(0).withdrawn && ends.get(0).entity == ends.get(1).entity)) {
               shard.put(InferenceTables.STALE_DECISIONS, key, new byte[0]);
             }
           });

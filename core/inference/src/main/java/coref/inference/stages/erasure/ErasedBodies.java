@@ -6,6 +6,7 @@ import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.Table;
+import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
@@ -51,13 +52,31 @@ public final class ErasedBodies {
     return new DeleteErasedBodiesStage(settings);
   }
 
-  long countConflicts(long handle) {
-    long[] count = {0};
-    forEach(InferenceTables.CONFLICTS, handle, key -> ++count[0] > 0);
-    return count[0];
+  /** For a pass in which no mention is resolved, so that only withdrawn ones can be erased. */
+  public static Stage deleteWithdrawn(InferenceSettings settings) {
+    record DeleteWithdrawnBodiesStage(InferenceSettings settings) implements Stage {
+      @Override
+      public void run(Shard shard, Exchange exchange, Counters counters) {
+        LongList handles = new LongArrayList();
+        shard.scan(InferenceTables.ERASING, (handle, row) -> handles.add(handle));
+        handles.forEach(new ErasedBodies(shard, counters, settings)::deleteAllOf);
+      }
+    }
+    return new DeleteWithdrawnBodiesStage(settings);
   }
 
-  void delete(long handle) {
+  /** Call it once for each erased id. */
+  void deleteAllOf(long handle) {
+    long[] conflicts = {0};
+    forEach(InferenceTables.CONFLICTS, handle, key -> ++conflicts[0] > 0);
+    counters.add(CounterNames.CONFLICTS, -conflicts[0]);
+    if (shard.get(InferenceTables.WITHDRAWALS, handle) != null) {
+      shard.delete(InferenceTables.WITHDRAWALS, handle);
+    }
+    delete(handle);
+  }
+
+  private void delete(long handle) {
     if (!delete(InferenceTables.CONFLICTS, handle) || !delete(InferenceTables.SUPERSEDED, handle)) {
       shard.put(InferenceTables.ERASED_WITH_BODIES, handle, new byte[0]);
       counters.add(LEFT, 1);

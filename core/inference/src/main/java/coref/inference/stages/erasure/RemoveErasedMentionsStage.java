@@ -21,7 +21,8 @@ import coref.model.mentions.Mention;
 
 /**
  * Deletes every row of the mentions that this pass erases, and tells their entities to take them
- * out. It runs after the search, so no stage before it has to know of erasures.
+ * out. A withdrawn mention leaves in the same way, but keeps its bodies and its decisions. It runs
+ * after the search, so no stage before it has to know of erasures.
  *
  * @param retryRequests as the quarantine counts them
  */
@@ -41,23 +42,31 @@ public record RemoveErasedMentionsStage(RoundContext context, long retryRequests
     shard.scan(
         InferenceTables.ERASING,
         (handle, row) -> {
-          // A salvage may have given the mention up since its erasure was acknowledged.
+          boolean isErased = lookup.isErased(handle);
+          // It may be withdrawn, or a salvage may have given it up since its erasure was
+          // acknowledged.
           if (lookup.assignment(handle) != null) {
-            removeFromEntity(handle, lookup, shard, exchange);
+            removeFromEntity(handle, isErased, lookup, shard, exchange);
             deleteRows(handle, lookup, shard, counters);
-            counters.add(CounterNames.CONFLICTS, -bodies.countConflicts(handle));
-            bodies.delete(handle);
           } else {
-            MentionConstraints.replace(shard, handle, new long[0]); // Its revoked decisions go too.
+            MentionConstraints.replace(shard, handle, new long[0]); // Its decisions go too.
+          }
+          if (isErased) {
+            bodies.deleteAllOf(handle);
           }
           return true;
         });
   }
 
-  private void removeFromEntity(long handle, ShardLookup lookup, Shard shard, Exchange exchange) {
+  private void removeFromEntity(
+      long handle, boolean isErased, ShardLookup lookup, Shard shard, Exchange exchange) {
     Mention mention = lookup.effectiveMention(handle);
     Assignment assignment = lookup.assignment(handle);
-    long[] constraints = MentionConstraints.replace(shard, handle, new long[0]);
+    // One shard stores all decisions, so it hears only of the withdrawals that concern any.
+    long[] constraints =
+        isErased || shard.get(InferenceTables.CONSTRAINTS, handle) != null
+            ? MentionConstraints.replace(shard, handle, new long[0])
+            : new long[0];
     Summary summary = context.model().summarize(mention).withConstraints(constraints);
     SummaryRevision.sendRemoval(assignment, handle, summary, exchange);
 

@@ -83,7 +83,7 @@ public final class BoundMentionLists {
               if (decisions.contains(Bindings.decisionOf(end))) {
                 out.varint(BOUND_MENTION)
                     .fixed64(end)
-                    .string(ShardLookup.idOf(shard.get(InferenceTables.MENTIONS, handle)));
+                    .string(new ShardLookup(shard, InferenceTables.of(0)).idAt(handle));
               }
             }
             return true;

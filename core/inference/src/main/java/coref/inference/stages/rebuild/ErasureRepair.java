@@ -68,6 +68,7 @@ public record ErasureRepair(
         counters.add(REVIVED, 1);
       }
       shard.delete(lookup.tables().assignments(), handle);
+      shard.delete(InferenceTables.WITHDRAWALS, handle);
     }
     for (Table table : List.of(InferenceTables.SUPERSEDED, InferenceTables.CONFLICTS)) {
       LongArrayList keys = new LongArrayList();

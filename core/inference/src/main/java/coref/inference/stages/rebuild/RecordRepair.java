@@ -189,7 +189,7 @@ public record RecordRepair(
             table,
             (key, body) -> {
               String id = ShardLookup.idOf(body);
-              if (shard.get(InferenceTables.MENTIONS, lookup.handleOf(id)) == null) {
+              if (lookup.bestBody(lookup.handleOf(id)) == null) {
                 orphans
                     .computeIfAbsent(id, absent -> new ArrayList<>())
                     .add(
@@ -208,7 +208,7 @@ public record RecordRepair(
           (id, bodies) -> {
             AdmitMentionsStage.admitAll(
                 ShardLookup.keyOf(id), bodies, shard, lookup, new Counters());
-            lost.add("older-body", id, lookup.mention(lookup.handleOf(id)).revision());
+            lost.add("older-body", id, lookup.bestBody(lookup.handleOf(id)).revision());
           });
       lost.addTo(counters);
     }
@@ -268,6 +268,7 @@ public record RecordRepair(
       boolean damaged = repair.damaged.contains(shard.index());
       LossList lost = new LossList();
       if (damaged) {
+        WithdrawalRepair.apply(shard, lookup, members);
         erasures.apply(shard, lookup, members, lost, counters);
         shard.clear(InferenceTables.UNSETTLED); // A lost segment may have deleted these rows.
         SubEntityExpander.clear(shard); // The marked mentions may be lost.

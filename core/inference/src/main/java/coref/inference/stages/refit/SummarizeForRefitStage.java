@@ -101,8 +101,11 @@ record SummarizeForRefitStage(
           if (mirrored != null) {
             Mention old =
                 MentionChange.fromRow(shard.get(InferenceTables.CHANGES, handle)).replaced();
+            long[] constraints = MentionConstraints.previous(shard, handle);
             Summary summary =
-                model.summarize(old).withConstraints(MentionConstraints.previous(shard, handle));
+                model
+                    .summarize(old)
+                    .withConstraints(constraints == null ? new long[0] : constraints);
             SummaryRevision.sendRemoval(mirrored, handle, summary, exchange);
             shard.delete(mirror.tables().assignments(), handle);
           }

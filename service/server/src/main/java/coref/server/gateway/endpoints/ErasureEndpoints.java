@@ -77,10 +77,10 @@ public final class ErasureEndpoints implements AutoCloseable {
             snapshot ->
                 queries
                     .reader(snapshot, request)
-                    .mention(id)
+                    .isStoredOrWithdrawn(id)
                     .thenCompose(
                         found ->
-                            found.isPresent()
+                            found
                                 ? record(request).thenCompose(recorded -> store(id))
                                 : otherwise.apply(snapshot))
                     .exceptionallyCompose(

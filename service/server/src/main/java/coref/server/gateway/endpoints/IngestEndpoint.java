@@ -60,6 +60,7 @@ public final class IngestEndpoint implements AutoCloseable {
   private final BarrierEndpoint barriers;
   private final ReceiptEndpoint receipts;
   private final NotesEndpoint notes;
+  private final WithdrawalRequests withdrawals;
   private final GatewayLimits limits;
   private final GatewayMetrics metrics;
   private final IngestLog.Appender appender;
@@ -89,6 +90,7 @@ public final class IngestEndpoint implements AutoCloseable {
     this.barriers = new BarrierEndpoint(deployment, epochs);
     this.receipts = new ReceiptEndpoint(deployment, epochs, uploads);
     this.notes = new NotesEndpoint(deployment, epochs);
+    this.withdrawals = new WithdrawalRequests(deployment, epochs, uploads, loads);
     this.limits = limits;
     this.metrics = metrics;
     this.appender = deployment.appender();
@@ -138,7 +140,7 @@ public final class IngestEndpoint implements AutoCloseable {
             .known()
             .map(CompletableFuture::completedFuture)
             .orElse(inTouch)
-            .thenCompose(known -> loads.requireGiven(asked.load()))
+            .thenCompose(known -> loads.requireGiven(asked.number()))
             .thenCompose(given -> store(upload, asked))
             .whenComplete((reply, e) -> loop.runOnContext(v -> upload.release()));
     return inTouch
@@ -160,13 +162,28 @@ public final class IngestEndpoint implements AutoCloseable {
               return parsers.call(
                   () -> requireNoRestore(parse(upload, due, asked), "Nothing was stored."));
             })
-        .thenApply(this::requireDiskSpace)
+        .thenCompose(this::append)
+        .thenApply(mentions -> acknowledgement(mentions, asked.receipt()));
+  }
+
+  public CompletableFuture<ApiResponse> withdrawals(ApiRequest request) {
+    requireEpochsLeft(EpochNumbers.LAST_FOR_MENTIONS);
+    return withdrawals
+        .read(request)
+        .thenCompose(body -> parsers.call(() -> requireNoRestore(body, "Nothing was stored.")))
         .thenCompose(
             body ->
-                allowance(body.weight())
-                    .thenCompose(most -> admit(body, most, deployment.mentionCapacity())))
-        .thenCompose(this::requireNoRestoreAfterAppend)
-        .thenApply(mentions -> acknowledgement(mentions, asked.receipt()));
+                epochs
+                    .failIfPartitioned(
+                        append(body).thenApply(count -> acknowledgement(count, null)))
+                    .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS));
+  }
+
+  /** Gives how many it stored. */
+  private CompletableFuture<Long> append(ValidatedMentions body) {
+    return allowance(requireDiskSpace(body).weight())
+        .thenCompose(most -> admit(body, most, deployment.mentionCapacity()))
+        .thenCompose(this::requireNoRestoreAfterAppend);
   }
 
   private <T> CompletableFuture<T> requireNoRestoreAfterAppend(T result) {
@@ -349,6 +366,7 @@ public final class IngestEndpoint implements AutoCloseable {
     barriers.close();
     receipts.close();
     notes.close();
+    withdrawals.close();
     appender.close();
   }
 }

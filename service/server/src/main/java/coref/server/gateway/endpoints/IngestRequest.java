@@ -22,6 +22,7 @@ final class IngestRequest {
 
   private final RequestSource source;
   private final long load;
+  private final long ticket;
   private final boolean sharedIds;
   private final boolean hasRevisions;
   private final boolean wantsReceipt;
@@ -29,7 +30,8 @@ final class IngestRequest {
 
   IngestRequest(ApiRequest request) {
     source = RequestSource.of(request);
-    load = LoadEndpoint.numberIn(request);
+    load = LoadEndpoint.numberIn(request, "load");
+    ticket = load > 0 ? 0 : LoadEndpoint.numberIn(request, "ticket");
     sharedIds = request.flag("shared_ids");
     hasRevisions = request.flag("has_revisions");
     wantsReceipt = request.flag("receipt");
@@ -39,9 +41,9 @@ final class IngestRequest {
     }
   }
 
-  /** 0 if it names none. */
-  long load() {
-    return load;
+  /** The number of its load, or its ticket, or 0. */
+  long number() {
+    return Math.max(load, ticket);
   }
 
   ValidatedMentions parse(InputStream body, Manifest newest, LongConsumer memory)
@@ -68,7 +70,9 @@ final class IngestRequest {
     if (wantsReceipt) {
       fingerprints.add(BodyFingerprint.of(mention));
     }
-    return mention.inLoad(load, load > 0 && !sharedIds, hasRevisions);
+    return ticket > 0
+        ? mention.withTicket(ticket)
+        : mention.inLoad(load, load > 0 && !sharedIds, hasRevisions);
   }
 
   /** That of the parsed body, or null if none was asked for. */

@@ -192,7 +192,7 @@ final class LoadEndpoint implements AutoCloseable {
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
 
-  private CompletableFuture<Long> draw() {
+  CompletableFuture<Long> draw() {
     return tickets
         .call(
             () -> {
@@ -207,9 +207,9 @@ final class LoadEndpoint implements AutoCloseable {
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
 
-  /** The load that a request of mentions names, or 0 if it names none. */
-  static long numberIn(ApiRequest request) {
-    String text = request.parameter("load");
+  /** The load or the ticket that a request names in this parameter, or 0 if it names none. */
+  static long numberIn(ApiRequest request, String parameter) {
+    String text = request.parameter(parameter);
     if (text != null && !text.matches("[1-9][0-9]{0,17}")) {
       throw neverGiven(text);
     }
@@ -232,7 +232,7 @@ final class LoadEndpoint implements AutoCloseable {
 
   private static BadInputException neverGiven(String load) {
     return new BadInputException(
-        "\"load\" is \"%s\"; expected a number that this service's POST /v1/loads has given. Nothing was stored."
+        "\"load\" or \"ticket\" is \"%s\"; expected a number that this service's POST /v1/loads has given. Nothing was stored."
             .formatted(load));
   }
 

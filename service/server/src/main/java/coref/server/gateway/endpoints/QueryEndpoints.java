@@ -318,7 +318,7 @@ public final class QueryEndpoints {
       ResultPage<Conflict> page, boolean withReplaced, JsonGenerator json) throws IOException {
     json.writeArrayFieldStart("conflicts");
     for (Conflict conflict : page.items()) {
-      if (!withReplaced && conflict.rejected().revision() < conflict.kept().revision()) {
+      if (!withReplaced && conflict.isOutdated()) {
         continue;
       }
       json.writeStartObject();

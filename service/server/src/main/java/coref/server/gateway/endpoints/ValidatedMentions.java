@@ -48,12 +48,17 @@ public record ValidatedMentions(List<LogEntry> batches) {
   /** Throws a {@link ProblemException} that lists the bad lines, if there is any. */
   public static void read(InputStream body, long maxRevision, Consumer<Mention> mentions)
       throws IOException {
-    List<LineError> errors = new ArrayList<>();
     Consumer<Mention> checked = mention -> mentions.accept(Revisions.check(mention, maxRevision));
+    readLines(body, line -> line.streamMentions(checked));
+  }
+
+  /** The same for any lines. The reader throws {@link BadInputException} for a bad one. */
+  static void readLines(InputStream body, Consumer<LineReader> reader) throws IOException {
+    List<LineError> errors = new ArrayList<>();
     LineReader lines = new LineReader(body);
     while (errors.size() < MAX_ERRORS && advance(lines, errors)) {
       try {
-        lines.streamMentions(checked);
+        reader.accept(lines);
       } catch (BadInputException e) {
         errors.add(new LineError(lines.number(), e.getMessage()));
       }

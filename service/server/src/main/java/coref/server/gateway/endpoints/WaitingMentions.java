@@ -1,12 +1,16 @@
 package coref.server.gateway.endpoints;
 
+import coref.model.mentions.Mention;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Looks for an id among the acknowledged mentions that a snapshot does not hold. Thread-safe. */
 final class WaitingMentions {
@@ -34,26 +38,64 @@ final class WaitingMentions {
   Outcome search(String id, IngestLog log, Cut published, long giveUpAtNanos) throws IOException {
     Map<Long, Long> done = searched.computeIfAbsent(id, absent -> new ConcurrentHashMap<>());
     boolean[] found = {false};
+    Consumer<Mention> seek =
+        mention -> found[0] |= mention.id().equals(id) && !mention.isWithdrawal();
+    if (!read(log, published, done, giveUpAtNanos, seek, () -> found[0])) {
+      return Outcome.UNFINISHED;
+    }
+    searched.remove(id);
+    return found[0] ? Outcome.FOUND : Outcome.ABSENT;
+  }
+
+  /**
+   * Raises each id's revision to the highest that waits for it. It may fail or miss one as {@link
+   * #search} may. Returns false if the time is up.
+   */
+  static boolean raiseRevisions(
+      Map<String, Long> highest, IngestLog log, Cut published, long giveUpAtNanos)
+      throws IOException {
+    Consumer<Mention> raise =
+        mention -> {
+          if (!mention.isWithdrawal() && !mention.isTombstone()) {
+            highest.computeIfPresent(
+                mention.id(), (id, known) -> Math.max(known, mention.revision()));
+          }
+        };
+    return read(log, published, new HashMap<>(), giveUpAtNanos, raise, () -> false);
+  }
+
+  /**
+   * Returns false if the time is up.
+   *
+   * @param done how many entries of each stream have been read. It is brought up to date
+   */
+  private static boolean read(
+      IngestLog log,
+      Cut published,
+      Map<Long, Long> done,
+      long giveUpAtNanos,
+      Consumer<Mention> mentions,
+      BooleanSupplier isEnough)
+      throws IOException {
     for (var range : log.cut(published).streams().entrySet()) {
       long stream = range.getKey();
       long end = range.getValue().entries();
       long next = Math.max(published.of(stream).entries(), done.getOrDefault(stream, 0L));
-      for (; next < end && !found[0]; next += ENTRIES_AT_ONCE) {
+      for (; next < end && !isEnough.getAsBoolean(); next += ENTRIES_AT_ONCE) {
         if (System.nanoTime() - giveUpAtNanos > 0) {
           done.put(stream, next);
-          return Outcome.UNFINISHED;
+          return false;
         }
         log.read(
             stream,
             next,
             Math.min(end, next + ENTRIES_AT_ONCE),
-            entry -> entry.forEach(mention -> found[0] |= mention.id().equals(id), event -> {}));
+            entry -> entry.forEach(mentions, event -> {}));
       }
-      if (!found[0]) {
+      if (!isEnough.getAsBoolean()) {
         done.put(stream, end);
       }
     }
-    searched.remove(id);
-    return found[0] ? Outcome.FOUND : Outcome.ABSENT;
+    return true;
   }
 }
