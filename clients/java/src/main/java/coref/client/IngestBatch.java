@@ -54,6 +54,10 @@ final class IngestBatch {
     return files.get(index);
   }
 
+  long lastNumber() {
+    return numbers.get(numbers.size() - 1);
+  }
+
   long number(int index) {
     return numbers.get(index);
   }

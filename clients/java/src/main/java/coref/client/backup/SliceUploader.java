@@ -43,6 +43,7 @@ record SliceUploader(
   private static final Predicate<StagedChunk> BY_RIGHTS =
       chunk ->
           chunk.kind().equals(ExportFile.CONFLICTS.label())
+              || chunk.kind().equals(ExportFile.ERASURES.label())
               || chunk.kind().equals(ExportFile.WITHDRAWALS.label())
               || chunk.kind().equals(ExportFile.SUPERSEDED.label());
 

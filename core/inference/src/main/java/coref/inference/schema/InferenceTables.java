@@ -52,7 +52,7 @@ public record InferenceTables(
   /** Handle to {@link QuarantineEntry}, for each mention that is resolved as a placeholder. */
   public static final Table QUARANTINE = new Table(7, "quarantine", Kind.PACKED);
 
-  /** Handle to the id of each mention that was erased. It is kept for good. */
+  /** Handle to the {@link ErasedId} of each mention that was erased. It is kept for good. */
   public static final Table ERASED = new Table(24, "erased", Kind.PACKED);
 
   /** The handles of the mentions that this pass erases, with empty rows. */

@@ -89,6 +89,12 @@ public final class PartyComparison {
     return !comparison.isCorrection() && !comparison.isSingleChange();
   }
 
+  /** Whether the second is a correction of the first that at most spells its name otherwise. */
+  public static boolean isRespelled(Mention one, Mention other) {
+    PartyComparison comparison = of(one, other);
+    return comparison.name.compareTo(NameOverlap.NEAR) >= 0 && comparison.isCorrection();
+  }
+
   private static PartyComparison of(Mention one, Mention other) {
     Mention.Type type = one.type() == other.type() ? one.type() : Mention.Type.PERSON;
     ComparedRow a = new ComparedRow(one, type);

@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 
@@ -29,7 +31,7 @@ public final class FilingJson {
   private static final List<String> INHERITED = List.of(Mention.DATE, "revision");
 
   /** Holds the filing's other fields. Its first character keeps them out of the evidence. */
-  private static final String OTHER_FIELDS = "_filing";
+  public static final String OTHER_FIELDS = "_filing";
 
   private FilingJson() {}
 
@@ -81,6 +83,7 @@ public final class FilingJson {
       shared.put(OTHER_FIELDS, object(filing));
     }
     Optional<String> dateField = filing.keySet().stream().filter(Mention::isDateField).findFirst();
+    String mark = mark(list);
     int number = 1;
     try (JsonParser json = MentionJson.parserAtStartOf(list)) {
       for (long bytes = 0; json.nextToken() != JsonToken.END_ARRAY; number++) {
@@ -88,7 +91,10 @@ public final class FilingJson {
           throw new BadInputException("it is not a JSON object; give it a type and a name");
         }
         Map<String, String> own = fields(json);
-        own.putIfAbsent("id", quoted(doc + "#" + number));
+        if (!own.containsKey("id")) {
+          own.put("id", quoted(new PartyId(doc, number).format()));
+          own.put(PartyId.MARK, mark);
+        }
         shared.forEach(own::putIfAbsent);
         if (own.keySet().stream().noneMatch(Mention::isDateField)) {
           dateField.ifPresent(key -> own.put(key, filing.get(key)));
@@ -100,6 +106,25 @@ public final class FilingJson {
     } catch (BadInputException e) {
       throw new BadInputException("mention %d of the filing: %s".formatted(number, e.getMessage()));
     }
+  }
+
+  /** The value of {@link PartyId#MARK}. */
+  private static String mark(String list) throws IOException {
+    int unnumbered = 0;
+    boolean hasOwnRevision = false;
+    try (JsonParser json = MentionJson.parserAtStartOf(list)) {
+      while (json.nextToken() == JsonToken.START_OBJECT) {
+        Set<String> own = new HashSet<>();
+        for (String key; (key = json.nextFieldName()) != null; json.skipChildren()) {
+          if (json.nextToken() != JsonToken.VALUE_NULL) {
+            own.add(key);
+          }
+        }
+        unnumbered += own.contains("id") ? 0 : 1;
+        hasOwnRevision |= !own.contains("id") && own.contains("revision");
+      }
+    }
+    return Integer.toString(hasOwnRevision ? -unnumbered : unnumbered);
   }
 
   /**

@@ -294,6 +294,7 @@ public final class MentionJson {
   public static Mention withoutLayout(Mention mention) {
     Map<String, String> extra = new TreeMap<>(mention.extra());
     extra.remove("attrs", "{}");
+    extra.remove(PartyId.MARK);
     extra.keySet().removeIf(field -> FilingJson.isCopyOfDate(field, mention.extra()));
     extra.replaceAll(
         (field, value) -> {

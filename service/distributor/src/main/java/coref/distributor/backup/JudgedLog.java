@@ -118,11 +118,12 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
     int shares = settings.passes(log.mentionsSince(Cut.EMPTY), workers.sharding().shards());
     Counters notes = new Counters();
     for (int share = 0; share < shares; share++) {
-      new ReadMentionsStage(
+      // The parties of filings are numbered only by the replay itself.
+      workers.run(
+          new ReadMentionsStage(
               new ReplayedMentions(log).shareOfIds(share, shares),
               settings.taskBytes(),
-              /* modelToCheck= */ null)
-          .runOn(workers);
+              /* modelToCheck= */ null));
       notes.add(workers.run(stamp));
     }
     return notes;
@@ -160,7 +161,7 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
 
     @Override
     public Channels channels() {
-      return new Channels().reads(SentBody.CHANNEL);
+      return new Channels().reads(SentBody.CHANNEL, SentBody.PARTIES);
     }
 
     @Override
@@ -173,17 +174,19 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
       try (ShardView before = environment.segments().open(base.get(whole))) {
         var stream =
             ReplayedLog.store(
-                out ->
-                    exchange.forEachKey(
-                        SentBody.CHANNEL,
-                        (key, sent) ->
-                            verdicts
-                                .judge(
-                                    sent,
-                                    handle -> before.get(InferenceTables.MENTIONS, handle),
-                                    it -> write(it, out))
-                                .filter(id -> unknown.isEmpty())
-                                .ifPresent(unknown::add)),
+                out -> {
+                  exchange.forEach(SentBody.PARTIES, (key, party) -> write(party, out));
+                  exchange.forEachKey(
+                      SentBody.CHANNEL,
+                      (key, sent) ->
+                          verdicts
+                              .judge(
+                                  sent,
+                                  handle -> before.get(InferenceTables.MENTIONS, handle),
+                                  it -> write(it, out))
+                              .filter(id -> unknown.isEmpty())
+                              .ifPresent(unknown::add));
+                },
                 environment,
                 epoch);
         ByteWriter note = new ByteWriter().fixed64(stream.getKey());

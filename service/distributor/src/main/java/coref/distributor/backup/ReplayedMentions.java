@@ -2,9 +2,11 @@ package coref.distributor.backup;
 
 import coref.dataflow.KeyRange;
 import coref.dataflow.codec.Hashes;
+import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
 import coref.store.backup.ReplayedLog;
 import coref.store.log.Cut;
 import java.io.IOException;
@@ -28,7 +30,12 @@ public record ReplayedMentions(Cut streams, Filter wanted) implements MentionInp
 
   /** One of several inputs that together hold what this one does, and have no id in common. */
   public ReplayedMentions shareOfIds(long index, long of) {
-    return only(mention -> Math.floorMod(Hashes.of(MentionInput.keyOf(mention), 0), of) == index);
+    return only(mention -> Math.floorMod(Hashes.of(keyOfFamily(mention), 0), of) == index);
+  }
+
+  /** A party of a filing may get any of that filing's ids. */
+  private static long keyOfFamily(Mention mention) {
+    return ShardLookup.keyOf(PartyId.parse(mention.id()).map(PartyId::filing).orElse(mention.id()));
   }
 
   @Override

@@ -19,6 +19,7 @@ import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.rebuild.ErasureRepair;
 import coref.inference.stages.rebuild.RecordRepair;
+import coref.model.mentions.PartyId;
 import coref.query.index.QueryIndex;
 import coref.store.Orders;
 import coref.store.compaction.LostSegment;
@@ -249,7 +250,10 @@ final class RecordSalvager {
     ReplayedMentions mentions =
         new ReplayedMentions(
             saved,
-            it -> !it.isTombstone() && damaged.contains(sharding.shardOf(MentionInput.keyOf(it))));
+            it ->
+                !it.isTombstone()
+                    && (PartyId.ofUnnumbered(it).isPresent()
+                        || damaged.contains(sharding.shardOf(MentionInput.keyOf(it)))));
     int shares = settings.passes(saved.mentionsSince(Cut.EMPTY), sharding.shards());
     Counters listParts = new Counters();
     for (int share = 0; share < shares; share++) {

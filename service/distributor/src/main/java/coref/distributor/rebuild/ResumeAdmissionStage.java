@@ -49,6 +49,11 @@ record ResumeAdmissionStage(
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
+    if (!rewritten.records().containsKey(shard.index())) {
+      // The parties of a filing are all replayed, since any may belong on a damaged shard.
+      exchange.forEach(SentBody.CHANNEL, (key, intact) -> {});
+      return;
+    }
     LossList list = new LossList();
     try (SurvivingRows rows = rewritten.open(shard.index())) {
       ResumedAdmission admission =

@@ -3,10 +3,12 @@ package coref.query.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.ErasedId;
 import coref.inference.schema.FormerIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.QuarantineEntry;
@@ -14,6 +16,7 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.PartyId;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
 import coref.store.compression.WireCompression;
@@ -129,12 +132,14 @@ public record ExportLinesQuery(
               .put("error", QuarantineEntry.fromRow(row).error())
               .toString()
               .getBytes(UTF_8);
-      case ERASURES ->
-          JsonNodeFactory.instance
-              .objectNode()
-              .put("id", ShardLookup.idOf(row))
-              .toString()
-              .getBytes(UTF_8);
+      case ERASURES -> {
+        ErasedId erased = ErasedId.fromRow(row);
+        ObjectNode json = JsonNodeFactory.instance.objectNode().put("id", erased.id());
+        if (withReplaced && erased.nameHash() != PartyId.UNKNOWN_NAME) {
+          json.put("name_hash", erased.nameHash());
+        }
+        yield json.toString().getBytes(UTF_8);
+      }
       case LOADED -> {
         Mention mention = ShardLookup.mentionOf(row);
         yield JsonNodeFactory.instance

@@ -4,12 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.Zstd;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
+import coref.inference.schema.ErasedId;
 import coref.inference.schema.Withdrawal;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
-import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.PartyId;
 import coref.store.BlobStore;
 import coref.store.export.BindingLine;
 import coref.store.export.DecisionJson;
@@ -107,10 +108,14 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
   private static void encode(ExportFile kind, LineReader line, ByteWriter out) {
     switch (kind) {
       case MENTIONS, CONFLICTS, SUPERSEDED -> line.mention().writeTo(out);
-      case ERASURES ->
-          Mention.tombstone(
-                  MentionJson.checkId(DecisionJson.parse(line.bytes()).path("id").textValue()))
-              .writeTo(out);
+      case ERASURES -> {
+        JsonNode json = DecisionJson.parse(line.bytes());
+        int nameHash =
+            Math.max(PartyId.UNKNOWN_NAME, json.path("name_hash").asInt(PartyId.UNKNOWN_NAME));
+        new ErasedId(MentionJson.checkId(json.path("id").textValue()), nameHash)
+            .toTombstone()
+            .writeTo(out);
+      }
       case WITHDRAWALS -> {
         Withdrawal withdrawal = WithdrawalLine.parse(line.bytes());
         withdrawal.parts().forEach(part -> part.writeTo(out));

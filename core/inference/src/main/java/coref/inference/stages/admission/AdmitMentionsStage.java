@@ -9,8 +9,9 @@ import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.CounterNames;
+import coref.inference.schema.ConflictCause;
+import coref.inference.schema.ErasedId;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LongMentions;
 import coref.inference.schema.MentionChange;
@@ -48,7 +49,11 @@ public record AdmitMentionsStage(int generation) implements Stage {
             admitSent(key, withoutTombstones(group), shard, lookup, counters);
             for (SentBody one : group) {
               if (isTombstone(one)) {
-                recordErasure(ShardLookup.idOf(one.body()), shard, lookup, counters);
+                recordErasure(
+                    ErasedId.ofTombstone(ShardLookup.mentionOf(one.body())),
+                    shard,
+                    lookup,
+                    counters);
               }
             }
           }
@@ -73,10 +78,11 @@ public record AdmitMentionsStage(int generation) implements Stage {
         : bodies.stream().filter(body -> !isTombstone(body)).toList();
   }
 
-  private static void recordErasure(String id, Shard shard, ShardLookup lookup, Counters counters) {
-    long handle = lookup.handleOf(id);
+  private static void recordErasure(
+      ErasedId erased, Shard shard, ShardLookup lookup, Counters counters) {
+    long handle = lookup.handleOf(erased.id());
     if (!lookup.isErased(handle)) {
-      shard.put(InferenceTables.ERASED, handle, new ByteWriter().string(id).toBytes());
+      shard.put(InferenceTables.ERASED, handle, erased.named(lookup.bestBody(handle)).toRow());
       shard.put(InferenceTables.ERASING, handle, new byte[0]);
       counters.add(CounterNames.ERASED, 1);
     }
@@ -126,6 +132,11 @@ public record AdmitMentionsStage(int generation) implements Stage {
     if (lookup.isErased(handle)) {
       if (!bodies.isEmpty()) {
         counters.add(CounterNames.RESENT_ERASED, 1);
+        ErasedId erased = ErasedId.at(shard, handle);
+        ErasedId named = erased.named(bodies.get(0).mention());
+        if (!named.equals(erased)) {
+          shard.put(InferenceTables.ERASED, handle, named.toRow());
+        }
       }
       return;
     }
@@ -141,8 +152,8 @@ public record AdmitMentionsStage(int generation) implements Stage {
     Mention withheld = before == null ? null : before.body();
     RankedBody held =
         withheld != null ? RankedBody.of(withheld) : stored == null ? null : new RankedBody(stored);
-    BodyRanking ranking =
-        new BodyRanking(new UnresolvedBodies(handle, shard, counters), held, bodies);
+    UnresolvedBodies losers = new UnresolvedBodies(handle, shard, counters);
+    BodyRanking ranking = new BodyRanking(losers, held, bodies);
     Mention winner =
         ranking.winner() == null
             ? null
@@ -153,6 +164,9 @@ public record AdmitMentionsStage(int generation) implements Stage {
           InferenceTables.WITHDRAWALS, handle, withdrawal.with(isOut ? winner : null).toRow());
     }
     if (isOut) {
+      if (winner != null) {
+        listIfReplaced(ranking.winner(), sent, losers);
+      }
       if (stored != null && withheld == null) {
         shard.put(InferenceTables.ERASING, handle, new byte[0]);
         counters.add(CounterNames.WITHDRAWN, 1);
@@ -168,6 +182,17 @@ public record AdmitMentionsStage(int generation) implements Stage {
       }
       boolean isRevised = ranking.isRevised() || withheld != null;
       replace(handle, RankedBody.rowOf(winner), stored, isRevised, shard, lookup, counters);
+    }
+  }
+
+  /** A filing that keeps none of its parties may have come from another source. */
+  private static void listIfReplaced(
+      RankedBody party, List<RankedBody> sent, UnresolvedBodies losers) {
+    for (RankedBody one : sent) {
+      String stranger = one.mention().extra().get(FilingRoster.REPLACED_BY);
+      if (one.mention().isWithdrawal() && stranger != null) {
+        losers.keepConflict(party, new ConflictCause(Long.parseLong(stranger), true));
+      }
     }
   }
 

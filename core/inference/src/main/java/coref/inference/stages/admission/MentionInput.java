@@ -5,6 +5,7 @@ import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
 import java.io.Serializable;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -13,6 +14,9 @@ import java.util.function.Predicate;
 /** The mentions of one epoch: files, or a stretch of the ingest log. Repeats do no harm. */
 public interface MentionInput extends Serializable {
   MentionInput NOTHING = (part, parts, consumer) -> {};
+
+  /** The parties of a one-line filing are numbered together, unless a pass must be tiny. */
+  long MAX_SHARES_OF_WHOLE_FILINGS = 1 << 16;
 
   /** Reads one of {@code parts} shares, the same each time. Together they hold every mention. */
   void read(int part, int parts, Consumer<Mention> consumer);
@@ -63,7 +67,19 @@ public interface MentionInput extends Serializable {
     return (WithDecisions)
         (part, parts, mentions, decisions) -> {
           long[] dealt = {0};
-          Predicate<Object> ours = item -> Math.floorMod(Hashes.of(part, dealt[0]++), of) == index;
+          String[] lastFiling = {null};
+          Predicate<Object> ours =
+              item -> {
+                String filing =
+                    of <= MAX_SHARES_OF_WHOLE_FILINGS && item instanceof Mention mention
+                        ? PartyId.ofUnnumbered(mention).map(PartyId::filing).orElse(null)
+                        : null;
+                if (filing == null || !filing.equals(lastFiling[0])) {
+                  dealt[0]++;
+                }
+                lastFiling[0] = filing;
+                return Math.floorMod(Hashes.of(part, dealt[0] - 1), of) == index;
+              };
           read(part, parts, onlyIf(ours, mentions), onlyIf(ours, decisions));
         };
   }

@@ -12,6 +12,8 @@ import coref.inference.context.ShardOverflowException;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.SendDecisionsStage;
+import coref.model.mentions.PartyId;
+import java.util.Optional;
 
 /** Sends each mention of the source to the shard of its id. */
 public record ReadMentionsStage(
@@ -25,13 +27,17 @@ public record ReadMentionsStage(
 
   public static final String READ = "read";
 
+  private static final String PARTIES = "parties";
+
   /** For mentions that are not to be quarantined. */
   public ReadMentionsStage(
       MentionInput input, long taskBytes, DetectCommonValuesStage.ModelToCheck modelToCheck) {
     this(input, taskBytes, modelToCheck, false);
   }
 
-  /** Runs the stage. Its counters say how many mentions were sent. */
+  /**
+   * Runs the stage, and any {@link PartyNumbering}. Its counters say how many mentions were sent.
+   */
   public Counters runOn(Workers workers) {
     Counters counters = workers.run(this);
     if (counters.get(DecisionStages.DECISION_EVENTS)
@@ -39,12 +45,15 @@ public record ReadMentionsStage(
       throw new ShardOverflowException(
           counters.get(DecisionStages.DECISION_EVENTS) + " decisions are for one shard");
     }
+    if (counters.get(PARTIES) > 0) {
+      PartyNumbering.run(workers);
+    }
     return counters;
   }
 
   @Override
   public Channels channels() {
-    Channels channels = new Channels().sends(SentBody.CHANNEL);
+    Channels channels = new Channels().sends(SentBody.CHANNEL).maySend(SentBody.PARTIES);
     if (modelToCheck != null) {
       channels = channels.sends(DetectCommonValuesStage.PartialSketch.CHANNEL);
     }
@@ -65,7 +74,16 @@ public record ReadMentionsStage(
           long key = ShardLookup.keyOf(mention.id());
           // A log of format 5 may hold a second reading of a table's row, which is not stored.
           mention.without("coref:earlier").writeTo(body.clear());
-          SentBody.send(key, epoch, body, exchange);
+          Optional<PartyId> party = PartyId.ofUnnumbered(mention);
+          if (party.isPresent()) {
+            counters.add(PARTIES, 1);
+            exchange.send(
+                SentBody.PARTIES,
+                ShardLookup.keyOf(party.get().filing()),
+                new SentBody(Verdict.epochIn(epoch), body.toBytes()));
+          } else {
+            SentBody.send(key, epoch, body, exchange);
+          }
           read[0]++;
           if (mention.isTombstone() || mention.isWithdrawal()) {
             if (quarantines) {

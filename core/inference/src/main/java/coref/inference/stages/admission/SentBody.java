@@ -12,10 +12,11 @@ import coref.dataflow.codec.ByteWriter;
  */
 public record SentBody(long epoch, byte[] body, Verdict verdict) {
   public static final Channel<SentBody> CHANNEL =
-      Channel.of(
-          "mentions",
-          (it, out) -> out.varint(it.verdict.stamp(it.epoch)).bytes(it.body),
-          SentBody::readFrom);
+      Channel.of("mentions", SentBody::writeTo, SentBody::readFrom);
+
+  /** To the key of their filing: the parties that {@link PartyNumbering} has to give an id. */
+  public static final Channel<SentBody> PARTIES =
+      Channel.of("parties", SentBody::writeTo, SentBody::readFrom);
 
   public SentBody(long epoch, byte[] body) {
     this(epoch, body, Verdict.OPEN);
@@ -24,6 +25,10 @@ public record SentBody(long epoch, byte[] body, Verdict verdict) {
   /** Sends the body that a writer holds, without a copy of it. */
   static void send(long key, long stamp, ByteWriter body, Exchange exchange) {
     exchange.begin(CHANNEL, key).varint(stamp).bytes(body);
+  }
+
+  private void writeTo(ByteWriter out) {
+    out.varint(verdict.stamp(epoch)).bytes(body);
   }
 
   private static SentBody readFrom(ByteReader in) {

@@ -1,6 +1,7 @@
 package coref.server.gateway.endpoints;
 
 import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import java.io.IOException;
@@ -54,14 +55,34 @@ final class WaitingMentions {
   static boolean raiseRevisions(
       Map<String, Long> highest, IngestLog log, Cut published, long giveUpAtNanos)
       throws IOException {
+    // A party that still has to be numbered may get any id of its filing.
+    Map<String, Long> ofFilings = new HashMap<>();
+    highest
+        .keySet()
+        .forEach(
+            id ->
+                PartyId.parse(id)
+                    .ifPresent(party -> ofFilings.put(party.filing(), Long.MIN_VALUE)));
     Consumer<Mention> raise =
         mention -> {
           if (!mention.isWithdrawal() && !mention.isTombstone()) {
+            PartyId.ofUnnumbered(mention)
+                .ifPresent(
+                    party ->
+                        ofFilings.computeIfPresent(
+                            party.filing(),
+                            (filing, known) -> Math.max(known, mention.revision())));
             highest.computeIfPresent(
                 mention.id(), (id, known) -> Math.max(known, mention.revision()));
           }
         };
-    return read(log, published, new HashMap<>(), giveUpAtNanos, raise, () -> false);
+    boolean isDone = read(log, published, new HashMap<>(), giveUpAtNanos, raise, () -> false);
+    highest.replaceAll(
+        (id, known) ->
+            PartyId.parse(id)
+                .map(party -> Math.max(known, ofFilings.get(party.filing())))
+                .orElse(known));
+    return isDone;
   }
 
   /**

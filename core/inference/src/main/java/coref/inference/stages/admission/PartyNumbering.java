@@ -1,0 +1,226 @@
+package coref.inference.stages.admission;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.dataflow.Workers;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ShardLookup;
+import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The stages that give ids to the parties of one-line filings, after a {@link ReadMentionsStage}
+ * that has met any. They hand its other messages on, so the next stage sees only mentions with ids.
+ *
+ * <p>No table lists a filing's parties. Its numbers are dense, so the stages ask the ids {@code
+ * FILING#1}, {@code FILING#2} and so on, until several in a row are unused.
+ */
+final class PartyNumbering {
+  /** Parties with ids of their own leave gaps among the numbers. */
+  private static final int UNUSED_IN_A_ROW = 6;
+
+  /** About what a decoded slot takes beside its message. */
+  private static final int SLOT_BYTES = 1024;
+
+  private static final String UNFINISHED = "unfinished";
+
+  private PartyNumbering() {}
+
+  static void run(Workers workers) {
+    for (int round = 0; workers.run(new NumberPartiesStage(round)).get(UNFINISHED) > 0; round++) {
+      workers.run(new ReportSlotsStage());
+    }
+  }
+
+  /** Those of {@link ReadMentionsStage} that are not about unnumbered parties. */
+  private static Channels others() {
+    Channel<?>[] others = {
+      SentBody.CHANNEL,
+      DetectCommonValuesStage.PartialSketch.CHANNEL,
+      UpdateQuarantineStage.SUSPECTS
+    };
+    return new Channels().reads(others).maySend(others);
+  }
+
+  private static void forwardOthers(Exchange exchange) {
+    forward(SentBody.CHANNEL, exchange);
+    forward(DetectCommonValuesStage.PartialSketch.CHANNEL, exchange);
+    forward(UpdateQuarantineStage.SUSPECTS, exchange);
+  }
+
+  private static <T> void forward(Channel<T> channel, Exchange exchange) {
+    exchange.forEach(channel, (key, message) -> exchange.send(channel, key, message));
+  }
+
+  /** To the key of its filing. */
+  private record FoundSlot(String filing, PartySlot slot) {
+    static final Channel<PartyId> REQUESTS =
+        Channel.of(
+            "slot_requests",
+            (it, out) -> out.string(it.filing()).varint(it.number()),
+            in -> new PartyId(in.string(), in.count()));
+
+    static final Channel<FoundSlot> CHANNEL =
+        Channel.of(
+            "party_slots",
+            (it, out) -> it.slot.writeTo(out.string(it.filing)),
+            in -> new FoundSlot(in.string(), PartySlot.readFrom(in)));
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Parties are never compared for equality.
+  private record Party(long epoch, PartyId id, Mention body, byte[] row) {
+    static Party of(SentBody sent) {
+      Mention body = ShardLookup.mentionOf(sent.body());
+      return new Party(sent.epoch(), PartyId.ofUnnumbered(body).orElseThrow(), body, sent.body());
+    }
+  }
+
+  /** Numbers each filing whose slots are all known, and asks for more slots of the others. */
+  private record NumberPartiesStage(int round) implements Stage.MailDriven {
+    @Override
+    public Channels channels() {
+      return others()
+          .reads(SentBody.PARTIES, FoundSlot.CHANNEL)
+          .maySend(SentBody.PARTIES, FoundSlot.REQUESTS);
+    }
+
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      forwardOthers(exchange);
+      Map<String, List<PartySlot>> slots = new HashMap<>();
+      exchange.forEach(
+          FoundSlot.CHANNEL,
+          (key, found) -> {
+            slots.computeIfAbsent(found.filing, absent -> new ArrayList<>()).add(found.slot);
+            exchange.budget().reserve(SLOT_BYTES);
+          });
+      exchange.forEachKey(
+          SentBody.PARTIES,
+          (key, sent) ->
+              sent.stream()
+                  .map(Party::of)
+                  .collect(groupingBy(party -> party.id.filing(), TreeMap::new, toList()))
+                  .forEach(
+                      (filing, parties) ->
+                          numberOrAsk(
+                              filing,
+                              parties,
+                              slots.getOrDefault(filing, List.of()),
+                              exchange,
+                              counters)));
+    }
+
+    private void numberOrAsk(
+        String filing,
+        List<Party> parties,
+        List<PartySlot> slots,
+        Exchange exchange,
+        Counters counters) {
+      int places = parties.stream().mapToInt(party -> party.id.number()).max().orElseThrow();
+      int lastUsed = slots.stream().mapToInt(PartySlot::number).max().orElse(0);
+      if (round > 0 && lastUsed + UNUSED_IN_A_ROW <= reach(places, round - 1)) {
+        number(new FilingRoster(filing, slots), parties, exchange);
+        return;
+      }
+      counters.add(UNFINISHED, 1);
+      for (Party party : parties) {
+        exchange.send(
+            SentBody.PARTIES, ShardLookup.keyOf(filing), new SentBody(party.epoch, party.row));
+      }
+      for (int number = 1; number <= reach(places, round); number++) {
+        PartyId id = new PartyId(filing, number);
+        exchange.send(FoundSlot.REQUESTS, ShardLookup.keyOf(id.format()), id);
+      }
+    }
+
+    /**
+     * How many numbers a round asks for. The first leaves room for a few parties that have left.
+     */
+    private static long reach(int places, int round) {
+      return (long) (places + UNUSED_IN_A_ROW + 2) << (2 * round);
+    }
+
+    /** A replay numbers the lines in the order of the epochs that first took them. */
+    private static void number(FilingRoster roster, List<Party> parties, Exchange exchange) {
+      Map<Party, List<Party>> byVersion =
+          new TreeMap<>(
+              Comparator.comparingLong(Party::epoch).thenComparingLong(it -> it.body.revision()));
+      parties.forEach(
+          party -> byVersion.computeIfAbsent(party, absent -> new ArrayList<>()).add(party));
+      byVersion.forEach(
+          (first, version) -> {
+            for (NavigableMap<Integer, Mention> line : linesOf(version)) {
+              roster.add(
+                  line,
+                  mention ->
+                      exchange.send(
+                          SentBody.CHANNEL,
+                          ShardLookup.keyOf(mention.id()),
+                          new SentBody(first.epoch, RankedBody.rowOf(mention))));
+            }
+          });
+    }
+
+    /** A place may have several bodies of one revision. The n-th of each place make a line. */
+    private static List<NavigableMap<Integer, Mention>> linesOf(List<Party> version) {
+      version.sort(Comparator.comparing(Party::row, Arrays::compareUnsigned));
+      List<NavigableMap<Integer, Mention>> lines = new ArrayList<>();
+      Map<Integer, Integer> bodiesByPlace = new HashMap<>();
+      for (int i = 0; i < version.size(); i++) {
+        Party party = version.get(i);
+        if (i == 0 || !Arrays.equals(party.row, version.get(i - 1).row)) {
+          int line = bodiesByPlace.merge(party.id.number(), 1, Integer::sum) - 1;
+          if (line == lines.size()) {
+            lines.add(new TreeMap<>());
+          }
+          lines.get(line).put(party.id.number(), party.body);
+        }
+      }
+      return lines;
+    }
+  }
+
+  private record ReportSlotsStage() implements Stage.MailDriven {
+    @Override
+    public Channels channels() {
+      return others()
+          .reads(SentBody.PARTIES, FoundSlot.REQUESTS)
+          .maySend(SentBody.PARTIES, FoundSlot.CHANNEL);
+    }
+
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      forwardOthers(exchange);
+      forward(SentBody.PARTIES, exchange);
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
+      exchange.forEachKey(
+          FoundSlot.REQUESTS,
+          (key, ids) -> {
+            for (PartyId id : ids) {
+              PartySlot.find(id, lookup)
+                  .ifPresent(
+                      slot ->
+                          exchange.send(
+                              FoundSlot.CHANNEL,
+                              ShardLookup.keyOf(id.filing()),
+                              new FoundSlot(id.filing(), slot)));
+            }
+          });
+    }
+  }
+}

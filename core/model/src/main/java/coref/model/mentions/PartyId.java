@@ -1,0 +1,79 @@
+package coref.model.mentions;
+
+import coref.dataflow.codec.Hashes;
+import java.text.Normalizer;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * The id {@code FILING#NUMBER} of a party that a one-line filing has given none. Until admission,
+ * the number is the party's place in that line. Admission then gives it the number that the same
+ * party has had in other revisions.
+ *
+ * @param filing with the name of its source, if it has one
+ */
+public record PartyId(String filing, int number) {
+  /**
+   * The further field that marks such a party until admission. It says how many the line has. That
+   * is negative if any has a revision of its own, so that the line is no revision of the filing.
+   */
+  public static final String MARK = "_coref_parties";
+
+  /** In place of a {@link #nameHash}. */
+  public static final int UNKNOWN_NAME = -1;
+
+  /** A line has no room for more parties. */
+  private static final int MAX_DIGITS = 5;
+
+  private static final Pattern MARKS = Pattern.compile("\\p{M}+");
+  private static final Pattern SEPARATORS = Pattern.compile("[^\\p{L}\\p{N}]+");
+
+  /** Empty if the id has another form. */
+  public static Optional<PartyId> parse(String id) {
+    int hash = id.lastIndexOf('#');
+    String digits = id.substring(hash + 1);
+    return hash > 0 && isNumber(digits)
+        ? Optional.of(new PartyId(id.substring(0, hash), Integer.parseInt(digits)))
+        : Optional.empty();
+  }
+
+  /** Empty unless the mention still has to get its number. */
+  public static Optional<PartyId> ofUnnumbered(Mention mention) {
+    String mark = mention.extra().get(MARK);
+    return mark != null && isNumber(mark.substring(mark.startsWith("-") ? 1 : 0))
+        ? parse(mention.id())
+        : Optional.empty();
+  }
+
+  private static boolean isNumber(String text) {
+    return !text.isEmpty()
+        && text.length() <= MAX_DIGITS
+        && text.charAt(0) != '0'
+        && text.chars().allMatch(c -> c >= '0' && c <= '9');
+  }
+
+  public String format() {
+    return filing + '#' + number;
+  }
+
+  /**
+   * What an erasure keeps of a party's name. Its 16 bits tell the party from the few others of its
+   * filing, but fit one in 65,536 of all names, so they do not give the name away. It is stored, so
+   * it must never change.
+   */
+  public static int nameHash(String filing, String name) {
+    return (int) (Hashes.of(Hashes.of(filing), Hashes.of(plainName(name))) & 0xFFFF);
+  }
+
+  /** The name without regard to case, accents, punctuation and the order of its words. */
+  public static String plainName(String name) {
+    String letters = MARKS.matcher(Normalizer.normalize(name, Normalizer.Form.NFKD)).replaceAll("");
+    return Arrays.stream(SEPARATORS.split(letters.toLowerCase(Locale.ROOT), -1))
+        .filter(word -> !word.isEmpty())
+        .sorted()
+        .collect(Collectors.joining(" "));
+  }
+}
