@@ -195,7 +195,10 @@ final class BindMentions {
           new RebindEntitiesStage.Sender(context, rescoring, shard, exchange);
       for (long handle : BoundMentions.of(shard, changed::contains)) {
         long[] ends = BoundMentions.unbind(shard, handle, revoked);
-        if (!lookup.isWithdrawn(handle)) {
+        if (lookup.isWithdrawn(handle)) {
+          // The row has its decisions judged again when it returns.
+          MentionConstraints.put(shard, handle, new long[0]);
+        } else {
           sender.rebind(handle, ends);
         }
       }
