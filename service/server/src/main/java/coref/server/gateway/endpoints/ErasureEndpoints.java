@@ -15,6 +15,7 @@ import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
+import coref.server.gateway.ingest.WaitingMentions;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.PurgeTracker;

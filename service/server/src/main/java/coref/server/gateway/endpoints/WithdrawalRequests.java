@@ -16,6 +16,7 @@ import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.ingest.RequestSource;
+import coref.server.gateway.ingest.WaitingMentions;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
 import java.io.ByteArrayInputStream;

@@ -1,4 +1,4 @@
-package coref.server.gateway.endpoints;
+package coref.server.gateway.ingest;
 
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
@@ -14,11 +14,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Looks for an id among the acknowledged mentions that a snapshot does not hold. Thread-safe. */
-final class WaitingMentions {
+public final class WaitingMentions {
   private static final int ENTRIES_AT_ONCE = 32;
   private static final int MAX_REMEMBERED = 64;
 
-  enum Outcome {
+  public enum Outcome {
     FOUND,
     ABSENT,
     /** The time is up. The next search for the id goes on from here. */
@@ -36,7 +36,8 @@ final class WaitingMentions {
           });
 
   /** It may fail, or miss the id, if a newer snapshot has had the log trimmed meanwhile. */
-  Outcome search(String id, IngestLog log, Cut published, long giveUpAtNanos) throws IOException {
+  public Outcome search(String id, IngestLog log, Cut published, long giveUpAtNanos)
+      throws IOException {
     Map<Long, Long> done = searched.computeIfAbsent(id, absent -> new ConcurrentHashMap<>());
     boolean[] found = {false};
     Consumer<Mention> seek =
@@ -52,7 +53,7 @@ final class WaitingMentions {
    * Raises each id's revision to the highest that waits for it. It may fail or miss one as {@link
    * #search} may. Returns false if the time is up.
    */
-  static boolean raiseRevisions(
+  public static boolean raiseRevisions(
       Map<String, Long> highest, IngestLog log, Cut published, long giveUpAtNanos)
       throws IOException {
     // A party that still has to be numbered may get any id of its filing.
