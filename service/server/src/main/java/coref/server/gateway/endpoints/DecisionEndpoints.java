@@ -209,7 +209,17 @@ public final class DecisionEndpoints implements AutoCloseable {
           .mention(decision.first())
           .thenCombine(
               reader.mention(decision.second()),
-              (first, second) -> rejectionReason(draft, first, second, snapshot.epoch()));
+              (first, second) -> rejectionReason(draft, first, second, snapshot.epoch()))
+          .thenCompose(
+              reason ->
+                  reason.isEmpty() || !draft.revokes
+                      ? completedFuture(reason)
+                      // A decision that waits for a withdrawn mention can be revoked too.
+                      : reader
+                          .isStoredOrWithdrawn(decision.first())
+                          .thenCombine(
+                              reader.isStoredOrWithdrawn(decision.second()), Boolean::logicalAnd)
+                          .thenApply(areKnown -> reason.filter(it -> !areKnown)));
     }
     if (draft.revokes && decision.epoch() <= snapshot.epoch()) {
       return completedFuture(Optional.empty());
