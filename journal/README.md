@@ -79,6 +79,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Searching while nothing arrives, and where Metropolis-Hastings beats greedy search](idle-search.md)
 - [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)
 - [Typed channels: mail that no stage reads fails the pass](typed-channels.md)
+- [Digests pin what an epoch computes](digests-of-epochs.md)
 - [Sealing a large entity into a few summaries](sealed-sub-entities.md)
 - [Taking a sealed entity apart](taking-entities-apart.md)
 - [Refitting without stopping](refit-beside-the-epochs.md), and [the model that a load ends with](loading-a-base.md)
@@ -118,6 +119,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 **Storage**
 
+- [Room for 256 tables](room-for-tables.md)
 - [Segment files, against RocksDB's and Lucene's](segment-format.md)
 - [Reading segments by position, not through a mapping](reading-by-position.md)
 - [One rebuild for upgrades, restores and lost segments](one-rebuild.md)

@@ -359,6 +359,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A person born 30 years later was an automatic match](queries/reconcile-matches-another-birth-date.md)
 - [A range of changes that ended before it began replaced the page](queries/reversed-range-replaces-the-page.md)
 - [A burst of lists to screen was refused whole](queries/screening-burst-answers-nobody.md)
+- [Long screenings lost their connections](queries/long-screenings-lose-their-connections.md)
+- [The manifest of reconciliation needed a token](queries/reconcile-manifest-needs-a-token.md)
 - [The largest holder of an address came on the second page](queries/search-pages-not-by-size.md)
 - [A second search by phone ran as one by name](queries/second-search-is-by-name.md)
 - [Clients that read steadily were cut off](queries/steady-readers-are-cut-off.md)
