@@ -184,7 +184,7 @@ final class EpochBuilderTest {
   /** Most of a firm leaves one by one, each for a name of its own, and decisions reunite them. */
   @ParameterizedTest
   @ValueSource(ints = {1000, 2})
-  void anIdGoesToItsLargestPartWhenThatComesTogetherLate(int fullMentions) throws IOException {
+  void anIdStaysWithItsFirmThoughMostFilingsAreCorrectedAway(int fullMentions) throws IOException {
     build(100, i -> i < 36 ? filing(i, 0, 0) : company("m" + i, i, 0));
     for (int i = 1; i < 30; i++) {
       decide(Decision.Kind.SAME, "m0", "m" + i, i);
@@ -203,19 +203,19 @@ final class EpochBuilderTest {
     build(30, i -> company("m" + i, 1000 + i, 1));
 
     List<String> after = entitiesOf(36);
-    assertThat(after.subList(0, 30)).containsOnly(id);
-    assertThat(after.subList(30, 36)).containsOnly(after.get(30)).doesNotContain(id);
+    assertThat(after.subList(0, 30)).containsOnly(after.get(0)).doesNotContain(id);
+    assertThat(after.subList(30, 36)).containsOnly(id);
     assertThat(local.reader(snapshot).entity(id, 1, null).join().orElseThrow().entity().size())
-        .isEqualTo(30);
+        .isEqualTo(6);
     build(1, i -> filing(100, 0, 0));
     assertThat(entitiesOf(101).get(100)).as("found by its keys").isEqualTo(after.get(30));
   }
 
   /**
-   * The larger part leaves over several passes, and the smaller is indexed anew in further ones.
+   * The larger part leaves over several passes.
    */
   @Test
-  void anIdGoesToItsLargestPartThoughTheOtherIsTooLargeToMoveAtOnce() throws IOException {
+  void anIdStaysWithItsFirmThoughTheCorrectedFilingsAreTooManyToMoveAtOnce() throws IOException {
     build(230, i -> filing(i, 0, i < 130 ? 0 : 20));
     String id = entitiesOf(1).get(0);
     assertThat(entitiesOf(230)).containsOnly(id);
@@ -227,16 +227,16 @@ final class EpochBuilderTest {
         i -> new Mention("m" + i, null, Mention.Type.COMPANY, "Vantrix", other, null, 1, Map.of()));
 
     List<String> after = entitiesOf(230);
-    String renamed = after.get(130);
-    assertThat(after.subList(0, 130)).containsOnly(id);
-    assertThat(after.subList(130, 230)).containsOnly(renamed).doesNotContain(id);
+    String renamed = after.get(0);
+    assertThat(after.subList(0, 130)).containsOnly(renamed).doesNotContain(id);
+    assertThat(after.subList(130, 230)).containsOnly(id);
     SnapshotReader reader = local.reader(snapshot);
     assertThat(Stream.of(id, renamed).map(one -> reader.entity(one, 1, null).join().orElseThrow()))
         .extracting(listing -> listing.entity().name() + " " + listing.entity().size())
-        .containsExactly("Vantrix 130", "Northgate Ltd 100");
+        .containsExactly("Northgate Ltd 100", "Vantrix 130");
     assertThat(reader.changes(ChangeFeed.of(0, 1, 2, EntityChange.KINDS), 10).join().items())
         .extracting(change -> change.kind() + " " + change.mentions())
-        .containsExactlyInAnyOrder("CREATED 100", "SPLIT 100");
+        .containsExactlyInAnyOrder("CREATED 130", "SPLIT 130");
     scan(IndexTables.POSTPONED_MENTIONS, row -> fail("the index is behind"));
   }
 
