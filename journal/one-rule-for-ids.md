@@ -30,13 +30,31 @@ Anchors and witnesses serve only the first person to save the id. The three case
 
 ## How it is stored
 
-The counts are kept by period (first view, last view, entity), and not as a table of views by entities. A stray then costs one counter, and not one for each view.
+The counts are kept by period (first view, last view, entity), and not as a table of views by entities. A stray then costs one counter, and not one for each view. Only the 1,000 entities with most of an id's mentions are counted, since a false giant can fall into millions. A mention that was dropped counts again when it next moves.
 
 The epoch in which a mention came is a row of `former ids`, and no field of the assignment. Assignments are copied by each refit and rewritten by each move of a page, and all of those would have had to carry it. The first epoch's mentions have no row, nor has an id that never changed.
 
 An id hears only of mentions that move. When a merge is undone and the survivor's mentions are the ones that leave the row, the retired id of those that stay hears nothing. A second round of settling would wake it, at three more barriers on most days. Instead each entity remembers the 64 largest retired ids that open it.
 
 The rounds used to track where each mention had been, in the entities' rows, so that they could give ids back within an epoch. `SettleIds` decided again anyway, so that is deleted.
+
+## What it costs
+
+The six sets were fed to `coref serve` in 20 shuffled days, once each.
+
+| set | ids shown | answer 300 at the end | open only other people |
+| --- | --- | --- | --- |
+| aminer_authors | 2,323 | 76 | 0 |
+| febrl3 | 2,006 | 0 | 0 |
+| fec_committees | 29,381 | 241 | 0 |
+| historical_50k | 7,356 | 32 | 0 |
+| ofac_sanctions | 11,709 | 156 | 0 |
+| patstat_companies | 182 | 2 | 0 |
+| all | 52,957 | 507 (0.96%) | 0 |
+
+The authors have many namesakes, and 3.3% of their ids end ambiguous.
+
+In ten days of 12,000 mentions on a generated base of 400,000, all the stages of ids had 188 of 12,458 samples of Flight Recorder, or 1.5%. That was one run on a busy machine, and leaves out writing their rows into segments. Settling takes at most three barriers, as before, but the third now runs whenever an entity splits. The three that noted the sides of an analyst's merge are gone.
 
 ## The upgrade
 

@@ -211,9 +211,7 @@ final class EpochBuilderTest {
     assertThat(entitiesOf(101).get(100)).as("found by its keys").isEqualTo(after.get(30));
   }
 
-  /**
-   * The larger part leaves over several passes.
-   */
+  /** The larger part leaves over several passes. */
   @Test
   void anIdStaysWithItsFirmThoughTheCorrectedFilingsAreTooManyToMoveAtOnce() throws IOException {
     build(230, i -> filing(i, 0, i < 130 ? 0 : 20));

@@ -135,6 +135,18 @@ final class IdHistoryTest {
   }
 
   @Test
+  void anEntityThatFallsApartKeepsABoundedHistoryAndIsFoundWhenItRejoins() {
+    IntStream.range(0, 5000).forEach(i -> put("m" + i, entity(1)));
+    corpus.publish();
+    IntStream.range(0, 5000).forEach(i -> put("m" + i, entity(10 + i)));
+    assertThat(opened(corpus.publish(), entity(1)).candidates()).hasSize(100);
+    assertThat(corpus.rowLengths(InferenceTables.ID_HISTORIES)).allMatch(bytes -> bytes < 12_000);
+
+    IntStream.range(0, 2501).forEach(i -> put("m" + i, entity(2)));
+    assertThat(opened(corpus.publish(), entity(1))).isEqualTo(Opened.one(entity(2)));
+  }
+
+  @Test
   void theFeedCanBeNarrowedToEachKindOfRedirect() {
     putAll(1, "a", "b");
     corpus.publish();

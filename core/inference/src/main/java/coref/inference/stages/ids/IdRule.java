@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The rule for entity ids. An id opens the entity that has at least half of the mentions which it
@@ -24,6 +25,8 @@ import java.util.function.Predicate;
  * where the mentions beside it went, or for nobody. See journal/one-rule-for-ids.md.
  */
 final class IdRule {
+  private static final int MAX_ENTITIES = 1000;
+
   private IdRule() {}
 
   /** Mentions that still name the same party, with the share that they have now. */
@@ -53,10 +56,8 @@ final class IdRule {
     }
     return new Redirect(
         EntityIds.NONE,
-        countByEntity(history, share -> share.role() == Role.FIRST).entrySet().stream()
-            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        largestFirst(countByEntity(history, share -> share.role() == Role.FIRST))
             .limit(Redirect.MAX_CANDIDATES)
-            .map(Map.Entry::getKey)
             .toList());
   }
 
@@ -113,6 +114,25 @@ final class IdRule {
       }
     }
     moveGone(history, byOrigin);
+    forgetSmallestEntities(history);
+  }
+
+  /**
+   * Bounds the history of a very large entity that falls apart. A mention that is no longer counted
+   * counts again wherever it next moves, so no count is ever too high.
+   */
+  private static void forgetSmallestEntities(IdHistory history) {
+    if (history.shares().size() > MAX_ENTITIES) {
+      largestFirst(countByEntity(history, share -> true))
+          .skip(MAX_ENTITIES)
+          .forEach(entity -> history.sharesOf(entity).clear());
+    }
+  }
+
+  private static Stream<Long> largestFirst(Map<Long, Long> counts) {
+    return counts.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+        .map(Map.Entry::getKey);
   }
 
   private static void addNeighbours(
