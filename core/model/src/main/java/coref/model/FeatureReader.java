@@ -2,11 +2,11 @@ package coref.model;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.model.dates.FeedDateOrders;
 import coref.model.features.Features;
-import coref.model.features.FeedDateOrders;
 import coref.model.features.ReadingRules;
-import coref.model.fitting.ReadingRulesEstimator;
 import coref.model.mentions.Mention;
+import coref.model.reading.ReadingRulesEstimator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

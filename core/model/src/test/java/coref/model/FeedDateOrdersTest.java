@@ -2,7 +2,7 @@ package coref.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.features.FeedDateOrders;
+import coref.model.dates.FeedDateOrders;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;

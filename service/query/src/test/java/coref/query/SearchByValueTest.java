@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.EntityIds;
-import coref.model.features.FeedDateOrders;
+import coref.model.dates.FeedDateOrders;
 import coref.model.mentions.Mention;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;

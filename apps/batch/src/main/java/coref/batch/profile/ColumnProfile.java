@@ -3,8 +3,8 @@ package coref.batch.profile;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import coref.model.dates.DateLayout;
 import coref.model.features.AttributeKeys;
-import coref.model.features.DateLayout;
 import coref.model.features.Features;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import coref.model.factors.TopicFactor;
 import coref.model.factors.TopicSettings;
 import coref.model.factors.Weights;
 import coref.model.features.IdentifierParser;
-import coref.model.features.IdentifierScope;
+import coref.model.text.IdentifierScope;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 

@@ -6,7 +6,7 @@ import static coref.model.features.IdentifierParser.kind;
 import static coref.model.features.IdentifierParser.number;
 import static coref.model.features.IdentifierParser.withoutKind;
 
-import coref.model.features.IdentifierScope;
+import coref.model.text.IdentifierScope;
 
 /** Compares the {@linkplain coref.model.features.IdentifierParser codes} of two mentions. */
 public final class IdentifierComparison {

@@ -1,7 +1,7 @@
 package coref.model.comparison;
 
 import coref.model.features.IdentifierParser;
-import coref.model.features.IdentifierScope;
+import coref.model.text.IdentifierScope;
 import java.util.Locale;
 import java.util.regex.Pattern;
 

@@ -6,7 +6,7 @@ import coref.dataflow.codec.Hashes;
 import coref.model.comparison.ValueWords;
 import coref.model.comparison.WeightedValue;
 import coref.model.features.Features;
-import coref.model.features.IdentifierScope;
+import coref.model.text.IdentifierScope;
 import coref.model.text.WordNormalizer;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;

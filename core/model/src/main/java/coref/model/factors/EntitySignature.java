@@ -6,8 +6,8 @@ import coref.model.comparison.FixedPoint;
 import coref.model.comparison.IdentifierComparison;
 import coref.model.comparison.ValueWords;
 import coref.model.features.IdentifierParser;
-import coref.model.features.IdentifierScope;
 import coref.model.features.Nicknames;
+import coref.model.text.IdentifierScope;
 
 /**
  * Three bytes about an entity, by which the blocking index tells most unrelated entities apart

@@ -1,5 +1,6 @@
 package coref.model.features;
 
+import coref.model.dates.DateParser;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

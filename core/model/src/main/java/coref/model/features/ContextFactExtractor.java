@@ -1,5 +1,6 @@
 package coref.model.features;
 
+import coref.model.dates.DateParser;
 import coref.model.text.Transliteration;
 import coref.model.text.WordList;
 import coref.model.text.WordNormalizer;

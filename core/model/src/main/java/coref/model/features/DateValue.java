@@ -1,6 +1,10 @@
 package coref.model.features;
 
-import coref.model.features.DateLayout.Order;
+import coref.model.dates.DateLayout;
+import coref.model.dates.DateLayout.Order;
+import coref.model.dates.DateParser;
+import coref.model.dates.FeedDateOrders;
+import coref.model.dates.ShortDate;
 import coref.model.text.WordNormalizer;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -1,5 +1,6 @@
 package coref.model.features;
 
+import coref.model.text.IdentifierScope;
 import coref.model.text.WordNormalizer;
 import java.math.BigDecimal;
 import java.util.regex.Matcher;

@@ -2,6 +2,8 @@ package coref.model.features;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.model.dates.DateLayout;
+import coref.model.dates.FeedDateOrders;
 import coref.model.mentions.Mention;
 import java.util.HashMap;
 import java.util.HashSet;

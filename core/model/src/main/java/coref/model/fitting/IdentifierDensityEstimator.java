@@ -3,7 +3,7 @@ package coref.model.fitting;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.IdfTable;
 import coref.model.features.IdentifierParser;
-import coref.model.features.IdentifierScope;
+import coref.model.text.IdentifierScope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,6 +2,7 @@ package coref.model.features;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.dates.DateParser;
 import coref.model.mentions.Mention;
 import coref.model.text.EditDistance;
 import coref.model.text.Transliteration;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.mentions.Mention;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -190,5 +191,14 @@ class NameReadingTest {
 
   private static ParsedName parsed(Mention.Type type, String name) {
     return ParsedName.of(new Mention("a", null, type, name, Map.of(), null));
+  }
+
+  @Test
+  void aWeakAliasIsSearchableAndNoEvidence() {
+    Mention mention =
+        new Mention("a", null, Mention.Type.PERSON, "Al Bo", Map.of("weak_alias", "Lefty"), null);
+    assertThat(DeclaredNames.written(mention)).containsExactly("Lefty");
+    assertThat(Features.of(mention).fields()).isEmpty();
+    assertThat(Features.of(mention).otherNames()).isEmpty();
   }
 }

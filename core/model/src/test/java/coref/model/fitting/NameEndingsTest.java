@@ -8,6 +8,7 @@ import coref.model.features.Features;
 import coref.model.features.NameEndings;
 import coref.model.features.ReadingRules;
 import coref.model.mentions.Mention;
+import coref.model.reading.ReadingRulesEstimator;
 import coref.model.sampling.WrittenSample;
 import java.util.ArrayList;
 import java.util.List;

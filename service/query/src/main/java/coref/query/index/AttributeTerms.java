@@ -1,9 +1,9 @@
 package coref.query.index;
 
 import coref.dataflow.codec.Hashes;
+import coref.model.dates.FeedDateOrders;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
-import coref.model.features.FeedDateOrders;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import coref.query.names.NameSpelling;

@@ -1,6 +1,6 @@
 package coref.query.profile;
 
-import coref.model.features.DateParser;
+import coref.model.dates.DateParser;
 import coref.model.mentions.JsonValues;
 import coref.model.mentions.Mention;
 import java.time.YearMonth;

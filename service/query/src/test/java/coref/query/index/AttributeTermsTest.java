@@ -3,8 +3,8 @@ package coref.query.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.dataflow.codec.Hashes;
+import coref.model.dates.FeedDateOrders;
 import coref.model.features.AttributeValue;
-import coref.model.features.FeedDateOrders;
 import coref.model.mentions.Mention;
 import java.util.Arrays;
 import java.util.Map;

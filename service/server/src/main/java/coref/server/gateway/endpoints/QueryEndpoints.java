@@ -3,7 +3,7 @@ package coref.server.gateway.endpoints;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import coref.model.features.DateLayout;
+import coref.model.dates.DateLayout;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.query.SearchCursor;

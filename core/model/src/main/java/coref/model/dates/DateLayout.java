@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.dates;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  */
 public final class DateLayout {
   /** Which number of a date comes first. */
-  enum Order {
+  public enum Order {
     DAY,
     MONTH,
     YEAR
@@ -86,7 +86,7 @@ public final class DateLayout {
   }
 
   /** The usual layout, but with this order whatever the separator is. */
-  static DateLayout withOrder(Order order) {
+  public static DateLayout withOrder(Order order) {
     return BY_ORDER.get(order.ordinal());
   }
 
@@ -131,7 +131,7 @@ public final class DateLayout {
   }
 
   /** False if the text is read alike in every order. */
-  static boolean dependsOnOrder(String text) {
+  public static boolean dependsOnOrder(String text) {
     return THREE_NUMBERS.matcher(text).lookingAt();
   }
 
@@ -152,7 +152,7 @@ public final class DateLayout {
     return DateParser.digits(text, this);
   }
 
-  String withoutPadding(String date) {
+  public String withoutPadding(String date) {
     if (date == null || date.length() < 8 || padding.isEmpty()) {
       return date;
     }
@@ -323,7 +323,7 @@ public final class DateLayout {
     return phrases;
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     out.varint(orders.size());
     orders.forEach((shape, order) -> out.string(shape).varint(order.ordinal()));
     out.varint(shortDates.size());
@@ -332,7 +332,7 @@ public final class DateLayout {
     padding.forEach(out::string);
   }
 
-  static DateLayout read(ByteReader in) {
+  public static DateLayout read(ByteReader in) {
     DateLayout layout =
         new DateLayout(new TreeMap<>(), EnumSet.noneOf(ShortDate.class), new TreeSet<>());
     for (int left = in.items(); left > 0; left--) {

@@ -1,7 +1,6 @@
-package coref.model.features;
+package coref.model.text;
 
 import com.ibm.icu.util.ULocale;
-import coref.model.text.WordNormalizer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,7 @@ import java.util.stream.Stream;
  * The issuer and the type within which a number is unique. They are written after it, as in
  * "12345678 [DK]", "D1234567 [US-CA]" or "12345678 [DK/CVR]". Either may be left out.
  *
- * <p>A {@linkplain IdentifierParser code} has them at its end: {@code d1234567@us_ca|licence}.
+ * <p>A code has them at its end: {@code d1234567@us_ca|licence}.
  */
 public final class IdentifierScope {
   private static final char ISSUER = '@';
@@ -46,7 +45,7 @@ public final class IdentifierScope {
   }
 
   /** The end of the code of a written value that has brackets at its end. */
-  static String encode(String text) {
+  public static String encode(String text) {
     String[] written = text.substring(text.lastIndexOf('[') + 1).split("/", 2);
     String issuer = issuer(written[0]);
     String type = written.length == 1 ? "" : WordNormalizer.joined(written[1]);

@@ -1,15 +1,15 @@
-package coref.model.fitting;
+package coref.model.reading;
 
+import coref.model.dates.DateLayout;
+import coref.model.dates.FeedDateOrders;
 import coref.model.features.AttributeKeys;
-import coref.model.features.DateLayout;
-import coref.model.features.FeedDateOrders;
 import coref.model.features.IdentifierParser;
 import coref.model.features.NameEndingEstimator;
 import coref.model.features.NameEndings;
 import coref.model.features.ParsedName;
 import coref.model.features.ReadingRules;
-import coref.model.fitting.DateFrequencyEstimator.WrittenDates;
 import coref.model.mentions.Mention;
+import coref.model.reading.PlaceholderDateEstimator.WrittenDates;
 import coref.model.sampling.WrittenSample;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -117,7 +117,7 @@ public final class ReadingRulesEstimator {
     long words = codes.stream().filter(code -> code.chars().noneMatch(Character::isDigit)).count();
     return new ReadingRules(
         layout,
-        DateFrequencyEstimator.placeholders(birthDates, layout),
+        PlaceholderDateEstimator.placeholders(birthDates, layout),
         identifierKinds,
         words > MAX_FILLER_WORDS && 4 * words > codes.size(),
         endings,

@@ -1,10 +1,10 @@
-package coref.model.features;
+package coref.model.dates;
 
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 
 /** The ways to write a date as a number of up to six digits. One value seldom shows which it is. */
-enum ShortDate {
+public enum ShortDate {
   YYYY,
   YYYYMM,
   MMYYYY,
@@ -22,7 +22,7 @@ enum ShortDate {
   private static final int MAX_SERIAL = 50_000;
 
   /** As {@link DateParser#digits}; null if the number is no date in this layout. */
-  String read(String number) {
+  public String read(String number) {
     if (this == YYYY) {
       return number.length() == 4 && DateParser.isYear(number) ? number : null;
     }
@@ -51,7 +51,7 @@ enum ShortDate {
     return DateParser.isPossible(date) ? date : null;
   }
 
-  boolean hasWholeYear() {
+  public boolean hasWholeYear() {
     return ordinal() <= MMYYYY.ordinal();
   }
 }

@@ -1,6 +1,6 @@
-package coref.model.features;
+package coref.model.dates;
 
-import coref.model.features.DateLayout.Order;
+import coref.model.dates.DateLayout.Order;
 import coref.model.text.WordList;
 import coref.model.text.WordNormalizer;
 import java.time.LocalDate;
@@ -148,7 +148,7 @@ public final class DateParser {
     return inOrder(numbers, month, layout.orderOf(text));
   }
 
-  static String month(String word) {
+  public static String month(String word) {
     String month = MONTHS.get(word);
     for (int length = Math.min(4, word.length() - 1); month == null && length >= 3; length--) {
       month = MONTHS.get(word.substring(0, length));
@@ -222,7 +222,7 @@ public final class DateParser {
         : month + day;
   }
 
-  static String withCentury(String year) {
+  public static String withCentury(String year) {
     return (year.compareTo(LAST_RECENT_YEAR) <= 0 ? "20" : "19") + year;
   }
 

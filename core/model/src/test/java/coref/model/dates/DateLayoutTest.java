@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.dates;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

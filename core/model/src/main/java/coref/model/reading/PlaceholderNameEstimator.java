@@ -1,4 +1,4 @@
-package coref.model.fitting;
+package coref.model.reading;
 
 import coref.model.features.AttributeKeys;
 import coref.model.features.ContactPoint;

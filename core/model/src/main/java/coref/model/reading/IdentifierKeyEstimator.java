@@ -1,4 +1,4 @@
-package coref.model.fitting;
+package coref.model.reading;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -7,14 +7,14 @@ import coref.model.comparison.NameVocabulary;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.ValueWords;
 import coref.model.comparison.WeightedValue;
+import coref.model.dates.DateParser;
 import coref.model.features.AttributeKeys;
-import coref.model.features.DateParser;
 import coref.model.features.IdentifierParser;
-import coref.model.features.IdentifierScope;
 import coref.model.features.ParsedName;
 import coref.model.features.ReadingRules;
 import coref.model.mentions.Mention;
 import coref.model.sampling.WrittenSample;
+import coref.model.text.IdentifierScope;
 import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
-package coref.model.features;
+package coref.model.dates;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
-import coref.model.features.DateLayout.Order;
+import coref.model.dates.DateLayout.Order;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -79,13 +79,13 @@ public final class FeedDateOrders {
     return dates.stream().filter(layout::isContradictedBy).count() < MIN_CONTRARY;
   }
 
-  DateLayout layoutOf(Mention mention, DateLayout source) {
+  public DateLayout layoutOf(Mention mention, DateLayout source) {
     Feed feed = feeds.isEmpty() ? null : feeds.get(hashOf(mention));
     return feed == null ? source : feed.layout;
   }
 
   /** Whether a date fits only another order than its feed's, although the sample had no such. */
-  boolean isUnexpected(Mention mention, String date, DateLayout source) {
+  public boolean isUnexpected(Mention mention, String date, DateLayout source) {
     Feed feed = feeds.getOrDefault(hashOf(mention), new Feed(source, othersSteady));
     return feed.steady && feed.layout.isContradictedBy(date);
   }
@@ -119,15 +119,15 @@ public final class FeedDateOrders {
     return order + '@' + Long.toHexString(feed);
   }
 
-  static boolean isRuledOut(String layout) {
+  public static boolean isRuledOut(String layout) {
     return layout.indexOf('@') >= 0;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return feeds.isEmpty() && othersSteady;
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     out.varint(feeds.size());
     new TreeMap<>(feeds)
         .forEach(
@@ -135,7 +135,7 @@ public final class FeedDateOrders {
     out.varint(othersSteady ? 1 : 0);
   }
 
-  static FeedDateOrders read(ByteReader in) {
+  public static FeedDateOrders read(ByteReader in) {
     Map<Long, Feed> feeds = new HashMap<>();
     for (int left = in.items(); left > 0; left--) {
       long hash = in.fixed64();

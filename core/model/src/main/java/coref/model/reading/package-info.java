@@ -1,0 +1,2 @@
+/** The first part of a fit: infers how each source writes its values, before any is weighed. */
+package coref.model.reading;
