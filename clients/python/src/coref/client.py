@@ -86,8 +86,7 @@ class Client(Analysis, Backups, Following, Review, Screening):
         with tempfile.SpooledTemporaryFile(8 << 20) if wait else nullcontext() as receipts:
             # The reader of a file applies the source itself, since it makes the ids of numbered rows from it.
             feed = Feed(self._transport, {} if is_file else origin.parameters(), receipts)
-            if is_file or isinstance(mentions, Rows):
-                feed.begin()
+            feed.begin(may_be_table=is_file or isinstance(mentions, Rows), shared_ids=shared_ids)
             with lines_of(mentions, origin) as lines:
                 if isinstance(lines, Table):
                     feed.check(lines, shared_ids, timeout)

@@ -1,0 +1,200 @@
+package coref.inference.stages.admission;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.dataflow.InMemoryWorkers;
+import coref.inference.TestPopulation;
+import coref.inference.context.CounterNames;
+import coref.inference.schema.ErasedId;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ShardLookup;
+import coref.model.mentions.FilingJson;
+import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+final class PartyNumberingTest {
+  private InMemoryWorkers workers = new InMemoryWorkers(4, 1);
+  private long conflicts;
+
+  @AfterEach
+  void close() {
+    workers.close();
+  }
+
+  @Test
+  void aPartyKeepsItsNumberThroughMovesTyposAndAbsences() {
+    admit(line(0, "Ann Lee", "Bob Day", "Cy Fox"));
+    admit(line(1, "Gus Orr", "Cy Fox", "Anne Lee"));
+    assertThat(served()).isEqualTo(Map.of(1, "Anne Lee", 3, "Cy Fox", 4, "Gus Orr"));
+
+    admit(line(0, "Ann Lee", "Bob Day", "Cy Fox"));
+    admit(line(1, "Gus Orr", "Cy Fox", "Anne Lee"));
+    assertThat(served()).isEqualTo(Map.of(1, "Anne Lee", 3, "Cy Fox", 4, "Gus Orr"));
+
+    admit(line(2, "DAY, Bob", "Tom Lee"));
+    assertThat(served()).isEqualTo(Map.of(2, "DAY, Bob", 5, "Tom Lee"));
+    assertThat(conflicts).isZero();
+  }
+
+  @Test
+  void namesakesAreToldApartByTheirFacts() {
+    admit(line(0, "Jo Day/1950-01-02", "Jo Day/1980-11-23", "Cy Fox"));
+    admit(line(1, "Jo Day/1980-11-23", "Cy Fox"));
+
+    assertThat(served()).containsOnlyKeys(2, 3);
+  }
+
+  @Test
+  void anErasedPartyStaysErasedWhereverItStands() {
+    admit(line(0, "Ann Lee", "Bob Day", "Zoë Fox"));
+    admit(List.of(Mention.tombstone("f#3")));
+    admit(line(1, "FOX, Zoe", "Ann Lee", "Gus Orr"));
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 4, "Gus Orr"));
+  }
+
+  @Test
+  void anErasureOfAnEarlierVersionIsKnownByItsNeighbours() {
+    admit(line(0, "Ann Lee", "Eve Roy", "Bob Day"));
+    admit(List.of(Mention.tombstone("f#2")));
+    long key = ShardLookup.keyOf("f#2");
+    workers.run(
+        (shard, exchange, sums) -> {
+          if (shard.get(InferenceTables.ERASED, key) != null) {
+            shard.put(
+                InferenceTables.ERASED, key, new ErasedId("f#2", PartyId.UNKNOWN_NAME).toRow());
+          }
+        });
+
+    admit(line(1, "Ann Lee", "Bob Day", "Gus Orr"));
+    admit(line(2, "Eve Roy", "Bob Day", "Gus Orr"));
+    admit(line(3, "Bob Day", "Gus Orr", "Eve Roy", "Cy Fox"));
+    assertThat(served()).isEqualTo(Map.of(3, "Bob Day", 4, "Gus Orr", 5, "Cy Fox"));
+  }
+
+  @Test
+  void aLongFilingMayShrinkToOneParty() {
+    String[] names =
+        IntStream.rangeClosed(1, 300).mapToObj(n -> "Ann Lee" + n).toArray(String[]::new);
+    admit(line(0, names));
+    admit(line(1, "Ann Lee299"));
+
+    assertThat(served()).isEqualTo(Map.of(299, "Ann Lee299"));
+  }
+
+  @Test
+  void aFirstLineThatComesInPiecesIsNumberedByPlace() {
+    List<Mention> parties = line(7, "Ann Lee", "Ann Lee", "Anne Lee", "Bob Day");
+    for (int place : new int[] {2, 0, 3, 1}) {
+      admit(List.of(parties.get(place)));
+    }
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Ann Lee", 3, "Anne Lee", 4, "Bob Day"));
+    assertThat(conflicts).isZero();
+  }
+
+  @Test
+  void theHighestRevisionIsServedInAnyOrder() {
+    List<List<Mention>> lines =
+        new ArrayList<>(
+            List.of(
+                line(0, "Ann Lee", "Bob Day", "Cy Fox", "Di Orr"),
+                line(1, "Gus Poe", "Ann Lee", "Di Orr"),
+                line(1, "Gus Poe", "Ann Lee", "Di Orr"),
+                line(5, "Cy Fox", "Hal Ray", "Ann Lee")));
+    Random random = new Random(1);
+    for (int i = 0; i < 50; i++) {
+      workers.close();
+      workers = new InMemoryWorkers(4, 1);
+      Collections.shuffle(lines, random);
+      int first = 1 + random.nextInt(lines.size());
+      admit(lines.subList(0, first).stream().flatMap(List::stream).toList());
+      lines.subList(first, lines.size()).forEach(this::admit);
+
+      assertThat(served().values()).containsExactlyInAnyOrder("Cy Fox", "Hal Ray", "Ann Lee");
+      assertThat(conflicts).isZero();
+    }
+  }
+
+  @Test
+  void aFilingOfOtherPartiesIsListedInEitherOrderAndTakesNobodysNumber() {
+    admit(line(5, "Ann Lee", "Bob Day"));
+    admit(line(3, "Cy Fox", "Di Orr"));
+    assertThat(conflicts).isEqualTo(2);
+
+    admit(line(9, "Gus Poe", "Hal Ray"));
+    assertThat(conflicts).isEqualTo(4);
+    assertThat(served()).isEqualTo(Map.of(3, "Gus Poe", 4, "Hal Ray"));
+  }
+
+  @Test
+  void aCorrectionOfOnePartyByItsIdWithdrawsNoOther() {
+    admit(line(0, "Ann Lee", "Bob Day"));
+    admit(
+        List.of(
+            new Mention(
+                "f#2", "f", Mention.Type.PERSON, "Bob Dayton", Map.of(), null, 1, Map.of())));
+    admit(line(0, "Ann Lee", "Bob Day"));
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Dayton"));
+  }
+
+  /** A name may be followed by a slash and a date of birth. */
+  private static List<Mention> line(long revision, String... parties) {
+    String mentions =
+        Stream.of(parties)
+            .map(
+                it ->
+                    "{\"type\":\"person\",\"name\":\"%s\"}"
+                        .formatted(it.replace("/", "\",\"dob\":\"")))
+            .collect(joining(","));
+    byte[] json =
+        "{\"doc\":\"f\",\"revision\":%d,\"mentions\":[%s]}"
+            .formatted(revision, mentions)
+            .getBytes(UTF_8);
+    return FilingJson.parse(json, 0, json.length).orElseThrow();
+  }
+
+  /** A pass without a search. */
+  private void admit(List<Mention> mentions) {
+    new ReadMentionsStage(TestPopulation.source(mentions), Integer.MAX_VALUE, null).runOn(workers);
+    conflicts += workers.run(new AdmitMentionsStage(0)).get(CounterNames.CONFLICTS);
+    workers.run(
+        (shard, exchange, sums) -> {
+          List<Long> leaving = new ArrayList<>();
+          shard.scan(InferenceTables.ERASING, (handle, row) -> leaving.add(handle));
+          leaving.forEach(handle -> shard.delete(InferenceTables.MENTIONS, handle));
+          shard.clear(InferenceTables.ERASING);
+          shard.clear(InferenceTables.CHANGES);
+        });
+  }
+
+  private Map<Integer, String> served() {
+    Map<Integer, String> names = new TreeMap<>();
+    for (int shard = 0; shard < workers.sharding().shards(); shard++) {
+      workers
+          .rows(shard)
+          .scan(
+              InferenceTables.MENTIONS,
+              (handle, row) -> {
+                Mention party = ShardLookup.mentionOf(row);
+                assertThat(party.extra()).doesNotContainKey(PartyId.MARK);
+                names.put(PartyId.parse(party.id()).orElseThrow().number(), party.name());
+                return true;
+              });
+    }
+    return names;
+  }
+}
