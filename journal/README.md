@@ -32,6 +32,9 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 - [Feeds: rejects, filings, and where mentions are read from](feeds.md)
 - [A load does not replace a stranger](strangers-under-one-id.md)
+- [Strangers across revisions](strangers-across-revisions.md)
+- [Withdrawals](withdrawals.md)
+- [The parties of a filing keep their numbers](parties-of-a-filing.md)
 - [A replay keeps an earlier version's verdicts](verdicts-in-a-replay.md)
 - [What one run of `ingest` tells another](notes-of-senders.md)
 - [What the readers of Senzing and FollowTheMoney do not guess](registers-json.md)

@@ -168,9 +168,9 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A correction far from its conflict failed every `--wait`](connectors/kafka-distant-correction-fails-every-wait.md)
 - [An idle run left offsets without a barrier](connectors/kafka-idle-run-leaves-offsets-unmarked.md)
 - [With Kafka's newer protocol, the `--wait` after a killed one reported no conflict](connectors/kafka-new-protocol-hides-a-conflict.md)
-- [Over 40,000 corrected strangers fail every `--wait` (open)](connectors/kafka-outgrows-its-notes-of-strangers.md)
+- [Over 40,000 corrected strangers fail every `--wait`](connectors/kafka-outgrows-its-notes-of-strangers.md)
 - [A member that took over a partition put an older barrier on it](connectors/kafka-standby-ages-the-barrier.md)
-- [A stranger without a revision passes for an outdated one (open)](connectors/kafka-stranger-passes-for-an-old-revision.md)
+- [A stranger without a revision passes for an outdated one](connectors/kafka-stranger-passes-for-an-old-revision.md)
 - [A part that was run again yesterday stood for today's](connectors/late-part-of-yesterday-hides-a-file.md)
 - [A part of a finished base stood for files that were written again](connectors/ended-base-part-hides-a-file.md)
 - [The upgrade step for Kafka could skip a partition](connectors/kafka-upgrade-step-skips-a-partition.md)
