@@ -14,6 +14,9 @@
 
   <!-- A module may depend only on those above it: ArchitectureTest says so. -->
   <modules>
+    <module>core/common</module>
+    <module>cluster/config</module>
+    <module>cluster/rpc</module>
     <module>core/dataflow</module>
     <module>core/model</module>
     <module>core/inference</module>
@@ -21,8 +24,6 @@
     <module>storage/store</module>
     <module>service/query</module>
     <module>service/distributor</module>
-    <module>cluster/config</module>
-    <module>cluster/rpc</module>
     <module>clients/java</module>
     <module>service/server</module>
     <module>cluster/coordination</module>

@@ -13,8 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>coref</groupId>
-      <artifactId>coref-distributor</artifactId>
+      <artifactId>coref-common</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
       <groupId>com.google.guava</groupId>

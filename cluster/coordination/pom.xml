@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>coref</groupId>
+      <artifactId>coref-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>coref</groupId>
       <artifactId>coref-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>

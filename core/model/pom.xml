@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>coref</groupId>
+      <artifactId>coref-common</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>coref</groupId>
       <artifactId>coref-dataflow</artifactId>
       <version>${project.version}</version>
     </dependency>

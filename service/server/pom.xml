@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>coref</groupId>
+      <artifactId>coref-distributor</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>coref</groupId>
       <artifactId>coref-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -43,9 +43,14 @@ final class ArchitectureTest {
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("coref");
 
-  /** Each framework stays in its module, and only the commands may use the tools. */
+  /**
+   * Each framework stays in its module, and only the commands may use the tools. All may use
+   * common.
+   */
   @ParameterizedTest
   @CsvSource({
+    "config,       config",
+    "rpc,          config rpc",
     "dataflow,     dataflow",
     "model,        dataflow model",
     "inference,    dataflow model inference",
@@ -53,8 +58,6 @@ final class ArchitectureTest {
     "store,        dataflow model inference store",
     "query,        dataflow model inference store query",
     "distributor,  dataflow model inference store query distributor",
-    "config,       dataflow model store distributor config",
-    "rpc,          dataflow model store config rpc",
     "client,       dataflow model inference store query client",
     "server,       dataflow model inference store query distributor rpc client server",
     "coordination, dataflow model inference store config rpc zookeeper curator coordination",
@@ -75,7 +78,7 @@ final class ArchitectureTest {
             .forEach(use -> used.add(use.group(1) == null ? use.group(2) : use.group(1)));
       }
     }
-    assertThat(used.stream().distinct()).isNotEmpty().isSubsetOf(allowed.split(" "));
+    assertThat(used.stream().distinct()).isNotEmpty().isSubsetOf(("common " + allowed).split(" "));
   }
 
   private static Path sourcesOf(String module) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.cli.options.NodeOptions;
+import coref.common.BadInputException;
 import coref.config.NodeConfig;
-import coref.model.mentions.BadInputException;
 import coref.node.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;

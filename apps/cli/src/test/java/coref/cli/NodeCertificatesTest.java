@@ -3,8 +3,8 @@ package coref.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.common.BadInputException;
 import coref.config.NodeConfig;
-import coref.model.mentions.BadInputException;
 import coref.node.LocalCluster;
 import coref.node.NodeSupervisor;
 import coref.rpc.tls.NodeTls;

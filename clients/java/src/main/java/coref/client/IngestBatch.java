@@ -1,6 +1,6 @@
 package coref.client;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import java.io.ByteArrayOutputStream;

@@ -2,10 +2,10 @@ package coref.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.client.CorefClient.AcknowledgingGateway;
+import coref.common.BadInputException;
 import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import java.io.EOFException;

@@ -2,9 +2,9 @@ package coref.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
 import coref.model.corrections.EarlierReading;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.model.mentions.Source;

@@ -1,6 +1,6 @@
 package coref.client;
 
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import java.io.IOException;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;

@@ -2,7 +2,7 @@ package coref.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.store.ExponentialBackoff;
 import java.io.IOException;
 import java.net.ConnectException;

@@ -2,8 +2,8 @@ package coref.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.model.mentions.BadInputException;
-import coref.store.DurableFiles;
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

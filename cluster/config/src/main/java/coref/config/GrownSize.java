@@ -2,7 +2,7 @@ package coref.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 

@@ -2,7 +2,7 @@ package coref.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.Serializable;
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;

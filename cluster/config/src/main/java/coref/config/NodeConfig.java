@@ -1,16 +1,16 @@
 package coref.config;
 
+import static coref.common.EpochOptions.DEFAULT_AUTO_SPLIT_MENTIONS;
+import static coref.common.EpochOptions.DEFAULT_ERASURE_DEADLINE;
+import static coref.common.EpochOptions.DEFAULT_IDLE_DELAY;
+import static coref.common.EpochOptions.parseAutoSplit;
+import static coref.common.EpochOptions.parseIdleDelay;
 import static coref.config.NodeConfig.REPLICATION_FACTOR;
-import static coref.distributor.EpochLoop.Settings.DEFAULT_ERASURE_DEADLINE;
-import static coref.distributor.EpochLoop.Settings.DEFAULT_IDLE_DELAY;
-import static coref.distributor.EpochLoop.Settings.parseAutoSplit;
-import static coref.distributor.EpochLoop.Settings.parseIdleDelay;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.distributor.maintenance.SplitTask;
-import coref.model.mentions.BadInputException;
-import coref.store.DurableFiles;
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -209,7 +209,7 @@ public record NodeConfig(
 
   private static long autoSplitMentionsIn(Map<String, String> settings) {
     String value = settings.get("auto-split");
-    return value == null ? SplitTask.DEFAULT_MIN_MENTIONS : parseAutoSplit(value);
+    return value == null ? DEFAULT_AUTO_SPLIT_MENTIONS : parseAutoSplit(value);
   }
 
   NodeConfig withShards(int count) {

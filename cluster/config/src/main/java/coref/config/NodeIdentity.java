@@ -1,7 +1,7 @@
 package coref.config;
 
-import coref.model.mentions.BadInputException;
-import coref.store.DurableFiles;
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

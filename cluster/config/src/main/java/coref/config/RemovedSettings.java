@@ -1,6 +1,6 @@
 package coref.config;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.util.List;
 import java.util.Map;
 

@@ -1,8 +1,8 @@
 package coref.node;
 
+import coref.common.BadInputException;
 import coref.config.NodeAddress;
 import coref.config.NodePort;
-import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

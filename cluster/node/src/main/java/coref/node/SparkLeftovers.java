@@ -1,7 +1,7 @@
 package coref.node;
 
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

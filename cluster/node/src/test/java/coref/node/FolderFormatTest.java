@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.common.BadInputException;
 import coref.config.NodeConfig;
-import coref.model.mentions.BadInputException;
 import coref.replication.patches.BlobFiles;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package coref.rpc;
 
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;

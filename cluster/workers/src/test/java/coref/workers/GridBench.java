@@ -2,6 +2,7 @@ package coref.workers;
 
 import com.google.common.collect.Iterables;
 import com.sun.management.OperatingSystemMXBean;
+import coref.common.ThreadPools;
 import coref.config.ClusterSecret;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
@@ -14,7 +15,6 @@ import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
 import coref.rpc.RpcServer;
 import coref.rpc.Scheduler;
-import coref.store.ThreadPools;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;

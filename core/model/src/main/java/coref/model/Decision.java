@@ -2,12 +2,12 @@ package coref.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.model.factors.Bindings;
 import coref.model.factors.ConstraintFactor;
-import coref.model.mentions.BadInputException;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;

@@ -5,10 +5,10 @@ import static coref.model.TestRegister.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.ByteWriter;
 import coref.model.comparison.FixedPoint;
 import coref.model.features.Features;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.time.LocalDate;
 import java.util.ArrayList;

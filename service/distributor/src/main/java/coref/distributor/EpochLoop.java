@@ -2,6 +2,8 @@ package coref.distributor;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import coref.common.EpochOptions;
+import coref.common.ThreadPools;
 import coref.distributor.backup.BackupScheduler;
 import coref.distributor.backup.BackupSource;
 import coref.distributor.disk.GarbageCollector;
@@ -13,10 +15,8 @@ import coref.distributor.maintenance.MaintenanceTask.Problem;
 import coref.distributor.maintenance.MaintenanceTask.Turn;
 import coref.distributor.maintenance.SplitTask;
 import coref.inference.context.InferenceSettings;
-import coref.model.mentions.BadInputException;
 import coref.store.ExponentialBackoff;
 import coref.store.Storage;
-import coref.store.ThreadPools;
 import coref.store.log.Cut;
 import coref.store.snapshot.EpochNumbers;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -76,11 +76,6 @@ public final class EpochLoop implements AutoCloseable {
       Duration idleDelay,
       Duration erasureDeadline,
       long autoSplitMentions) {
-    public static final Duration DEFAULT_ERASURE_DEADLINE = Duration.ofDays(30);
-
-    /** The idle delay of a service, as {@link #parseIdleDelay} takes it. */
-    public static final String DEFAULT_IDLE_DELAY = "30";
-
     public static final Settings DEFAULT =
         new Settings(Duration.ofMinutes(10), Duration.ofMillis(250), Duration.ZERO);
 
@@ -92,27 +87,8 @@ public final class EpochLoop implements AutoCloseable {
           burstWindow,
           InferenceSettings.STANDARD,
           null,
-          DEFAULT_ERASURE_DEADLINE,
-          SplitTask.DEFAULT_MIN_MENTIONS);
-    }
-
-    /** From a number of mentions, or from "off". */
-    public static long parseAutoSplit(String text) {
-      if (!text.matches("off|[1-9][0-9]{0,11}")) {
-        throw new BadInputException(
-            "auto-split is \"%s\"; expected a number of mentions for each shard, or \"off\"."
-                .formatted(text));
-      }
-      return text.equals("off") ? Long.MAX_VALUE : Long.parseLong(text);
-    }
-
-    /** From a number of seconds, or null from "off". */
-    public static Duration parseIdleDelay(String text) {
-      if (!text.matches("off|[0-9]{1,9}")) {
-        throw new BadInputException(
-            "idle-search is \"%s\"; expected a number of seconds, or \"off\".".formatted(text));
-      }
-      return text.equals("off") ? null : Duration.ofSeconds(Long.parseLong(text));
+          EpochOptions.DEFAULT_ERASURE_DEADLINE,
+          EpochOptions.DEFAULT_AUTO_SPLIT_MENTIONS);
     }
   }
 

@@ -2,11 +2,11 @@ package coref.distributor;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.common.ThreadPools;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.store.ThreadPools;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CancellationException;

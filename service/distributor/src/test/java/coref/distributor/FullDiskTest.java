@@ -3,6 +3,7 @@ package coref.distributor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.common.ThreadPools;
 import coref.dataflow.KeyRange;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.GarbageCollector;
@@ -19,7 +20,6 @@ import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.RebuildReserve;
 import coref.store.Storage;
-import coref.store.ThreadPools;
 import coref.store.local.LocalStorage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;

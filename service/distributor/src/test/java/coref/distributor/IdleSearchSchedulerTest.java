@@ -2,6 +2,7 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.common.EpochOptions;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
@@ -194,7 +195,7 @@ final class IdleSearchSchedulerTest {
     for (String setting : List.of("off", "3600")) {
       appendPeople(people, people + 100);
       long mentions = 3L * (people += 100);
-      start(EpochLoop.Settings.parseIdleDelay(setting));
+      start(EpochOptions.parseIdleDelay(setting));
       await(() -> pointer().latest().resolution().mentions() == mentions);
       Thread.sleep(200);
       loop.close();

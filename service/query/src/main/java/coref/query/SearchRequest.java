@@ -1,9 +1,9 @@
 package coref.query;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.index.AttributeTerms;
 import java.util.EnumSet;

@@ -2,11 +2,11 @@ package coref.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import coref.common.BadInputException;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.Withdrawal;
 import coref.model.Model;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.index.EntityChange;
 import coref.query.index.EntityPreview;

@@ -1,9 +1,9 @@
 package coref.query;
 
+import coref.common.BadInputException;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
 import coref.model.features.MentionAttributes;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.index.AttributeTerms;
 import coref.query.names.NameSpelling;

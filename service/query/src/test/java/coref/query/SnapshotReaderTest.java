@@ -5,9 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.common.BadInputException;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.query.SnapshotReader.EntityListing;

@@ -1,6 +1,6 @@
 package coref.store;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.SegmentStacks;

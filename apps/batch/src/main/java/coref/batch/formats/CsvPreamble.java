@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import coref.batch.csv.AmbiguousQuoteException;
 import coref.batch.csv.CsvQuotes;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import coref.batch.csv.AmbiguousQuoteException;
 import coref.batch.csv.CsvQuotes;
 import coref.batch.csv.QuotedWordReader;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.mentions.LineReader;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package coref.batch.formats;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.lang.Character.UnicodeScript;
 import java.util.List;
 import java.util.Locale;

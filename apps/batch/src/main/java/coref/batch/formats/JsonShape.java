@@ -2,7 +2,7 @@ package coref.batch.formats;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

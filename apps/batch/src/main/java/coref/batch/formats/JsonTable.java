@@ -2,8 +2,8 @@ package coref.batch.formats;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.JsonValues;
 import coref.model.mentions.LineReader;
 import java.io.IOException;

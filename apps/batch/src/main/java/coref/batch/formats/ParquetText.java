@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
 import coref.batch.formats.InputTable.Reading;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;

@@ -1,7 +1,7 @@
 package coref.batch.formats;
 
+import coref.common.BadInputException;
 import coref.model.features.MentionAttributes;
-import coref.model.mentions.BadInputException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

@@ -2,8 +2,8 @@ package coref.batch.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
-import coref.model.mentions.BadInputException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -6,9 +6,9 @@ import static org.apache.commons.io.ByteOrderMark.UTF_32BE;
 import static org.apache.commons.io.ByteOrderMark.UTF_32LE;
 import static org.apache.commons.io.ByteOrderMark.UTF_8;
 
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.StrictGzipInputStream;
-import coref.model.mentions.BadInputException;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package coref.batch.options;
 
 import coref.batch.output.Destination;
 import coref.batch.output.LocalPaths;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;

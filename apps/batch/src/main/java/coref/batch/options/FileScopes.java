@@ -1,7 +1,7 @@
 package coref.batch.options;
 
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
-import coref.model.mentions.BadInputException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashMap;

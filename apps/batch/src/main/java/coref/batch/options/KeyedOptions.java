@@ -1,6 +1,6 @@
 package coref.batch.options;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.util.HashSet;
 import java.util.Set;
 import picocli.CommandLine.Model.CommandSpec;

@@ -5,8 +5,8 @@ import static coref.model.features.MentionAttributes.keyOf;
 
 import coref.batch.tables.ColumnMapping;
 import coref.batch.tables.ColumnNames;
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.TypeWords;
 import java.io.Serializable;

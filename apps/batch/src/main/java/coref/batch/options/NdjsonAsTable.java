@@ -2,9 +2,9 @@ package coref.batch.options;
 
 import coref.batch.formats.PartitionedTable;
 import coref.batch.tables.ColumnNames;
+import coref.common.BadInputException;
 import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.FilingJson;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;

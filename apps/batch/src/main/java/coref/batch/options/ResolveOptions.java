@@ -1,12 +1,12 @@
 package coref.batch.options;
 
 import coref.batch.output.AssignmentFormat;
+import coref.common.BadInputException;
 import coref.dataflow.Sharding;
 import coref.inference.batch.InputFile;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
 import coref.model.Model;
-import coref.model.mentions.BadInputException;
 import coref.model.tuning.LearningEffect;
 import coref.model.tuning.TuningChange;
 import java.io.IOException;

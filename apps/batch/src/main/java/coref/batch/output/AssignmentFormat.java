@@ -2,8 +2,8 @@ package coref.batch.output;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import coref.batch.tables.ParquetOutput;
+import coref.common.BadInputException;
 import coref.inference.batch.BatchJob.RowConsumer;
-import coref.model.mentions.BadInputException;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package coref.batch.output;
 
-import coref.model.mentions.BadInputException;
-import coref.store.DurableFiles;
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,11 +2,11 @@ package coref.batch.output;
 
 import static java.util.stream.Collectors.toCollection;
 
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
+import coref.common.ScratchPath;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.ObjectStore;
-import coref.model.mentions.BadInputException;
-import coref.store.DurableFiles;
-import coref.store.ScratchPath;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;

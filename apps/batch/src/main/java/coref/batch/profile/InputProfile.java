@@ -1,9 +1,9 @@
 package coref.batch.profile;
 
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
 import coref.model.features.AttributeLimit;
 import coref.model.features.MentionAttributes;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;

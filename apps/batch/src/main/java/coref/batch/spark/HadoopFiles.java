@@ -1,10 +1,10 @@
 package coref.batch.spark;
 
 import coref.batch.output.AtomicOutputFile;
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
-import coref.model.mentions.BadInputException;
-import coref.store.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

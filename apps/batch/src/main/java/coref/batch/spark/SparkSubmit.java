@@ -1,6 +1,6 @@
 package coref.batch.spark;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package coref.batch.spark;
 
 import coref.batch.spark.HadoopFiles.HadoopFile;
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import coref.inference.batch.InputFile;
-import coref.model.mentions.BadInputException;
-import coref.store.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Serializable;

@@ -7,8 +7,8 @@ import static java.util.stream.Collectors.joining;
 
 import coref.batch.formats.InputTable;
 import coref.batch.profile.InputProfile;
+import coref.common.BadInputException;
 import coref.model.features.MentionAttributes;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.JsonValues;
 import coref.model.mentions.Mention;
 import coref.model.mentions.Source;

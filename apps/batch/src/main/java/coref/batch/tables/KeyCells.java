@@ -2,7 +2,7 @@ package coref.batch.tables;
 
 import static java.util.stream.Collectors.joining;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.text.MissingValues;
 import java.util.List;
 import java.util.regex.Pattern;

@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import coref.batch.formats.InputTable;
 import coref.batch.profile.InputProfile;
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;

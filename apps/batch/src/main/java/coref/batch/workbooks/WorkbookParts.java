@@ -1,7 +1,7 @@
 package coref.batch.workbooks;
 
 import com.fasterxml.aalto.stax.InputFactoryImpl;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

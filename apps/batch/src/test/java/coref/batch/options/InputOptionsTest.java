@@ -10,9 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

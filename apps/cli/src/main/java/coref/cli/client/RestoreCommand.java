@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import coref.batch.output.LocalPaths;
 import coref.cli.options.ClientOptions;
 import coref.client.backup.RestoreClient;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.store.backup.Backup;
 import coref.store.export.ExportVerifier;
 import java.io.IOException;

@@ -7,7 +7,7 @@ import coref.cli.options.ClientOptions;
 import coref.client.CorefClient;
 import coref.client.ErrorResponseException;
 import coref.client.backup.BackupOrdersClient;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;

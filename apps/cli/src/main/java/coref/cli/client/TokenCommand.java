@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import coref.cli.options.ClientOptions;
 import coref.client.CorefClient;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.TokenRole;
 import java.io.IOException;

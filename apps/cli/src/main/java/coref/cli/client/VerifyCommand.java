@@ -1,6 +1,6 @@
 package coref.cli.client;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.store.export.ExportVerifier;
 import coref.store.export.SnapshotClaim;
 import java.io.IOException;

@@ -2,13 +2,13 @@ package coref.cli.demo;
 
 import coref.cli.service.ClusterUpCommand;
 import coref.client.CorefClient;
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.node.LocalCluster;
 import coref.node.LocalCluster.ClusterFile;
 import coref.node.LocalCluster.Settings;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

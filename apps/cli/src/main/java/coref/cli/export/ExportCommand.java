@@ -8,7 +8,7 @@ import coref.cli.options.OptionChecks;
 import coref.client.CorefClient;
 import coref.client.HeldSnapshot;
 import coref.client.backup.ExportClient;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.query.results.HandleRange;
 import coref.store.export.ExportFolder;
 import java.io.IOException;

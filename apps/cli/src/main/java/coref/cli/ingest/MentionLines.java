@@ -3,7 +3,7 @@ package coref.cli.ingest;
 import coref.batch.options.InputOptions;
 import coref.client.CorefClient;
 import coref.client.MentionCheck;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.mentions.FilingJson;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;

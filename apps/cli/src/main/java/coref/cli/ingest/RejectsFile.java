@@ -8,9 +8,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import coref.model.mentions.LineReader;
-import coref.store.DurableFiles;
 import coref.store.FileIdentity;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;

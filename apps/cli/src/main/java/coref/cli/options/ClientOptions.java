@@ -1,7 +1,7 @@
 package coref.cli.options;
 
 import coref.client.CorefClient;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;

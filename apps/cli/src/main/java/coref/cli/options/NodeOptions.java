@@ -1,7 +1,7 @@
 package coref.cli.options;
 
+import coref.common.BadInputException;
 import coref.config.NodeConfig;
-import coref.model.mentions.BadInputException;
 import coref.node.LocalCluster.Settings;
 import java.util.HashMap;
 import java.util.Map;

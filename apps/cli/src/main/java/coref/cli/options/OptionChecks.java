@@ -1,6 +1,6 @@
 package coref.cli.options;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.nio.file.Path;
 
 /** Checks the numbers that options take. */

@@ -2,12 +2,12 @@ package coref.cli.service;
 
 import com.sun.management.OperatingSystemMXBean;
 import coref.cli.options.NodeOptions;
+import coref.common.BadInputException;
 import coref.config.GrownSize;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.RemovedSettings;
 import coref.coordination.process.ChildSpec;
-import coref.model.mentions.BadInputException;
 import coref.node.NodeSupervisor;
 import coref.node.server.ClientListener;
 import coref.node.server.DistributorMain;

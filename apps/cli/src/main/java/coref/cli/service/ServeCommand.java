@@ -4,12 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
+import coref.common.BadInputException;
+import coref.common.EpochOptions;
 import coref.config.ClusterSecret;
 import coref.config.NodeAddress;
 import coref.dataflow.Sharding;
-import coref.distributor.EpochLoop;
-import coref.distributor.maintenance.SplitTask;
-import coref.model.mentions.BadInputException;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
@@ -87,7 +86,7 @@ public final class ServeCommand implements Callable<Integer> {
       paramLabel = "SECONDS|off",
       description =
           "How long nothing has to arrive before the search goes over old entities again.")
-  String idleSearch = EpochLoop.Settings.DEFAULT_IDLE_DELAY;
+  String idleSearch = EpochOptions.DEFAULT_IDLE_DELAY;
 
   @Option(
       names = "--erasure-deadline",
@@ -100,7 +99,7 @@ public final class ServeCommand implements Callable<Integer> {
       paramLabel = "MENTIONS|off",
       description =
           "Shards of this size are doubled unasked while there are under two for each thread.")
-  String autoSplit = String.valueOf(SplitTask.DEFAULT_MIN_MENTIONS);
+  String autoSplit = String.valueOf(EpochOptions.DEFAULT_AUTO_SPLIT_MENTIONS);
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -166,9 +165,9 @@ public final class ServeCommand implements Callable<Integer> {
         threads,
         Duration.ofSeconds(retention),
         GatewayLimits.DEFAULT.withBacklogPerShard(backlog),
-        EpochLoop.Settings.parseIdleDelay(idleSearch),
+        EpochOptions.parseIdleDelay(idleSearch),
         Duration.ofSeconds(erasureDeadline),
-        EpochLoop.Settings.parseAutoSplit(autoSplit));
+        EpochOptions.parseAutoSplit(autoSplit));
   }
 
   private static String tokenIn(Path file) throws IOException {

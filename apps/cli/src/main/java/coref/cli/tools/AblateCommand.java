@@ -1,5 +1,6 @@
 package coref.cli.tools;
 
+import coref.common.BadInputException;
 import coref.dataflow.Counters;
 import coref.dataflow.codec.Hashes;
 import coref.inference.batch.FileMentionInput;
@@ -15,7 +16,6 @@ import coref.inference.schema.ResolutionState;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Model;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.MentionFiles;
 import coref.tools.bench.Baseline;
 import coref.tools.evaluation.AssignmentFile;

@@ -8,7 +8,7 @@ import coref.cli.options.ClientOptions;
 import coref.cli.options.NodeOptions;
 import coref.cli.options.OptionChecks;
 import coref.cli.service.ClusterUpCommand;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.node.LocalCluster;
 import coref.tools.bench.BenchResult;
 import coref.tools.bench.BenchResultPrinter;

@@ -1,7 +1,7 @@
 package coref.cli.tools;
 
 import coref.batch.output.Destination;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.tools.corpus.CorpusFolder;
 import coref.tools.corpus.CorpusPart;
 import coref.tools.corpus.SyntheticCorpus;

@@ -3,7 +3,7 @@ package coref.cli.tuning;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
 import coref.client.CorefClient;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;

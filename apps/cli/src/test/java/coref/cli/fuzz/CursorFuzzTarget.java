@@ -3,7 +3,7 @@ package coref.cli.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.query.results.PageCursor;
 import java.util.List;
 

@@ -2,10 +2,10 @@ package coref.cli.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.model.Model;
-import coref.model.mentions.BadInputException;
 import java.util.Arrays;
 import java.util.List;
 

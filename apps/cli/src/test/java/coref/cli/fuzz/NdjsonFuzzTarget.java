@@ -2,9 +2,9 @@ package coref.cli.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;

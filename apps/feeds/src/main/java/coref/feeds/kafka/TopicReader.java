@@ -1,6 +1,6 @@
 package coref.feeds.kafka;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package coref.feeds.s3;
 
+import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
-import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

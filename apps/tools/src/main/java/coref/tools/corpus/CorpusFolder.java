@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.tools.corpus.spec.CorpusSpec;

@@ -1,6 +1,6 @@
 package coref.tools.corpus;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 
 /** One of {@code count} nearly equal runs of a list, counted from 0. */
 public record CorpusPart(int index, int count) {

@@ -1,6 +1,6 @@
 package coref.tools.corpus;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.mentions.Mention;
 import coref.tools.corpus.filings.Filing;
 import coref.tools.corpus.filings.FilingCalendar;

@@ -2,8 +2,8 @@ package coref.tools.evaluation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,7 @@
 package coref.tools.evaluation;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.BadInputException;
 import coref.tools.corpus.CorpusPart;
 import coref.tools.corpus.GroundTruth;
 import coref.tools.corpus.SyntheticCorpus;

@@ -1,7 +1,7 @@
 package coref.tools.evaluation;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.BadInputException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import coref.client.ParallelTasks;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
 import coref.tools.corpus.CorpusPart;

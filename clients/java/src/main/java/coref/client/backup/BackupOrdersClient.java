@@ -3,7 +3,7 @@ package coref.client.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.client.CorefClient;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.store.export.DecisionJson;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;

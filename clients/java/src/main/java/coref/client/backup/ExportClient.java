@@ -8,7 +8,7 @@ import coref.client.CorefClient;
 import coref.client.ErrorResponseException;
 import coref.client.HeldSnapshot;
 import coref.client.ParallelTasks;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.query.results.HandleRange;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;

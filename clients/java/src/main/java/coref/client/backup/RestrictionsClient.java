@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.client.CorefClient;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.store.export.ExportFolder;
 import coref.store.restore.StagedChunk;
 import java.io.IOException;

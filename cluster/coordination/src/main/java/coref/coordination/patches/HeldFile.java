@@ -2,7 +2,7 @@ package coref.coordination.patches;
 
 import com.google.common.io.Closeables;
 import com.google.common.primitives.Bytes;
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.FileIdentity;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;

@@ -1,6 +1,6 @@
 package coref.coordination.patches;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.FileIdentity;
 import java.io.File;
 import java.io.IOException;

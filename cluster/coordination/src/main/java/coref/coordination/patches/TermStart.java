@@ -1,6 +1,6 @@
 package coref.coordination.patches;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Throwables;
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus.Memory;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.rpc.tls.NodeTls;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

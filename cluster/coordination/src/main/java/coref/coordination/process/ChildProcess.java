@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.common.DurableFiles;
+import coref.common.ThreadPools;
 import coref.config.NodeConfig;
 import coref.coordination.zookeeper.ClusterMembers;
-import coref.store.DurableFiles;
-import coref.store.ThreadPools;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;

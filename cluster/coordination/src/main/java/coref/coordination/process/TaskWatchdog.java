@@ -2,7 +2,7 @@ package coref.coordination.process;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;

@@ -3,7 +3,7 @@ package coref.coordination.process;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.LoggerFactory;

@@ -4,15 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
 import coref.config.NodePort;
-import coref.model.mentions.BadInputException;
 import coref.rpc.RpcMethod;
 import coref.rpc.RpcServer.RpcHandler;
 import coref.rpc.StatusClient;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package coref.coordination.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.common.BadInputException;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
-import coref.model.mentions.BadInputException;
 import coref.rpc.RpcMethod;
 import coref.rpc.StatusClient;
 import java.io.IOException;

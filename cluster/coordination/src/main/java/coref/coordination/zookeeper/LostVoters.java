@@ -3,9 +3,9 @@ package coref.coordination.zookeeper;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
+import coref.common.DurableFiles;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package coref.coordination.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.common.BadInputException;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
-import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;

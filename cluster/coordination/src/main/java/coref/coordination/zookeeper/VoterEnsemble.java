@@ -2,10 +2,10 @@ package coref.coordination.zookeeper;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Maps;
+import coref.common.DurableFiles;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.Collections;

@@ -3,7 +3,7 @@ package coref.coordination.patches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -3,11 +3,11 @@ package coref.coordination.patches;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.common.DurableFiles;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
 import coref.coordination.zookeeper.VoterEnsemble;
-import coref.store.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

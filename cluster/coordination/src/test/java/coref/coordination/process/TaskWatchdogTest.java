@@ -2,7 +2,7 @@ package coref.coordination.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;

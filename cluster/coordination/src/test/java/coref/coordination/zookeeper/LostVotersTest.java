@@ -3,10 +3,10 @@ package coref.coordination.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.common.DurableFiles;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.rpc.RpcMethod;
-import coref.store.DurableFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

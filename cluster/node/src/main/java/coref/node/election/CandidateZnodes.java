@@ -1,10 +1,10 @@
 package coref.node.election;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import coref.common.ThreadPools;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.coordination.zookeeper.ZooKeeperClients;
-import coref.store.ThreadPools;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package coref.node.election;
 
+import coref.common.ThreadPools;
 import coref.config.NodeConfig;
 import coref.coordination.placement.SegmentLoadClient;
 import coref.coordination.zookeeper.MembershipCache;
 import coref.replication.storage.ClusterStorage;
-import coref.store.ThreadPools;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.BlobModelStore;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package coref.node.server;
 
+import coref.common.BadInputException;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
-import coref.model.mentions.BadInputException;
 import coref.server.gateway.http.ListenAddress;
 import java.nio.file.Path;
 

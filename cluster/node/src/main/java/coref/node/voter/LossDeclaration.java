@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.base.Joiner;
+import coref.common.BadInputException;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
@@ -13,7 +14,6 @@ import coref.coordination.zookeeper.LostVoters;
 import coref.coordination.zookeeper.NodeStatus;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.VoterStatus;
-import coref.model.mentions.BadInputException;
 import coref.rpc.RpcMethod;
 import coref.rpc.StatusClient;
 import java.io.IOException;

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.common.collect.Lists;
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.coordination.zookeeper.MembershipCache;
 import coref.coordination.zookeeper.ZooKeeperClients;
@@ -21,7 +22,6 @@ import coref.replication.bookkeeper.naming.Bookies;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.bookkeeper.naming.LedgerZnodes;
 import coref.replication.patches.RawEntryReader;
-import coref.store.DurableFiles;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.Cut.StreamPosition;

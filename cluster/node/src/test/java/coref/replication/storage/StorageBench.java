@@ -4,7 +4,7 @@ import static coref.store.StorageContract.batch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.snapshot.EpochPointer;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Maps;
+import coref.common.DurableFiles;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
@@ -32,7 +33,6 @@ import coref.replication.bookkeeper.naming.LedgerZnodes;
 import coref.replication.patches.BlobFiles;
 import coref.rpc.StatusClient;
 import coref.store.AccessStore;
-import coref.store.DurableFiles;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;

@@ -6,11 +6,11 @@ import static coref.replication.storage.LastPacketsAgent.Reach.NOTHING;
 import static coref.replication.storage.LastPacketsAgent.Reach.PROPOSAL;
 import static coref.replication.storage.StorageTestCluster.await;
 
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.replication.storage.LastPacketsAgent.Reach;
 import coref.replication.storage.VoterChanges.Role;
-import coref.store.DurableFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import coref.common.DurableFiles;
 import coref.config.NodePort;
 import coref.coordination.patches.RecoveringQuorumPeer;
 import coref.coordination.zookeeper.HedgedSessions;
@@ -15,7 +16,6 @@ import coref.coordination.zookeeper.VoterStatus;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.node.voter.VoterMain;
 import coref.replication.bookkeeper.naming.LedgerZnodes;
-import coref.store.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;

@@ -2,12 +2,12 @@ package coref.replication.audit;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
+import coref.common.ThreadPools;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.BlobStore;
-import coref.store.ThreadPools;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

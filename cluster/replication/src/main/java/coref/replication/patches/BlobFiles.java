@@ -3,10 +3,10 @@ package coref.replication.patches;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.replication.bookkeeper.naming.Bookies;
 import coref.replication.bookkeeper.naming.LedgerIds;
-import coref.store.DurableFiles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;

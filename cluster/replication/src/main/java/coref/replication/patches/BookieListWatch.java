@@ -3,8 +3,8 @@ package coref.replication.patches;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import coref.common.ThreadPools;
 import coref.coordination.zookeeper.FolderWatch;
-import coref.store.ThreadPools;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

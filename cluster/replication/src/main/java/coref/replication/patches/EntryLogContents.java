@@ -1,6 +1,6 @@
 package coref.replication.patches;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

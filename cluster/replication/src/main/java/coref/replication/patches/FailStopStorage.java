@@ -1,7 +1,7 @@
 package coref.replication.patches;
 
 import com.google.common.base.Throwables;
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,6 +2,7 @@ package coref.replication.replicas;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import coref.common.ThreadPools;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
@@ -13,7 +14,6 @@ import coref.rpc.BusyException;
 import coref.rpc.EventLoop;
 import coref.rpc.RpcClient;
 import coref.rpc.RpcMethod;
-import coref.store.ThreadPools;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package coref.replication.replicas;
 
+import coref.common.ThreadPools;
 import coref.config.NodeConfig;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.rpc.BusyException;
 import coref.rpc.RpcMethod;
 import coref.rpc.RpcServer;
-import coref.store.ThreadPools;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

@@ -2,8 +2,8 @@ package coref.replication.storage;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

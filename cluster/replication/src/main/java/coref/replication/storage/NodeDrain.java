@@ -2,6 +2,7 @@ package coref.replication.storage;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
+import coref.common.BadInputException;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.coordination.placement.PlacementCache;
@@ -9,7 +10,6 @@ import coref.coordination.zookeeper.ClusterMember;
 import coref.coordination.zookeeper.LostNodes;
 import coref.coordination.zookeeper.MembershipCache;
 import coref.coordination.zookeeper.ZooKeeperClients;
-import coref.model.mentions.BadInputException;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.LedgerInventory;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import coref.common.DurableFiles;
 import coref.config.NodeAddress;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.replicas.coordinator.LostFileFinder;
@@ -13,7 +14,6 @@ import coref.replication.replicas.transfer.ReplicaWriter;
 import coref.replication.replicas.transfer.UnpublishedCopies;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
-import coref.store.DurableFiles;
 import coref.store.Storage;
 import coref.store.snapshot.Segment;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package coref.replication.replicas;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;

@@ -1,10 +1,10 @@
 package coref.replication.replicas;
 
+import coref.common.DurableFiles;
 import coref.config.NodeAddress;
 import coref.replication.replicas.folder.HistoryFile;
 import coref.replication.replicas.folder.LocalReplica;
 import coref.replication.replicas.folder.ReplicaFolder;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package coref.rpc.tls;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.time.temporal.ChronoUnit.SECONDS;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;

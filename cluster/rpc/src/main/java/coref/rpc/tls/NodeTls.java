@@ -2,9 +2,9 @@ package coref.rpc.tls;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
-import coref.model.mentions.BadInputException;
-import coref.store.DurableFiles;
 import io.netty.handler.ssl.OpenSsl;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import coref.common.ThreadPools;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
-import coref.store.ThreadPools;
 import coref.store.worker.BlobModelStore;
 import coref.workers.protocol.Transport;
 import java.io.IOException;

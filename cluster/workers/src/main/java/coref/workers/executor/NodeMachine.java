@@ -1,12 +1,12 @@
 package coref.workers.executor;
 
 import com.sun.management.OperatingSystemMXBean;
+import coref.common.ThreadPools;
 import coref.coordination.process.StallMeter;
 import coref.coordination.process.TaskWatchdog;
 import coref.coordination.process.WorkerPriority;
 import coref.dataflow.Packet;
 import coref.rpc.RpcClient.PeerAddress;
-import coref.store.ThreadPools;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
 import coref.store.worker.TaskEnvironment;

@@ -3,10 +3,10 @@ package coref.workers.warmup;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import coref.common.DurableFiles;
 import coref.coordination.process.WorkerPriority;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
-import coref.store.DurableFiles;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import coref.workers.protocol.Transport;

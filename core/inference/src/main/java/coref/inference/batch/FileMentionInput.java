@@ -1,7 +1,7 @@
 package coref.inference.batch;
 
+import coref.common.BadInputException;
 import coref.inference.stages.admission.MentionInput;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionFiles;

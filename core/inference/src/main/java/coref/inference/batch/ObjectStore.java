@@ -1,6 +1,6 @@
 package coref.inference.batch;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

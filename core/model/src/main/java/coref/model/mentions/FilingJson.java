@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import coref.common.BadInputException;
 import coref.model.text.MissingValues;
 import java.io.IOException;
 import java.io.UncheckedIOException;

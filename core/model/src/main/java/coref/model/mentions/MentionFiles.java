@@ -1,5 +1,6 @@
 package coref.model.mentions;
 
+import coref.common.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

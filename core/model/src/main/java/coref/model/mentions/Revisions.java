@@ -1,5 +1,7 @@
 package coref.model.mentions;
 
+import coref.common.BadInputException;
+
 /** The limit on revisions, which gateways and the client's check share. */
 public final class Revisions {
   /**

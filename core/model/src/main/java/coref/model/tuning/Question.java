@@ -1,9 +1,9 @@
 package coref.model.tuning;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.util.HexFormat;
 import java.util.List;

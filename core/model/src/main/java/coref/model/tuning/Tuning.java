@@ -1,8 +1,8 @@
 package coref.model.tuning;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.util.Base64;
 import java.util.Comparator;

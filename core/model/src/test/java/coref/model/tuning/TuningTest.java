@@ -3,8 +3,8 @@ package coref.model.tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.common.BadInputException;
 import coref.model.comparison.FixedPoint;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.util.List;
 import java.util.Random;

@@ -2,9 +2,9 @@ package coref.distributor.backup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.common.ThreadPools;
 import coref.distributor.disk.GarbageCollector;
 import coref.store.Storage;
-import coref.store.ThreadPools;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupBranch;
 import coref.store.backup.BackupPoint.PublishedCut;

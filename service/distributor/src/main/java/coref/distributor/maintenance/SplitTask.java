@@ -20,12 +20,6 @@ import org.slf4j.LoggerFactory;
 public final class SplitTask implements MaintenanceTask {
   private static final Logger LOG = LoggerFactory.getLogger(SplitTask.class);
 
-  /**
-   * By default, shards with fewer mentions are split only on request. A day keeps each of them busy
-   * for just a few seconds, and every small epoch pays for every shard.
-   */
-  public static final long DEFAULT_MIN_MENTIONS = 200_000;
-
   /** With fewer, some cores get twice the work of others. */
   private static final int MIN_SHARDS_PER_CORE = 2;
 

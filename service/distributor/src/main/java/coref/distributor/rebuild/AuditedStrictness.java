@@ -2,7 +2,7 @@ package coref.distributor.rebuild;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.tuning.Tuning;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;

@@ -2,6 +2,7 @@ package coref.distributor.rebuild;
 
 import static java.util.stream.Collectors.toSet;
 
+import coref.common.BadInputException;
 import coref.dataflow.Counters;
 import coref.dataflow.FusingWorkers;
 import coref.dataflow.codec.ByteReader;
@@ -17,7 +18,6 @@ import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.inference.stages.refit.CorpusSize;
 import coref.model.Model;
-import coref.model.mentions.BadInputException;
 import coref.model.tuning.Tuning;
 import coref.store.backup.ReplayedLog;
 import coref.store.export.ConfirmedOrders;

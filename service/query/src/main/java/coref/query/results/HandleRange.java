@@ -1,7 +1,7 @@
 package coref.query.results;
 
+import coref.common.BadInputException;
 import coref.dataflow.Sharding;
-import coref.model.mentions.BadInputException;
 
 /** The mentions whose handles lie from {@code first} to {@code last}, both included. */
 public record HandleRange(long first, long last) {

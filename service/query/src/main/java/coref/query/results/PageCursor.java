@@ -1,9 +1,9 @@
 package coref.query.results;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.BadInputException;
 import java.util.Base64;
 
 /**

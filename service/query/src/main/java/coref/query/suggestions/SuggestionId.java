@@ -1,6 +1,6 @@
 package coref.query.suggestions;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,9 +1,9 @@
 package coref.server.local;
 
 import com.google.common.io.Closer;
+import coref.common.EpochOptions;
 import coref.distributor.EpochLoop;
 import coref.distributor.backup.BackupSource;
-import coref.distributor.maintenance.SplitTask;
 import coref.rpc.EventLoop;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.Gateway;
@@ -54,8 +54,8 @@ public final class LocalService implements AutoCloseable {
             EpochLoop.Settings.DEFAULT.retention(),
             GatewayLimits.DEFAULT,
             null,
-            EpochLoop.Settings.DEFAULT_ERASURE_DEADLINE,
-            SplitTask.DEFAULT_MIN_MENTIONS);
+            EpochOptions.DEFAULT_ERASURE_DEADLINE,
+            EpochOptions.DEFAULT_AUTO_SPLIT_MENTIONS);
   }
 
   private final Closer parts = Closer.create();

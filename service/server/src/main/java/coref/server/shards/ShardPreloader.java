@@ -2,7 +2,7 @@ package coref.server.shards;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.util.Collection;

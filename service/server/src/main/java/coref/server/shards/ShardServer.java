@@ -5,9 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import coref.common.ThreadPools;
 import coref.query.shard.ShardQueryHandler;
 import coref.server.BoundedThreadPool;
-import coref.store.ThreadPools;
 import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochPointer;

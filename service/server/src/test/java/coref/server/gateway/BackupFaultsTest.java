@@ -3,10 +3,10 @@ package coref.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import coref.common.DurableFiles;
 import coref.server.gateway.RandomHistory.Change;
 import coref.server.gateway.RandomHistory.Moment;
 import coref.server.gateway.RandomHistory.Served;
-import coref.store.DurableFiles;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupCatalog;
 import coref.store.backup.writing.BackupCheck;

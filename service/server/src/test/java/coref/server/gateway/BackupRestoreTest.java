@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.client.backup.RestoreClient;
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.backup.Backup;
 import coref.store.export.ExportFile;
 import coref.store.restore.RestoreStaging;

@@ -3,10 +3,10 @@ package coref.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.common.DurableFiles;
 import coref.dataflow.Sharding;
 import coref.distributor.backup.OwnBackups;
 import coref.inference.schema.ShardLookup;
-import coref.store.DurableFiles;
 import coref.store.Orders;
 import coref.store.export.ExportFile;
 import coref.store.local.LocalStorage;

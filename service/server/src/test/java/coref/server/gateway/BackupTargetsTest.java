@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.client.CorefClient;
 import coref.client.backup.BackupClient;
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.client.backup.BackupClient;
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.FolderIdentity;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupState;

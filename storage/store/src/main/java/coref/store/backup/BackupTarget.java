@@ -1,6 +1,6 @@
 package coref.store.backup;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package coref.store.backup;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileAlreadyExistsException;

@@ -2,7 +2,7 @@ package coref.store.backup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import coref.store.restore.EpochGap;
 import java.io.IOException;
 import java.time.Duration;

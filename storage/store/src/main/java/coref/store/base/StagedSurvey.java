@@ -1,7 +1,7 @@
 package coref.store.base;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.store.BlobStore;
 import java.io.IOException;
 import java.io.Serializable;

@@ -1,8 +1,8 @@
 package coref.store.base;
 
+import coref.common.ThreadPools;
 import coref.inference.stages.fitting.BaseSurvey;
 import coref.store.BlobStore;
-import coref.store.ThreadPools;
 import coref.store.worker.TaskEnvironment;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

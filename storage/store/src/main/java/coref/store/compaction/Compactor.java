@@ -1,9 +1,9 @@
 package coref.store.compaction;
 
+import coref.common.ThreadPools;
 import coref.dataflow.Sharding;
 import coref.dataflow.TableSet;
 import coref.dataflow.codec.Hashes;
-import coref.store.ThreadPools;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.PreparedMerges;
 import coref.store.lsm.SegmentCache;

@@ -2,9 +2,9 @@ package coref.store.export;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.common.BadInputException;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.model.tuning.Tuning;

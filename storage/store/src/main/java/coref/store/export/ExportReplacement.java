@@ -7,8 +7,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
-import coref.model.mentions.BadInputException;
-import coref.store.DurableFiles;
+import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package coref.store.export;
 
 import com.fasterxml.jackson.core.JacksonException;
+import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package coref.store.export;
 
+import coref.common.BadInputException;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
 import coref.inference.schema.FormerIds;
-import coref.model.mentions.BadInputException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,10 +2,10 @@ package coref.store.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.common.BadInputException;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IdHistory;
 import coref.inference.schema.Redirect;
-import coref.model.mentions.BadInputException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;

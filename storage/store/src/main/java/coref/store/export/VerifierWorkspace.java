@@ -1,6 +1,6 @@
 package coref.store.export;
 
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package coref.store.local;
 
+import coref.common.DurableFiles;
 import coref.store.BlobStore;
-import coref.store.DurableFiles;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.FileBytes;
 import coref.store.snapshot.Segment;

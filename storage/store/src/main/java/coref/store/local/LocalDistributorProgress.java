@@ -2,7 +2,7 @@ package coref.store.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.changelog.Publication;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.DistributorProgress;

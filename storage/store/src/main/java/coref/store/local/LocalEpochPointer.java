@@ -1,6 +1,6 @@
 package coref.store.local;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.snapshot.DistributorProgress;
 import coref.store.snapshot.EpochLeases;
 import coref.store.snapshot.EpochPointer;

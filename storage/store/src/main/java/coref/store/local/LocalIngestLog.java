@@ -1,6 +1,6 @@
 package coref.store.local;
 
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;

@@ -1,6 +1,6 @@
 package coref.store.local;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.PurgeTracker;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package coref.store.local;
 
+import coref.common.DurableFiles;
 import coref.store.AccessStore;
 import coref.store.BlobStore;
-import coref.store.DurableFiles;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;

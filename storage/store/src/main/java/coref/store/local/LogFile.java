@@ -3,7 +3,7 @@ package coref.store.local;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

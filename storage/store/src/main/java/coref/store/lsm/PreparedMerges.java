@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import coref.store.segment.SegmentBytes.Salt;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;

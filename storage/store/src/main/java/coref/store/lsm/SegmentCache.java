@@ -3,10 +3,10 @@ package coref.store.lsm;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import coref.common.DurableFiles;
+import coref.common.ThreadPools;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
-import coref.store.DurableFiles;
-import coref.store.ThreadPools;
 import coref.store.segment.DamagedSegment;
 import coref.store.segment.Layer;
 import coref.store.segment.SegmentBytes.Salt;

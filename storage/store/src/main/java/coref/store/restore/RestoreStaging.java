@@ -2,7 +2,7 @@ package coref.store.restore;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.store.BlobStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package coref.store.restore;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import coref.common.BadInputException;
 import coref.dataflow.Sharding;
-import coref.model.mentions.BadInputException;
 import coref.store.export.ExportFile;
 import coref.store.export.LastFit;
 import coref.store.export.SnapshotClaim;

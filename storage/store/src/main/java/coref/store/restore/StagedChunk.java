@@ -2,12 +2,12 @@ package coref.store.restore;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.Zstd;
+import coref.common.BadInputException;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ErasedId;
 import coref.inference.schema.Withdrawal;
 import coref.inference.stages.decisions.DecisionState;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.MentionJson;
 import coref.model.mentions.PartyId;

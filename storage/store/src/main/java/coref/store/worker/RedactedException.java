@@ -1,6 +1,6 @@
 package coref.store.worker;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.util.concurrent.CancellationException;
 
 /**

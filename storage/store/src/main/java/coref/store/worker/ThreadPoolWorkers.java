@@ -1,11 +1,11 @@
 package coref.store.worker;
 
+import coref.common.ThreadPools;
 import coref.dataflow.Counters;
 import coref.dataflow.Packet;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.StageOrder;
-import coref.store.ThreadPools;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.Manifest;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package coref.store.worker;
 
+import coref.common.ThreadPools;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.store.ThreadPools;
 import coref.store.compaction.Compactor;
 import coref.store.lsm.SegmentCache;
 import coref.store.segment.Layer;

@@ -5,7 +5,7 @@ import static coref.store.StorageContract.idsBetween;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.log.Cut;
 import java.io.IOException;
 import java.nio.file.Files;

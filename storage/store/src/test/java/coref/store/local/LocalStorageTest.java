@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import coref.common.DurableFiles;
 import coref.model.Model;
 import coref.store.BlobStore;
-import coref.store.DurableFiles;
 import coref.store.Orders;
 import coref.store.Storage;
 import coref.store.StorageContract;

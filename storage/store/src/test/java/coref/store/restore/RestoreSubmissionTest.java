@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.store.export.SnapshotClaim;
 import coref.store.snapshot.EpochNumbers;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package coref.tools.corpus.spec;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.StringReader;

@@ -2,6 +2,7 @@ package coref.replication.bookkeeper.bookie;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
 import coref.coordination.process.ChildSpec;
@@ -15,7 +16,6 @@ import coref.replication.bookkeeper.naming.Bookies;
 import coref.replication.patches.RenewingZooKeeper;
 import coref.replication.replicas.folder.LocalReplica;
 import coref.replication.replicas.folder.ReplicaService;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,6 +1,7 @@
 package coref.replication.bookkeeper.bookie;
 
 import com.google.common.primitives.Longs;
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.replication.bookkeeper.LedgerClient;
@@ -13,7 +14,6 @@ import coref.replication.patches.BlobFiles;
 import coref.replication.patches.LogBookie;
 import coref.replication.replicas.folder.LocalReplica;
 import coref.store.DiskReserve;
-import coref.store.DurableFiles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;

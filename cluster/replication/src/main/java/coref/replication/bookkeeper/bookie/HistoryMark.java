@@ -4,13 +4,13 @@ import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import com.google.common.collect.Lists;
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.coordination.zookeeper.ThreeDisks;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.naming.Bookies;
 import coref.replication.bookkeeper.naming.LedgerZnodes;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

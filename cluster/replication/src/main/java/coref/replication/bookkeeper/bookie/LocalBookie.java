@@ -2,6 +2,7 @@ package coref.replication.bookkeeper.bookie;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
 import coref.coordination.zookeeper.ZooKeeperClients;
@@ -13,7 +14,6 @@ import coref.replication.patches.BookieSecurity;
 import coref.replication.patches.BookieStorage;
 import coref.replication.patches.LogBookie;
 import coref.replication.patches.TakeoverRegistrationManager;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package coref.replication.bookkeeper.bookie;
 
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.coordination.process.ChildProcess;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.LedgerInventory;
 import coref.replication.bookkeeper.naming.Bookies;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package coref.replication.replicas.folder;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

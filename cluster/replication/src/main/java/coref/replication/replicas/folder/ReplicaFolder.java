@@ -4,13 +4,13 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Longs;
+import coref.common.DurableFiles;
 import coref.dataflow.codec.Hashes;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.patches.BlobFiles;
 import coref.replication.replicas.BlobFile;
 import coref.replication.replicas.CopyState;
 import coref.replication.replicas.ReplicaPeer;
-import coref.store.DurableFiles;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;

@@ -3,6 +3,7 @@ package coref.replication.replicas.folder;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.primitives.Ints;
+import coref.common.DurableFiles;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
 import coref.replication.bookkeeper.naming.Bookies;
@@ -13,7 +14,6 @@ import coref.replication.replicas.ReplicaNetwork;
 import coref.rpc.EventLoop;
 import coref.rpc.RpcServer;
 import coref.store.DiskReserve;
-import coref.store.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import coref.common.ThreadPools;
 import coref.config.NodeAddress;
 import coref.coordination.placement.FormerLayout;
 import coref.coordination.zookeeper.ZooKeeperClients;
@@ -14,7 +15,6 @@ import coref.replication.replicas.coordinator.ReplicaCoordinator;
 import coref.replication.replicas.coordinator.ReplicaMetadata;
 import coref.replication.replicas.coordinator.TermHistory;
 import coref.replication.replicas.transfer.UnpublishedCopies;
-import coref.store.ThreadPools;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.security.SecureRandom;

@@ -12,7 +12,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coref.client.ApiConstants;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.mentions.MentionJson;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.http.ApiRequest;

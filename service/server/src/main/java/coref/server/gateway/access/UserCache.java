@@ -4,10 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.common.ThreadPools;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.http.AccessTokens;
 import coref.store.AccessStore;
-import coref.store.ThreadPools;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package coref.server.gateway.analysis;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.EntitySample;
 import coref.query.profile.BestRecord;

@@ -1,7 +1,7 @@
 package coref.server.gateway.analysis;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.tuning.Answer;
 import coref.model.tuning.Question;
 import coref.model.tuning.TuningChange;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import coref.store.ThreadPools;
+import coref.common.ThreadPools;
 import coref.store.snapshot.EpochLeases;
 import java.io.IOException;
 import java.util.Map;

@@ -3,7 +3,7 @@ package coref.server.gateway.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;

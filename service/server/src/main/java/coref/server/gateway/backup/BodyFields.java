@@ -2,7 +2,7 @@ package coref.server.gateway.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.server.gateway.http.ApiJson;
 import coref.store.backup.BackupTarget;
 import java.time.OffsetDateTime;

@@ -1,7 +1,7 @@
 package coref.server.gateway.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;

@@ -3,8 +3,8 @@ package coref.server.gateway.changes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import coref.common.BadInputException;
 import coref.inference.schema.EntityIds;
-import coref.model.mentions.BadInputException;
 import coref.query.ChangeFeed;
 import coref.query.SnapshotReader;
 import coref.query.changelog.EpochSummary;

@@ -2,7 +2,7 @@ package coref.server.gateway.changes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.query.changes.ChangeLogReader;
 import coref.query.changes.ChangeLogReader.Bound;
 import coref.server.gateway.backend.SnapshotSelector;

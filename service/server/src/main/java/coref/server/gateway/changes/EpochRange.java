@@ -3,7 +3,7 @@ package coref.server.gateway.changes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.query.changes.ChangeLogReader;
 import coref.query.changes.ChangeLogReader.Bound;
 import coref.server.gateway.backend.SnapshotSelector;

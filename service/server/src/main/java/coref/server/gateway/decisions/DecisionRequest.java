@@ -1,9 +1,9 @@
 package coref.server.gateway.decisions;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.common.BadInputException;
 import coref.inference.schema.EntityIds;
 import coref.model.Decision;
-import coref.model.mentions.BadInputException;
 import coref.store.export.DecisionJson;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -1,7 +1,7 @@
 package coref.server.gateway.endpoints;
 
+import coref.common.BadInputException;
 import coref.inference.schema.BodyFingerprint;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.Revisions;
 import coref.server.gateway.http.ApiRequest;

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader;
 import coref.query.results.MentionErasedException;

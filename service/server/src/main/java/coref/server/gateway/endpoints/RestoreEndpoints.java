@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;

@@ -3,8 +3,8 @@ package coref.server.gateway.endpoints;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.common.BadInputException;
 import coref.inference.stages.decisions.DecisionState;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.server.BoundedThreadPool;

@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import coref.common.BadInputException;
 import coref.inference.schema.ResolutionState;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Revisions;
 import coref.query.SnapshotReader;
 import coref.query.results.HandleRange;

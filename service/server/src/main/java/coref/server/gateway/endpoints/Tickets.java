@@ -2,7 +2,7 @@ package coref.server.gateway.endpoints;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.http.ApiRequest;

@@ -10,7 +10,7 @@ import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.access.Authenticator;
 import coref.server.gateway.access.GrantPause;

@@ -2,8 +2,8 @@ package coref.server.gateway.growth;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.common.BadInputException;
 import coref.dataflow.Sharding;
-import coref.model.mentions.BadInputException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;

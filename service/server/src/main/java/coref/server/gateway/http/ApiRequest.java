@@ -1,7 +1,7 @@
 package coref.server.gateway.http;
 
 import com.google.common.base.Strings;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package coref.server.gateway.http;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.rpc.tls.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,7 +2,7 @@ package coref.server.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;

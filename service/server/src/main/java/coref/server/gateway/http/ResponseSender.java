@@ -1,6 +1,6 @@
 package coref.server.gateway.http;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;

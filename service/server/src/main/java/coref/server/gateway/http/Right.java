@@ -1,7 +1,7 @@
 package coref.server.gateway.http;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package coref.server.gateway.ingest;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import java.nio.ByteBuffer;

@@ -2,8 +2,8 @@ package coref.server.gateway.ingest;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.BadInputException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;

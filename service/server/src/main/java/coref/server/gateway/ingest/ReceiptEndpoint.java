@@ -3,8 +3,8 @@ package coref.server.gateway.ingest;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.BadInputException;
 import coref.query.SnapshotReader;
 import coref.query.shard.ConflictsOfBodiesQuery;
 import coref.query.shard.ConflictsOfBodiesQuery.Found;

@@ -1,6 +1,6 @@
 package coref.server.gateway.ingest;
 
-import coref.model.mentions.BadInputException;
+import coref.common.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.store.DurableFiles;
+import coref.common.DurableFiles;
 import coref.store.FolderIdentity;
 import coref.store.backup.AccessArchive;
 import coref.store.backup.Backup;

@@ -1,4 +1,4 @@
-package coref.store;
+package coref.common;
 
 import java.io.Closeable;
 import java.io.IOException;

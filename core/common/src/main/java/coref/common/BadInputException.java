@@ -1,4 +1,4 @@
-package coref.model.mentions;
+package coref.common;
 
 /** Input that its sender has to mend. The message says where, what, and what to do. */
 public final class BadInputException extends RuntimeException {
