@@ -55,13 +55,17 @@ class Backups(Reader):
         """
         body = {"to": _address(to), "every_seconds": _seconds(every), "keep_seconds": _seconds(keep), "check": check}
         asked = self._transport.send("POST", "/v1/backups", body=json.dumps(body).encode()).confirm("request")
-        deadline = Deadline(timeout)
+        deadline, address = Deadline(timeout), asked["target"]
         while True:
             listing = self._get("/v1/backups")
-            target = next((it for it in listing["targets"] if it["target"] == asked["target"]), None)
+            target = next((it for it in listing["targets"] if it["target"] == address), None)
             if target is None and listing["requests"] >= asked["request"]:
                 raise BackupFailed("The target was forgotten before its backup was complete.")
             if target is not None and target["answered"] >= asked["request"]:
+                if target.get("branch"):
+                    logging.getLogger("coref").warning("%s", target["error"])
+                    address = target["branch"]
+                    continue
                 if target["error"]:
                     raise BackupFailed(target["error"])
                 return _backup(target["newest"])
@@ -90,13 +94,20 @@ class Backups(Reader):
         *,
         at: datetime | None = None,
         keep_shared_tokens: bool = False,
+        ignore_branch: bool = False,
         timeout: float | None = None,
     ) -> Snapshot:
         """Fills an empty service from a backup, as of the time `at` if that is given, or raises `BackupFailed`.
 
         It logs a warning with the times that the backup reaches. Personal tokens stay suspended until `confirm_tokens`.
+        With `ignore_branch` it takes the target's own backup, although a copy of the service has gone on in a branch.
         """
-        body = {"from": _address(target), "time": at and at.isoformat(), "keep_shared_tokens": keep_shared_tokens}
+        body = {
+            "from": _address(target),
+            "time": at and at.isoformat(),
+            "keep_shared_tokens": keep_shared_tokens,
+            "ignore_branch": ignore_branch,
+        }
         asked = self._transport.send("POST", "/v1/backups/restore", body=json.dumps(body).encode()).confirm("state")
         deadline = Deadline(timeout)
         while (state := self._get("/v1/restore"))["state"] == "restoring":
@@ -107,6 +118,8 @@ class Backups(Reader):
             _pause(deadline)
         if state["state"] != "restored" or state["export"] != asked.get("export"):
             raise BackupFailed(state.get("detail", "The restore was aborted, or other mentions came first."))
+        if asked.get("target", "").endswith("/branch"):
+            logging.getLogger("coref").warning("The backup came from the branch %s", asked["target"])
         logging.getLogger("coref").warning(
             "Restored the mentions and decisions up to %s, and the erasures and revocations up to %s."
             " Repeat later ones, and then call confirm_tokens: until then personal tokens are suspended",
