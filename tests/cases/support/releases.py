@@ -3,12 +3,12 @@
 import json
 import os
 import subprocess
-from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
+from answers import Client
 from harness import (
     SEED,
     Service,
@@ -16,12 +16,12 @@ from harness import (
     coref,
     log,
     ndjson,
-    parse_assignment,
     person,
     read_mentions,
     require,
     wait_for,
 )
+from saved_ids import IdOracle, SavedIds, opens
 from upkeep import call, catch_up, decide, erase, export, path_of, status_of
 
 FIRST = "f378582"  # It has no erasure and no idle search.
@@ -92,6 +92,10 @@ def answer(service: Service, path: str) -> Any:
     return require(wait_for(lambda: service.get(path), 120), f"{path} got no 200")
 
 
+def client_of(service: Service) -> Client:
+    return Client(service.urls[0], service.token)
+
+
 def successors(service: Service, entities: set[str]) -> dict[str, object]:
     """For each entity id, the id under which it is answered, or else the status."""
     found = {}
@@ -99,23 +103,6 @@ def successors(service: Service, entities: set[str]) -> dict[str, object]:
         reply = service.request(f"/v1/entities/{entity}?limit=1")
         found[entity] = json.loads(reply.body)["id"] if reply.status == 200 else reply.status
     return found
-
-
-def heirs_of(service: Service, newest: int) -> dict[str, set[str]]:
-    """For each retired id, the entities with most of the mentions that it last named. It reads every epoch."""
-    last_named: dict[str, list[str]] = {}
-    for epoch in range(1, newest + 1):
-        reply = service.request(f"/v1/snapshots/{epoch}/assignments")
-        require(reply.status == 200, f"the old version's epoch {epoch} gave {reply.status}")
-        assignment, members = parse_assignment(reply.body), defaultdict(list)
-        for mention, entity in assignment.items():
-            members[entity].append(mention)
-        last_named |= members
-    heirs = {}
-    for retired in last_named.keys() - members.keys():
-        if shares := Counter(assignment[it] for it in last_named[retired] if it in assignment):
-            heirs[retired] = {entity for entity, count in shares.items() if count == max(shares.values())}
-    return heirs
 
 
 @dataclass(frozen=True)
@@ -127,21 +114,15 @@ class History:
     successors: dict[str, object]  # Of every entity id that it has ever served.
     listings: dict[str, object]  # By path.
     erased: list[str]
-    heirs: dict[str, set[str]]  # As heirs_of gives them. Empty if the release has no log of changes.
-    redirects: dict[str, str] = field(default_factory=dict)  # The successors that have to replace the export's.
+    oracle: IdOracle | None  # It has seen every epoch, if the release has a log of changes.
+    is_logged: bool = False  # Whether the new version has had that log too.
 
-    def after_upgrade(self, service: Service) -> "History":
-        """The log of changes lets retired ids follow their mentions. The service may only choose among equal heirs."""
-        chosen = successors(service, set(self.heirs))
-        changed = {it: str(chosen[it]) if chosen[it] in heirs else min(heirs) for it, heirs in self.heirs.items()}
-        return replace(self, successors=self.successors | changed, redirects=changed)
+    def after_upgrade(self) -> "History":
+        return replace(self, is_logged=self.oracle is not None)
 
     def expected_lines(self) -> dict[str, set[bytes]]:
-        lines = lines_of(self.export)
-        for retired, successor in self.redirects.items():
-            others = {it for it in lines["redirects"] if not it.startswith(f"{retired}\t".encode())}
-            lines["redirects"] = others | {f"{retired}\t{successor}".encode()}
-        return lines
+        """The notes of ids are converted, so `has_retired_ids` judges those by their answers."""
+        return {kind: lines for kind, lines in lines_of(self.export).items() if kind not in ("former_ids", "redirects")}
 
 
 def make_history(old: str, commit: str, service: Service, folder: Path) -> History:
@@ -172,8 +153,8 @@ def make_history(old: str, commit: str, service: Service, folder: Path) -> Histo
     log(f"{commit} has {len(assignment):,} mentions and {len(served):,} entity ids, {retired} of them retired")
     require(retired and {None, 429, 503}.isdisjoint(served.values()), "the old version's ids could not be recorded")
     paths = ["/v1/decisions", "/v1/conflicts", f"/v1/changes?from={epoch - 2}&to={epoch}&limit=1000"]
-    heirs = {} if commit in WITHOUT_LOG_OF_CHANGES else heirs_of(service, epoch)
-    return History(folder / "export", assignment, served, {it: listing(service, it) for it in paths}, erased, heirs)
+    oracle = None if commit in WITHOUT_LOG_OF_CHANGES else SavedIds().follow(client_of(service)).oracle
+    return History(folder / "export", assignment, served, {it: listing(service, it) for it in paths}, erased, oracle)
 
 
 def listing(service: Service, path: str) -> object:
@@ -202,8 +183,16 @@ def check_export(service: Service, history: History, out: Path) -> Checks:
 
 
 def has_retired_ids(service: Service, history: History) -> bool:
-    retired = history.successors.keys() - history.assignment.values()
-    return successors(service, retired) == {it: history.successors[it] for it in retired}
+    """Each answers as before, or as the oracle allows. With the log of changes, only the oracle counts."""
+    client = client_of(service)
+    for entity_id in sorted(history.successors.keys() - history.assignment.values()):
+        answer = opens(client, entity_id)
+        is_as_before = history.successors[entity_id] == (answer.entities[0] if answer.status == 200 else answer.status)
+        findings = history.oracle.judge(entity_id, answer) if history.oracle else [f"{entity_id} answers {answer}"]
+        if findings and (history.is_logged or not is_as_before):
+            log(str(findings[0]))
+            return False
+    return True
 
 
 def check_next_day(service: Service, history: History, out: Path) -> Checks:
@@ -217,7 +206,7 @@ def check_next_day(service: Service, history: History, out: Path) -> Checks:
 
 def check_upgrade(service: Service, history: History, folder: Path) -> Checks:
     yield "the mention that only the log held", wait_for(lambda: status_of(service, "late") == 200, 300)
-    history = history.after_upgrade(service)
+    history = history.after_upgrade()
     yield from check_export(service, history, folder / "upgraded")
     yield "upgraded: the retired entity ids", has_retired_ids(service, history)
     for path, old in history.listings.items():
