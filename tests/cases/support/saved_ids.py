@@ -65,7 +65,7 @@ class SavedIds:
         for new in map(json.loads, lines - self._lines):
             old, self._bodies[new["id"]] = self._bodies.get(new["id"]), new
             if old and (_evidence(old) != _evidence(new) or epoch > self.oracle.epoch + 1):
-                (replaced if _plainly_differ(old, new) else revised).add(new["id"])
+                (replaced if plainly_differ(old, new) else revised).add(new["id"])
         self._lines = lines
         in_feed = {subject["entity"] for change in feed for subject in (change, *change["into"])}
         return self.oracle.observe(epoch, entity_of, revised, replaced, in_feed)
@@ -98,7 +98,7 @@ def _evidence(mention: dict) -> dict:
     return {field: value for field, value in mention.items() if field != "revision"}
 
 
-def _plainly_differ(old: dict, new: dict) -> bool:
+def plainly_differ(old: dict, new: dict) -> bool:
     """Nobody could take the two bodies for one party. The service may well find more that are not."""
 
     def initials(mention: dict) -> set[str]:
