@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
-import coref.model.Summary;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -73,37 +71,6 @@ final class LateEvidenceTest {
         assertThat(own.stream().map(one -> entityOf.get(one.id())).distinct()).hasSize(1);
       }
     }
-  }
-
-  /**
-   * Each of the son's mentions gains by joining the father, and is sealed before the next comes.
-   */
-  @Test
-  void aRivalNameThatCameMentionByMentionIsPartedOnceTheScorePrefersThat() {
-    Map<String, String> home = Map.of("address", "17 " + word() + " Road", "email", word());
-    String family = word();
-    List<Mention> father = new ArrayList<>();
-    List<Mention> son = new ArrayList<>();
-    try (InMemoryResolver resolver =
-        new InMemoryResolver(2, 1, InferenceSettings.STANDARD, TestPopulation.MODEL)) {
-      for (int epoch = 0; epoch < 16; epoch++) {
-        List<Mention> batch = mentions("Henry " + family, home, 24);
-        father.addAll(batch);
-        son.addAll(mentions("Lucas " + family, home, 1));
-        batch.add(son.get(epoch));
-        resolver.resolve(source(batch));
-      }
-      assertThat(sum(father).gain(sum(son))).isNegative();
-      Map<String, Long> entityOf = InvariantChecker.of(resolver, corpus);
-      assertThat(son.stream().map(one -> entityOf.get(one.id())))
-          .doesNotContain(entityOf.get(father.get(0).id()));
-    }
-  }
-
-  private static Summary sum(List<Mention> mentions) {
-    Summary sum = TestPopulation.MODEL.empty();
-    mentions.forEach(mention -> sum.add(TestPopulation.MODEL.summarize(mention)));
-    return sum;
   }
 
   private Man man(String name, String address, int born) {

@@ -57,6 +57,29 @@ final class EntityDoubtsTest {
   }
 
   @Test
+  void aLargeGroupIsDoubtedThoughOneMentionThatIsHeldAsFirmlyIsNot() {
+    Map<String, String> ofGroup = Map.of("city", "Leeds", "identifier", "40417735");
+    Map<String, String> ofOthers = Map.of("city", "Leeds", "birth_date", "1951-03-14");
+    List<MoveUnit> units = new ArrayList<>();
+    Summary sum = MODEL.empty();
+    Summary group = MODEL.empty();
+    for (int handle = 0; handle < 19; handle++) {
+      Summary mention = person("Quorra Zyxwell", handle < 9 ? ofGroup : ofOthers);
+      units.add(MoveUnit.newMention(handle, mention));
+      sum.add(mention);
+      if (handle < 9) {
+        group.add(mention);
+      }
+    }
+    StoredEntity entity = new StoredEntity(1, StoredEntity.row(units, sum, true, 0), MODEL, 0);
+
+    assertThat(Tuning.NONE.odds(Mention.Type.PERSON).probability(sum.gainOfSubset(group)))
+        .isGreaterThan(0.95);
+    assertThat(new EntityCuts(entity, MODEL).probability(0, EntityIds.NONE, units.get(0).summary()))
+        .isLessThan(0.9);
+  }
+
+  @Test
   void strangersAreSuggestedOnlyIfTheyShareAnIdentifierAndNobodyHasDecidedOnThem() {
     Summary maria = person("Maria Kaforton", MOTHER);
     Summary wei =

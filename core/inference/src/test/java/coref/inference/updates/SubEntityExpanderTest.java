@@ -84,6 +84,30 @@ final class SubEntityExpanderTest {
   }
 
   @Test
+  void aRivalNameComesApartThoughItIsOnFewMentions() {
+    fuse(filings("Henry", 0, 200), null);
+    List<Mention> later = new ArrayList<>(filings("Henry", 200, 220));
+    later.addAll(filings("Lucas", 0, 6));
+    fuse(later, InvariantChecker.of(resolver, corpus).get("Henry0"));
+
+    Map<String, Long> entityOf = InvariantChecker.of(resolver, corpus);
+    assertThat(IntStream.range(0, 6).mapToObj(i -> entityOf.get("Lucas" + i)))
+        .doesNotContain(entityOf.get("Henry0"));
+  }
+
+  /** They are from so many addresses that no sub-entity is left for a further name. */
+  private static List<Mention> filings(String given, int from, int to) {
+    List<Mention> filings = new ArrayList<>();
+    for (int i = from; i < to; i++) {
+      String place = String.valueOf((char) ('a' + i % 10)).repeat(5);
+      Map<String, String> attrs = Map.of("address", "x" + place, "org", "y" + place);
+      filings.add(
+          new Mention(given + i, null, Mention.Type.PERSON, given + " Quorzyx", attrs, null));
+    }
+    return filings;
+  }
+
+  @Test
   void aLargeEntityThatIsRightStaysWholeAndSettlesInTheEpochThatExpandsIt() {
     Map<String, String> own = Map.of("identifier", "77314321", "address", "17 polwick Road");
     List<Mention> filings = new ArrayList<>();
