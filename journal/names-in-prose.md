@@ -54,8 +54,8 @@ The last row is an earlier proposal, which had cost two sets of real news .005 a
 
 ## A rival name in a sealed entity
 
-A service once kept Howard Baker's full name in James Baker, although the score preferred them apart by 280 nats. Each mention had gained by joining, and was sealed before the next came. An entity was expanded only if an eighth of its mentions conflicted, in three ways.
-Now it is also expanded if four mentions give one conflicting name, and it has no birth date or identifier. That is asked when its size or its conflicts double, and at a refit. Our half of the articles did not show the fault again, so `LateEvidenceTest` builds it.
+A service once kept Howard Baker's full name in James Baker, although the score preferred them apart by 280 nats. We think that a sealed sub-entity mixed the two names. An entity was expanded only if an eighth of its mentions conflicted, in three ways.
+Now it is also expanded if four mentions give one conflicting name, and it has no birth date or identifier. That is asked when its size or its conflicts double, and at a refit. Our half of the articles did not show the fault again, so `SubEntityExpanderTest` builds it.
 
 ## Inflected names
 
