@@ -63,6 +63,10 @@ Row 1 had lowered pairwise recall from .56 to .48 on real news in a language wit
 They showed an old fault that shared context used to hide. With the endings "a" and "na", "Exxona" became "exxo" while "Exxon" stayed whole. `NameEndings.of` now adds the beginning of each ending that ends in another.
 That alone raised pairwise recall on `cases` from .926 to .952. Learning rarer endings from two stems gave nothing (.952, and .963 against .982 on `few`).
 
+## A family name and a middle initial
+
+A look at the merged names without a word in common showed an older fault: "Leo Mayer" matched "Len M. House", by a typo and an initial, and gained 3 nats. Such a pair is now a conflict. That parted four of those 22 entities, and changed no set's B-cubed F1 for the worse.
+
 ## What is still wrong
 
 - A family name that its article does not explain goes to no particular bearer. Of 57 such "Baker", most of them James, 44 form an entity of their own, with one stray full name.

@@ -64,6 +64,12 @@ class NameComparisonTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"Len M. Housex,Leo Mayerx", "Jerry Welshx,Gerald W. Quorvex"})
+  void aFamilyNameIsNoMatchForTheMiddleInitialOfAnotherName(String name, String other) {
+    assertThat(nameGain(name, other, 1)).isNegative();
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
