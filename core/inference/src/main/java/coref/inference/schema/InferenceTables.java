@@ -125,6 +125,13 @@ public record InferenceTables(
   /** Handle to the {@link Withdrawal} of each id that has had one. */
   public static final Table WITHDRAWALS = new Table(72, "withdrawals", Kind.TEXT);
 
+  /**
+   * The handles of the mentions whose filing may be that of another source too, with empty rows. Up
+   * to version 0.2.0 a source's name went only in front of ids. A row ends when its mention is sent
+   * again in that filing.
+   */
+  public static final Table AMBIGUOUS_FILINGS = new Table(73, "ambiguous filings", Kind.PACKED);
+
   /** They belong to the record, though their ids lie among those of the query index. */
   public static final List<Table> FURTHER_OF_RECORD =
       List.of(BINDINGS, BINDINGS_TO_CHECK, OBSOLETE, FORMER_IDS, ID_HISTORIES);

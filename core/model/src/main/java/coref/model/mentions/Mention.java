@@ -168,8 +168,18 @@ public record Mention(
 
   /** What its id has before a colon, as a {@link Source} puts it there. Or else "". */
   public String feed() {
+    return feedOf(id);
+  }
+
+  public static String feedOf(String id) {
     int colon = id.indexOf(':');
     return colon < 0 || colon > MAX_FEED_LENGTH ? "" : id.substring(0, colon);
+  }
+
+  /** Whether its id has a source's name, and the id of its filing lacks that. */
+  public boolean isInSharedFiling() {
+    String feed = feed();
+    return !feed.isEmpty() && hasFiling() && !doc.startsWith(feed + ":");
   }
 
   public boolean isTombstone() {

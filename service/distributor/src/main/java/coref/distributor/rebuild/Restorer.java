@@ -16,6 +16,7 @@ import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.fitting.NewSourceDetector;
 import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
+import coref.inference.stages.rebuild.MarkAmbiguousFilingsStage;
 import coref.inference.stages.refit.CorpusSize;
 import coref.model.Model;
 import coref.model.tuning.Tuning;
@@ -73,6 +74,7 @@ final class Restorer {
   private long lastTicket;
   private long erased;
   private boolean hasMergeSides;
+  private int modelFormat;
   private Tuning tuning = Tuning.NONE;
 
   Restorer(
@@ -122,6 +124,9 @@ final class Restorer {
             .collect(toSet()));
     if (slices.stream().allMatch(it -> it.chunksOf(ExportFile.ID_HISTORIES.label()).isEmpty())) {
       passes.addIdHistories(ResolutionState.EMPTY, hasMergeSides);
+    }
+    if (!FormatVersions.namesSourcesOfFilings(modelFormat)) {
+      passes.run(workers -> workers.run(new MarkAmbiguousFilingsStage()));
     }
     ResolutionState restored;
     try {
@@ -198,7 +203,8 @@ final class Restorer {
     Optional<StagedChunk> chunk = chunks(StagedChunk.MODEL).stream().findFirst();
     byte[] bytes = chunk.isEmpty() ? new byte[0] : chunk.get().read(environment.storage().blobs());
     try {
-      if (Model.formatOf(bytes) <= Model.format()) {
+      modelFormat = Model.formatOf(bytes);
+      if (modelFormat <= Model.format()) {
         tuning = Model.tuningOf(bytes);
       }
       return Model.formatOf(bytes) == Model.format() ? Model.fromBytes(bytes) : null;

@@ -78,7 +78,11 @@ final class RowImporter {
   }
 
   private record ImportedLoad(
-      String mention, boolean guarded, boolean revisioned, boolean substitute) {
+      String mention,
+      boolean guarded,
+      boolean revisioned,
+      boolean substitute,
+      boolean ambiguousFiling) {
     static final Channel<ImportedLoad> CHANNEL =
         Channel.of(
             "imported_loads",
@@ -86,10 +90,15 @@ final class RowImporter {
                 out.string(it.mention)
                     .varint(it.guarded ? 1 : 0)
                     .varint(it.revisioned ? 1 : 0)
-                    .varint(it.substitute ? 1 : 0),
+                    .varint(it.substitute ? 1 : 0)
+                    .varint(it.ambiguousFiling ? 1 : 0),
             in ->
                 new ImportedLoad(
-                    in.string(), in.varint() == 1, in.varint() == 1, in.varint() == 1));
+                    in.string(),
+                    in.varint() == 1,
+                    in.varint() == 1,
+                    in.varint() == 1,
+                    in.varint() == 1));
   }
 
   /** Sends each line to the shard of its key. */
@@ -142,7 +151,8 @@ final class RowImporter {
           exchange.send(
               ImportedLoad.CHANNEL,
               ShardLookup.keyOf(id),
-              new ImportedLoad(id, in.varint() == 1, in.varint() == 1, in.varint() == 1));
+              new ImportedLoad(
+                  id, in.varint() == 1, in.varint() == 1, in.varint() == 1, in.varint() == 1));
         }
         case FORMER_IDS -> {
           String id = in.string();
@@ -179,6 +189,9 @@ final class RowImporter {
                   .inLoad(load.substitute ? 0 : RESTORED_LOAD, load.guarded, load.revisioned)
                   .writeTo(row);
               shard.put(InferenceTables.MENTIONS, handle, row.toBytes());
+              if (load.ambiguousFiling) {
+                shard.put(InferenceTables.AMBIGUOUS_FILINGS, handle, new byte[0]);
+              }
             }
           });
     }

@@ -7,6 +7,7 @@ import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.admission.DropCarriedSearchStage;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
+import coref.inference.stages.rebuild.MarkAmbiguousFilingsStage;
 import coref.model.Model;
 import coref.model.tuning.Tuning;
 import coref.query.index.QueryIndex;
@@ -146,6 +147,9 @@ public final class SnapshotRebuilder {
       throws IOException {
     if (!format.hasIdHistories()) {
       passes.addIdHistories(resolution, format.hasMergeSides());
+    }
+    if (!FormatVersions.namesSourcesOfFilings(format.model())) {
+      passes.run(workers -> workers.run(new MarkAmbiguousFilingsStage()));
     }
     // A salvage reads an older segment less well: it may lack landmarks, and it has no salt.
     passes.rewriteRecord();

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -85,7 +86,10 @@ record Neighbours(long entity, Map<Long, SortedSet<String>> filings, boolean sam
                         .flatMap(list -> list.range().postings().stream())
                         .map(posting -> new EntityOfMentionQuery(posting.member()))
                         .toList()))
-        .thenApply(entities -> of(sample, lists, entities.iterator()));
+        .thenCompose(
+            entities ->
+                OtherSources.in(lists, sample.mentions(), shards)
+                    .thenApply(unlinked -> of(sample, lists, entities.iterator(), unlinked)));
   }
 
   /** Reads an equal share of so many mentions from each filing's list. */
@@ -118,15 +122,22 @@ record Neighbours(long entity, Map<Long, SortedSet<String>> filings, boolean sam
   }
 
   private static Neighbours of(
-      EntitySample sample, Map<String, PostingsQuery.Answer> lists, Iterator<Long> entities) {
+      EntitySample sample,
+      Map<String, PostingsQuery.Answer> lists,
+      Iterator<Long> entities,
+      Set<Long> unlinked) {
     Map<Long, SortedSet<String>> filings = new HashMap<>();
     lists.forEach(
         (doc, list) ->
             list.range()
                 .postings()
                 .forEach(
-                    posting ->
-                        filings.computeIfAbsent(entities.next(), key -> new TreeSet<>()).add(doc)));
+                    posting -> {
+                      long entity = entities.next();
+                      if (!unlinked.contains(posting.member())) {
+                        filings.computeIfAbsent(entity, key -> new TreeSet<>()).add(doc);
+                      }
+                    }));
     long own = EntityIds.parse(sample.entity().id());
     filings.remove(own);
     return new Neighbours(

@@ -91,7 +91,7 @@ public record ExportLinesQuery(
     }
     if (file == ExportFile.LOADED) {
       Mention mention = ShardLookup.mentionOf(row);
-      return mention.load() == 0 && !mention.guarded();
+      return !isLoaded(mention) && shard.rows().get(InferenceTables.AMBIGUOUS_FILINGS, key) == null;
     }
     if (withReplaced || file != ExportFile.CONFLICTS) {
       return false;
@@ -99,6 +99,10 @@ public record ExportLinesQuery(
     byte[] kept = shard.rows().get(InferenceTables.MENTIONS, shard.handleOf(ShardLookup.idOf(row)));
     return kept == null
         || ShardLookup.mentionOf(row).revision() < ShardLookup.mentionOf(kept).revision();
+  }
+
+  private static boolean isLoaded(Mention mention) {
+    return mention.load() != 0 || mention.guarded();
   }
 
   private Table table() {
@@ -142,14 +146,16 @@ public record ExportLinesQuery(
       }
       case LOADED -> {
         Mention mention = ShardLookup.mentionOf(row);
-        yield JsonNodeFactory.instance
-            .objectNode()
-            .put("id", mention.id())
-            .put("guarded", mention.guarded())
-            .put("revisioned", mention.revisioned())
-            .put("substitute", mention.load() == 0)
-            .toString()
-            .getBytes(UTF_8);
+        ObjectNode json = JsonNodeFactory.instance.objectNode().put("id", mention.id());
+        if (isLoaded(mention)) {
+          json.put("guarded", mention.guarded())
+              .put("revisioned", mention.revisioned())
+              .put("substitute", mention.load() == 0);
+        }
+        if (shard.rows().get(InferenceTables.AMBIGUOUS_FILINGS, key) != null) {
+          json.put("ambiguous_filing", true);
+        }
+        yield json.toString().getBytes(UTF_8);
       }
       default -> MentionJson.toBytes(ShardLookup.mentionOf(row));
     };

@@ -42,6 +42,7 @@ interface ShardQuery<A> {
     MENTION_ID(ConfidenceQueries.MentionIdQuery::readFrom),
     QUARANTINE(QuarantineQuery::readFrom),
     HIGHEST_REVISION(HighestRevisionQuery::readFrom),
+    AMBIGUOUS_FILING(EntityOfMentionQuery.HasAmbiguousFiling::readFrom),
     CHAIN_LIMIT(ChainLimitQuery::readFrom),
     BINDINGS_OF_MENTION(DecisionsQuery.BindingsOf::readFrom),
     CONFLICTS_OF_BODIES(ConflictsOfBodiesQuery::readFrom),

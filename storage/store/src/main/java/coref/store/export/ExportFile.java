@@ -40,7 +40,8 @@ public enum ExportFile {
   ID_HISTORIES("tsv"),
   /**
    * The "id" of each mention that came in a table, and if that was "guarded" or "revisioned". A
-   * conflict that a salvage has put in a lost mention's place is listed too, as a "substitute".
+   * conflict that a salvage has put in a lost mention's place is listed too, as a "substitute". And
+   * a mention with an "ambiguous_filing" says so, perhaps with no other field.
    */
   LOADED("ndjson");
 

@@ -144,7 +144,8 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
         out.string(json.path("id").asText())
             .varint(json.path("guarded").asInt())
             .varint(json.path("revisioned").asInt())
-            .varint(json.path("substitute").asInt());
+            .varint(json.has("guarded") ? json.path("substitute").asInt() : 1)
+            .varint(json.path("ambiguous_filing").asInt());
       }
       case FORMER_IDS -> {
         FormerIdsLine former = FormerIdsLine.parse(line.bytes());

@@ -72,6 +72,11 @@ public record FormatVersions(
     return record >= 10;
   }
 
+  /** Whether a source's name went in front of its filings too, unless the sender shared them. */
+  public static boolean namesSourcesOfFilings(int model) {
+    return model > 32;
+  }
+
   /** Whether it says which mentions an id named before the merges that it has survived. */
   public boolean hasMergeSides() {
     return record >= 8;

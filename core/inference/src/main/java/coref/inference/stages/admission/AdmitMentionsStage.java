@@ -23,6 +23,7 @@ import coref.model.mentions.Mention;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -158,6 +159,10 @@ public record AdmitMentionsStage(int generation) implements Stage {
         ranking.winner() == null
             ? null
             : withLastTicket(ranking.winner().mention(), held, bodies, withdrawal != null);
+    if (shard.get(InferenceTables.AMBIGUOUS_FILINGS, handle) != null
+        && bodies.stream().anyMatch(body -> Objects.equals(body.mention().doc(), winner.doc()))) {
+      shard.delete(InferenceTables.AMBIGUOUS_FILINGS, handle);
+    }
     boolean isOut = withdrawal != null && (winner == null || withdrawal.covers(winner));
     if (withdrawal != null && !withdrawal.with(isOut ? winner : null).equals(before)) {
       shard.put(
