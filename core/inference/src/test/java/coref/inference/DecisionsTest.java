@@ -400,7 +400,7 @@ final class DecisionsTest {
   }
 
   private boolean isCorrected(Mention old) {
-    return PartyComparison.areStrangers(old, corpus.get(old.id()));
+    return PartyComparison.isReplacement(old, corpus.get(old.id()));
   }
 
   private static Map<Set<String>, Long> idsByMembers(Map<String, Long> entityOf) {

@@ -97,6 +97,26 @@ final class IdHistoryTest {
     assertThat(opened(corpus.publish(), entity(4))).isEqualTo(NOTHING);
   }
 
+  @Test
+  void aTieEndsWhenThePartsRejoinAndAWatcherHearsOfTheLastErasure() {
+    put("a", entity(1));
+    corpus.publish();
+    putAll(1, "b", "c");
+    corpus.publish();
+    corpus.erase("a");
+    put("b", entity(2));
+    put("c", entity(3));
+    assertThat(opened(corpus.publish(), entity(1)).candidates()).hasSize(2);
+
+    putAll(4, "b", "c");
+    assertThat(opened(corpus.publish(), entity(1))).isEqualTo(Opened.one(entity(4)));
+
+    List.of("b", "c").forEach(corpus::erase);
+    assertThat(new Watchlist(corpus.publish(), 3).read(List.of(entity(1))).join().changed())
+        .singleElement()
+        .matches(change -> change.now() == null);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aMentionThatIsCorrectedToAnotherPartyCountsAgainOnceThatIsUndone(boolean inPasses) {

@@ -92,6 +92,11 @@ public record FormerIds(long since, long correctedFrom, List<FormerId> periods) 
     }
   }
 
+  /** For a salvage: the mention has left this id, and the record of when it did so is lost. */
+  public FormerIds afterLeaving(long id) {
+    return new FormerIds(since + 1, plus(new FormerId(id, since, since + 1)).periods);
+  }
+
   public FormerIds plus(FormerId period) {
     List<FormerId> more = new ArrayList<>(periods);
     more.add(period);

@@ -20,13 +20,18 @@ import java.util.TreeMap;
  * row   = the key 2^63 - 1, changes (varint), then three lists, each with its length
  * view  = its first epoch less that of the view before, and the same for its size (signed)
  * share = first, end + 1 or 0 if it is open, a tag of role and place, the entity (key) unless the
- *         tag says "this id" or "nobody", and the count
+ *         tag says "this id", "nobody" or "tied", and the count
  * alias = a retired id (key), and how many of this entity's mentions it has named
  * </pre>
  */
 public final class IdHistory {
   /** The end of a share whose mentions the id still names. */
   public static final int OPEN = Integer.MAX_VALUE;
+
+  /**
+   * In place of an entity: the neighbours of these mentions, which are gone, have parted evenly.
+   */
+  public static final long TIED = -2;
 
   /** Up to this size, every snapshot that differs is a view of its own. */
   private static final long MAX_EXACT_SIZE = 64;
@@ -38,7 +43,8 @@ public final class IdHistory {
   private static final int HERE = 0;
   private static final int NOBODY = 1;
   private static final int ELSEWHERE = 2;
-  private static final int PLACES = 3;
+  private static final int IN_A_TIE = 3;
+  private static final int PLACES = 4;
 
   /**
    * A run of snapshots. Only the mentions that the id named in all of them count for an entity,
@@ -60,7 +66,7 @@ public final class IdHistory {
 
   /**
    * The mentions that count in the views from {@code first} to before {@code end}, and for this
-   * entity, or for {@link EntityIds#NONE}.
+   * entity, which may be {@link EntityIds#NONE} or {@link #TIED}.
    */
   public record Share(long entity, int first, int end, Role role) {
     private static final Comparator<Share> ORDER =
@@ -126,6 +132,7 @@ public final class IdHistory {
         switch (tag % PLACES) {
           case HERE -> id;
           case NOBODY -> EntityIds.NONE;
+          case IN_A_TIE -> TIED;
           default -> in.key();
         };
     return new Share(entity, first, end < 0 ? OPEN : end, Role.values()[tag / PLACES]);
@@ -142,8 +149,7 @@ public final class IdHistory {
     row.varint(shares.size());
     shares.forEach(
         (share, count) -> {
-          int place =
-              share.entity == id ? HERE : share.entity == EntityIds.NONE ? NOBODY : ELSEWHERE;
+          int place = placeOf(share.entity);
           row.varint(share.first).varint(share.end == OPEN ? 0 : share.end + 1L);
           row.varint((long) share.role.ordinal() * PLACES + place);
           (place == ELSEWHERE ? row.key(share.entity) : row).varint(count);
@@ -151,6 +157,13 @@ public final class IdHistory {
     row.varint(aliases.size());
     aliases.forEach((alias, named) -> row.key(alias).varint(named));
     return row.toBytes();
+  }
+
+  private int placeOf(long entity) {
+    if (entity < 0) {
+      return entity == TIED ? IN_A_TIE : NOBODY;
+    }
+    return entity == id ? HERE : ELSEWHERE;
   }
 
   public void store(Shard home) {

@@ -56,6 +56,10 @@ public record Watchlist(SnapshotReader reader, long from) {
       List<Move> lost,
       List<Move> revised,
       boolean truncated) {
+    static Change withoutEntity(long id) {
+      return new Change(id, null, List.of(), List.of(), List.of(), false);
+    }
+
     /**
      * Empty if nothing differs.
      *
@@ -141,6 +145,10 @@ public record Watchlist(SnapshotReader reader, long from) {
   private CompletableFuture<Result> resultOf(List<Origin> origins, List<Optional<Change>> changes) {
     Map<Long, Change> changed = new HashMap<>();
     changes.forEach(change -> change.ifPresent(it -> changed.put(it.id, it)));
+    // An id that was ambiguous, and now leads nowhere, has neither gained nor lost a mention.
+    origins.stream()
+        .filter(origin -> origin.ledNowhere() && origin.redirected)
+        .forEach(origin -> changed.putIfAbsent(origin.id, Change.withoutEntity(origin.id)));
     List<Long> unknown = origins.stream().filter(Origin::isUnknown).map(Origin::id).toList();
     List<Long> doubtful = origins.stream().filter(Origin::ambiguous).map(Origin::id).toList();
     return forEach(doubtful, this::candidates)
@@ -151,8 +159,7 @@ public record Watchlist(SnapshotReader reader, long from) {
                 long id = doubtful.get(i);
                 if (!found.get(i).isEmpty()) {
                   candidates.put(id, found.get(i));
-                  changed.putIfAbsent(
-                      id, new Change(id, null, List.of(), List.of(), List.of(), false));
+                  changed.putIfAbsent(id, Change.withoutEntity(id));
                 }
               }
               return new Result(

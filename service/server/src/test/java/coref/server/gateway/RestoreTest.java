@@ -599,7 +599,13 @@ class RestoreTest {
         assertThat(fixture.get("/v1/entities/" + ids[0]).status()).isEqualTo(404);
         continue;
       }
-      assertThat(fixture.get("/v1/entities/" + ids[0]).json().path("id").asText())
+      JsonNode opened = fixture.get("/v1/entities/" + ids[0]).json();
+      assertThat(
+              opened.has("candidates")
+                  ? ids[0]
+                      + ','
+                      + String.join(",", opened.path("candidates").findValuesAsText("id"))
+                  : opened.path("id").asText())
           .isEqualTo(ids[1]);
     }
     assertThat(fixture.get("/v1/snapshots/" + whole.epoch()).status()).isEqualTo(410);

@@ -82,6 +82,7 @@ class SalvageTest {
   private Manifest first;
   private Manifest newest;
   private Map<String, String> atFirst;
+  private Map<String, String> undecided;
   private Map<String, String> before;
 
   private static String mention(String id, int person, String more) {
@@ -119,6 +120,7 @@ class SalvageTest {
     first = fixture.files.pointer().latest();
     atFirst = assignment();
     fixture.resolve(people("n", PEOPLE, 1) + revisions());
+    undecided = assignment();
     for (int i = 20; i < 32; i += 2) {
       decide("same", "n" + i, "n" + (i + 1));
     }
@@ -199,7 +201,7 @@ class SalvageTest {
         .containsAllEntriesOf(Maps.filterKeys(after, id -> !freed.contains(before.get(id))));
     assertThat(
             fixture
-                .get("/v1/changes?kind=split&from=" + newest.epoch())
+                .get("/v1/changes?kind=split,merged&from=" + newest.epoch())
                 .json()
                 .findValuesAsText("entity"))
         .as("the people whom only a revoked decision had joined")
@@ -208,7 +210,9 @@ class SalvageTest {
             Maps.filterKeys(
                     before, id -> after.containsKey(id) && !after.get(id).equals(before.get(id)))
                 .values());
-    assertThat(after.values()).containsAll(freed);
+    assertThat(Maps.filterKeys(after, id -> freed.contains(before.get(id))))
+        .as("they keep their id, or get their own back")
+        .allSatisfy((id, entity) -> assertThat(entity).isIn(before.get(id), undecided.get(id)));
     assertThat(entitiesOf(after, id -> List.of(before.get(id), atFirst.getOrDefault(id, id))))
         .as("those who were together without a decision stay so")
         .allMatch(entities -> entities.size() == 1);
@@ -470,6 +474,7 @@ class SalvageTest {
     startAndRetireSomeIds();
     String redirect =
         Collections.min(ExportContents.from(fixture.client(), folder).lines(ExportFile.REDIRECTS));
+    Collection<String> merged = assignment().values();
     fixture.close();
     try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
       newest = files.pointer().latest();
@@ -479,7 +484,7 @@ class SalvageTest {
 
     lose(home, segment -> segment.family() == TableFamily.RECORD);
     assertThat(salvage()).contains(List.of("redirects", Integer.toString(home)));
-    assertThatSendingAgainMendsIt();
+    assertThatSendingAgainMendsIt(merged);
 
     int status = fixture.get("/v1/entities/" + retired).status();
     assertThatThrownBy(() -> assertThat(status).isNotEqualTo(404))
@@ -955,7 +960,10 @@ class SalvageTest {
         .as("a new id has too many random bits to be one that was lost")
         .allMatch(
             entity ->
-                before.containsValue(entity) || revived.contains(entity) || entity.length() > 10);
+                before.containsValue(entity)
+                    || undecided.containsValue(entity)
+                    || revived.contains(entity)
+                    || entity.length() > 10);
     assertThat(fixture.get("/v1/entities/" + after.get("large0")).json().path("size").asInt())
         .isGreaterThanOrEqualTo(LARGE);
     assertThat(fixture.get("/v1/changes?from=0").status()).isEqualTo(200);

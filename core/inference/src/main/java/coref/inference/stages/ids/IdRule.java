@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -47,7 +48,9 @@ final class IdRule {
     int view = last;
     long size = history.views().get(view).size();
     List<Long> winners =
-        countByEntity(history, share -> share.countsIn(view)).entrySet().stream()
+        countByEntity(history, share -> share.countsIn(view) && share.entity() != IdHistory.TIED)
+            .entrySet()
+            .stream()
             .filter(it -> 2 * it.getValue() >= size && hasHalfOfEachView(history, it.getKey()))
             .map(Map.Entry::getKey)
             .toList();
@@ -114,6 +117,7 @@ final class IdRule {
       }
     }
     moveGone(history, byOrigin);
+    endTies(history);
     forgetSmallestEntities(history);
   }
 
@@ -164,19 +168,34 @@ final class IdRule {
     List<Neighbours> moved = new ArrayList<>();
     for (Share gone : goneShares(history)) {
       long mentions = history.shares().remove(gone);
-      List<Long> places = placesOf(gone, byOrigin.getOrDefault(gone.entity(), List.of()));
-      // After a tie it counts for no place, and the views' sizes still include it.
-      if (gone.first() < gone.end() && places.size() == 1) {
-        moved.add(new Neighbours(gone.in(places.get(0)), mentions));
+      if (gone.first() < gone.end()) {
+        long place =
+            gone.entity() == IdHistory.TIED
+                ? IdHistory.TIED
+                : placeOf(gone, byOrigin.getOrDefault(gone.entity(), List.of()));
+        moved.add(new Neighbours(gone.in(place), mentions));
       }
     }
     moved.forEach(it -> history.add(it.share, it.mentions));
   }
 
+  /** A tie ends once all the other mentions are together again. */
+  private static void endTies(IdHistory history) {
+    List<Share> tied = List.copyOf(history.sharesOf(IdHistory.TIED).keySet());
+    if (tied.isEmpty()) {
+      return;
+    }
+    Set<Long> places = countByEntity(history, share -> share.entity() != IdHistory.TIED).keySet();
+    if (places.size() == 1) {
+      long place = places.iterator().next();
+      tied.forEach(share -> history.add(share.in(place), history.shares().remove(share)));
+    }
+  }
+
   /** Where most of its neighbours went: those of its oldest view first, and last all of them. */
-  private static List<Long> placesOf(Share gone, List<Neighbours> neighbours) {
+  private static long placeOf(Share gone, List<Neighbours> neighbours) {
     if (neighbours.isEmpty()) {
-      return List.of(EntityIds.NONE);
+      return EntityIds.NONE;
     }
     List<Neighbours> left = neighbours;
     for (int view = gone.first(); view <= gone.end() && !areTogether(left); view++) {
@@ -188,7 +207,7 @@ final class IdRule {
       long most = Collections.max(counts.values());
       left = left.stream().filter(it -> counts.get(it.share.entity()) == most).toList();
     }
-    return left.stream().map(it -> it.share.entity()).distinct().toList();
+    return areTogether(left) ? left.get(0).share.entity() : IdHistory.TIED;
   }
 
   private static boolean areTogether(List<Neighbours> neighbours) {

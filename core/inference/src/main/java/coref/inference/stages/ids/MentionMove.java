@@ -80,7 +80,7 @@ record MentionMove(
       return ids.correctedFrom();
     }
     Mention now = readableMention(shard, handle);
-    return now != null && !replaced.isPlaceholder() && PartyComparison.areStrangers(replaced, now)
+    return now != null && !replaced.isPlaceholder() && PartyComparison.isReplacement(replaced, now)
         ? partyOf(replaced)
         : FormerId.UNCORRECTED;
   }

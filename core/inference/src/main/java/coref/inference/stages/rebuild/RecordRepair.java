@@ -17,7 +17,6 @@ import coref.dataflow.codec.Hashes;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
-import coref.inference.schema.FormerId;
 import coref.inference.schema.FormerIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
@@ -258,6 +257,9 @@ public record RecordRepair(
           (handle, entity) -> {
             members.add(handle);
             Assignment stored = lookup.assignment(handle);
+            if (stored != null && stored.entity() != entity) {
+              FormerIds.of(shard, handle).afterLeaving(stored.entity()).store(shard, handle);
+            }
             if (stored == null || stored.entity() != entity) {
               shard.put(
                   repair.tables().assignments(),
@@ -490,7 +492,7 @@ public record RecordRepair(
             long stored = lookup.assignment(handle).entity();
             long id = placement.entity;
             if (id != stored) {
-              FormerIds.of(shard, handle).plus(FormerId.undated(stored)).store(shard, handle);
+              FormerIds.of(shard, handle).afterLeaving(stored).store(shard, handle);
               repair.assignNewEntity(handle, id, shard, lost);
             } else if (inDoubt[0]++ < most) {
               lost.add(
