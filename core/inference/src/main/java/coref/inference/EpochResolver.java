@@ -16,7 +16,6 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.bindings.BindingStages;
 import coref.inference.stages.decisions.DecisionStages;
-import coref.inference.stages.erasure.ErasedBodies;
 import coref.inference.stages.erasure.RemoveErasedMentionsStage;
 import coref.inference.stages.erasure.ResampleAfterErasureStage;
 import coref.inference.stages.fitting.NewSourceDetector;
@@ -27,6 +26,7 @@ import coref.inference.stages.refit.RefitRunner;
 import coref.inference.stages.rounds.Rounds;
 import coref.inference.stages.rounds.SearchPlan;
 import coref.inference.stages.rounds.StoppingRule;
+import coref.inference.updates.SummaryRevision;
 import coref.model.Model;
 import java.util.List;
 import java.util.Optional;
@@ -64,9 +64,9 @@ public final class EpochResolver {
     }
     Optional<Admitted> admitted = new Admission(pass, refits, given).run();
     if (admitted.isEmpty()) {
-      if (pass.totals.get(CounterNames.ERASED) > 0) {
-        pass.totals.add(workers.run(ErasedBodies.deleteWithdrawn(pass.settings)));
-      }
+      // Withdrawn mentions can still be erased, and their decisions revoked.
+      erase(pass);
+      enforceDecisions(pass, Marks.NONE);
       return new PassResult(pass.withCounts(previous), pass.totals, List.of());
     }
     search(pass, admitted.get(), refits);
@@ -128,8 +128,12 @@ public final class EpochResolver {
       RoundContext context = pass.context();
       long retryRequests = pass.previous.quarantine().retryRequests();
       pass.totals.add(pass.workers.run(new RemoveErasedMentionsStage(context, retryRequests)));
-      pass.addRounds(
-          Rounds.resample(pass.workers, context, new ResampleAfterErasureStage(context)));
+      if (context.hasModel()) {
+        pass.addRounds(
+            Rounds.resample(pass.workers, context, new ResampleAfterErasureStage(context)));
+      } else {
+        pass.workers.discard(SummaryRevision.CHANNEL);
+      }
     }
   }
 

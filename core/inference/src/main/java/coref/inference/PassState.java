@@ -57,7 +57,7 @@ final class PassState {
         0,
         settings,
         models,
-        model.model().address(),
+        model.model() == null ? null : model.model().address(),
         model.generation(),
         BlockingMode.INDEXING);
   }

@@ -122,6 +122,11 @@ public record RoundContext(
     return mode == BlockingMode.RESCORING;
   }
 
+  /** False while no mention is resolved, and so no entity exists. */
+  public boolean hasModel() {
+    return modelAddress != null;
+  }
+
   public Model model() {
     return models.load(modelAddress);
   }

@@ -46,7 +46,7 @@ public final class BindingStages {
     workers.run(new BindMentions.ListPagesStage(context));
     counters.add(workers.run(new BindMentions.BindStage(context, rescoring, changes)));
     counters.add(workers.run(new RebindEntitiesStage(context, rescoring)));
-    if (changes.stream().anyMatch(BindMentions.Change::revokes)) {
+    if (context.hasModel() && changes.stream().anyMatch(BindMentions.Change::revokes)) {
       FreedHolders.bringTogether(workers, context);
       rounds.addAll(Rounds.resample(workers, context, new ResampleFreedStage(context)));
     }

@@ -52,19 +52,6 @@ public final class ErasedBodies {
     return new DeleteErasedBodiesStage(settings);
   }
 
-  /** For a pass in which no mention is resolved, so that only withdrawn ones can be erased. */
-  public static Stage deleteWithdrawn(InferenceSettings settings) {
-    record DeleteWithdrawnBodiesStage(InferenceSettings settings) implements Stage {
-      @Override
-      public void run(Shard shard, Exchange exchange, Counters counters) {
-        LongList handles = new LongArrayList();
-        shard.scan(InferenceTables.ERASING, (handle, row) -> handles.add(handle));
-        handles.forEach(new ErasedBodies(shard, counters, settings)::deleteAllOf);
-      }
-    }
-    return new DeleteWithdrawnBodiesStage(settings);
-  }
-
   /** Call it once for each erased id. */
   void deleteAllOf(long handle) {
     long[] conflicts = {0};

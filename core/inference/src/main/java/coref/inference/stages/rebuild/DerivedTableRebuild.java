@@ -165,7 +165,11 @@ public final class DerivedTableRebuild {
     long shards = counts.get(CountRecordStage.SHARDS);
     mentions = size.mentions();
     if (mentions == 0) {
-      return ResolutionState.EMPTY;
+      // Withdrawn mentions may have conflicts and decisions.
+      return ResolutionState.EMPTY
+          .withConflicts(counts.get(CounterNames.CONFLICTS))
+          .withDecisions(counts.get(DecisionStages.ACTIVE))
+          .withContradicted(counts.get(DecisionStages.CONTRADICTED));
     }
     if (fitted == null) {
       fitted = model == null ? fit(previous, size, shards) : keep(model, previous, size, shards);
