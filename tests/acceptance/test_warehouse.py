@@ -1,5 +1,6 @@
 """A warehouse follows the service by its changes, with the MERGE that docs/changes.md shows."""
 
+import json
 import re
 import urllib.request
 from collections import Counter
@@ -20,8 +21,8 @@ def person(id: str, name: str, revision: int = 0, **attrs: str) -> Mention:
     return Mention(id, "person", name, attrs, revision=revision)
 
 
-def post(service: Service, path: str) -> None:
-    request = urllib.request.Request(service.url + path, b"", {"Authorization": f"Bearer {service.token}"})
+def post(service: Service, path: str, body: bytes = b"") -> None:
+    request = urllib.request.Request(service.url + path, body, {"Authorization": f"Bearer {service.token}"})
     urllib.request.urlopen(request).close()
 
 
@@ -43,6 +44,7 @@ def test_an_export_merged_with_the_changes_is_the_later_export(
     revised = client.mention(large[0][0]).mention
     client.decide("different", *large[1][:2])
     client.erase(large[2][0])
+    post(service, "/v1/withdrawals", json.dumps({"id": large[3][0]}).encode())
     post(service, "/v1/refit")
     odd = person('w,"mention":{\u2028😀', "Ann 😀 Quill", city='a,"mention":\nb')
     client.ingest([vars(revised) | {"revision": 1, "attrs": {}, "context": None}, odd], wait=True)
@@ -59,7 +61,7 @@ def test_an_export_merged_with_the_changes_is_the_later_export(
     assert merged == warehouse.sql("FROM 'b.parquet' ORDER BY id").fetchall()
     assert {row[:2] for row in merged} == set(client.assignments(last.epoch))
     rows = warehouse.sql("SELECT id, kind, entity, was FROM 'changes/*.parquet'").fetchall()
-    assert {row[1] for row in rows} == {"added", "moved", "revised", "erased"}
+    assert {row[1] for row in rows} == {"added", "moved", "revised", "withdrawn", "erased"}
     changes = list(client.mention_changes(first, last.epoch))
     assert Counter((it.id, it.kind, it.entity, it.was) for it in changes) == Counter(rows)
     assert odd in [it.mention for it in changes]

@@ -69,7 +69,7 @@ final class PartyTable implements InputTable {
   public Optional<String> flaw(boolean hasDefaultType) {
     if (party.isDeletion()) {
       return Optional.of(
-          "this is a delta's deletion (\"op\": \"DEL\") of %s, which a table cannot carry out; collect such rows with --rejects FILE, and remove their mentions yourself"
+          "this is a delta's deletion (\"op\": \"DEL\") of %s, which a table cannot carry out; collect such rows with --rejects FILE, and send their ids to POST /v1/withdrawals"
               .formatted(party.first("id")));
     }
     return party.first("type").isEmpty() && !hasDefaultType
