@@ -58,4 +58,4 @@ In ten days of 12,000 mentions on a generated base of 400,000, all the stages of
 
 ## The upgrade
 
-The old sides of merges become snapshots at negative epochs, and a retired id's last members one at epoch 0. The 30 days' log of changed mentions gives true periods. It does not say which corrections named another party, so those mentions count as living, which errs towards a 300. For a `same` of 0.2.0 without a log, each of its two mentions becomes a snapshot.
+The old sides of merges become snapshots at negative epochs, and a retired id's last members one at epoch 0. The 30 days' log of changed mentions gives true periods. It says when a body was replaced, and the superseded bodies say whether that one named another party. At first we let such mentions count as living, which seemed only cautious. But an entity whose first filing had been corrected away then lost its id at its next change, with the stranger for a candidate. For a `same` of 0.2.0 without a log, each of its two mentions becomes a snapshot.

@@ -30,6 +30,7 @@ import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Orders;
 import coref.store.export.ExportFile;
+import coref.store.export.ExportFolder;
 import coref.store.local.LocalStorage;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
@@ -470,10 +471,13 @@ class SalvageTest {
 
   /** A known limit, which is expected to fail: nothing that is left has ever heard of these ids. */
   @Test
-  void retiredIdsAreUnknownOnceTheirRedirectsAndTheFeedAreBothLost() throws Exception {
+  void aRetiredIdWhoseRedirectAndFeedAreLostIsFoundByItsMention() throws Exception {
     startAndRetireSomeIds();
     String redirect =
-        Collections.min(ExportContents.from(fixture.client(), folder).lines(ExportFile.REDIRECTS));
+        ExportContents.from(fixture.client(), folder).lines(ExportFile.REDIRECTS).stream()
+            .filter(line -> before.containsValue(ExportFolder.columns(line)[0]))
+            .findFirst()
+            .orElseThrow();
     Collection<String> merged = assignment().values();
     fixture.close();
     try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
@@ -486,9 +490,10 @@ class SalvageTest {
     assertThat(salvage()).contains(List.of("redirects", Integer.toString(home)));
     assertThatSendingAgainMendsIt(merged);
 
-    int status = fixture.get("/v1/entities/" + retired).status();
-    assertThatThrownBy(() -> assertThat(status).isNotEqualTo(404))
-        .isInstanceOf(AssertionError.class);
+    String mention = Maps.filterValues(before, retired::equals).keySet().iterator().next();
+    boolean lostToo = newest.sharding().shardOf(ShardLookup.keyOf(mention)) == home;
+    assertThat(fixture.get("/v1/entities/" + retired).json().path("id").asText())
+        .isEqualTo(lostToo ? "" : assignment().get(mention));
   }
 
   @Test

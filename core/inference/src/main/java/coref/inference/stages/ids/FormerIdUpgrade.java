@@ -2,19 +2,16 @@ package coref.inference.stages.ids;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
-import coref.dataflow.KeyRange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
-import coref.inference.schema.BucketLog;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
 import coref.inference.schema.FormerIds;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MentionLog;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.Decision;
@@ -25,10 +22,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Gives the ids of a record from before format 10 their histories, and renames none. {@link
@@ -155,54 +150,6 @@ public final class FormerIdUpgrade {
       if (!ids.periods().contains(period)) {
         ids.plus(period).store(shard, handle);
       }
-    }
-  }
-
-  /** It holds one bucket of the log at a time. */
-  private record NoteLoggedIdsStage(int generation, long since) implements Stage {
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
-      long first = shard.sharding().firstKey(shard.index());
-      for (long last = shard.sharding().lastKey(shard.index());
-          last >= first;
-          last = BucketLog.bucketOf(last) - 1) {
-        Map<Long, NavigableMap<Long, Long>> paths = new TreeMap<>();
-        // Only an epoch's first pass says what a snapshot showed.
-        MentionLog.scan(
-            shard,
-            new KeyRange(BucketLog.bucketOf(last), last),
-            since,
-            BucketLog.WITHIN_BUCKET,
-            entry ->
-                paths
-                    .computeIfAbsent(entry.handle(), handle -> new TreeMap<>())
-                    .putIfAbsent(entry.epoch(), entry.was()));
-        paths.forEach((handle, path) -> note(handle, path, shard, lookup));
-      }
-    }
-
-    /** The path has the mention's entity before each epoch that changed it. */
-    private static void note(
-        long handle, NavigableMap<Long, Long> path, Shard shard, ShardLookup lookup) {
-      Assignment now = lookup.assignment(handle);
-      if (now == null) {
-        return;
-      }
-      List<FormerId> periods = new ArrayList<>(FormerIds.of(shard, handle).periods());
-      long arrival = 0;
-      for (Map.Entry<Long, Long> step : path.entrySet()) {
-        long was = step.getValue();
-        Map.Entry<Long, Long> next = path.higherEntry(step.getKey());
-        if (was != (next == null ? now.entity() : next.getValue())) {
-          if (was != EntityIds.NONE) {
-            periods.remove(FormerId.undated(was));
-            periods.add(new FormerId(was, arrival, step.getKey()));
-          }
-          arrival = step.getKey() > 1 ? step.getKey() : 0;
-        }
-      }
-      new FormerIds(arrival, periods).store(shard, handle);
     }
   }
 }

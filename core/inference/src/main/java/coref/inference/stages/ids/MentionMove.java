@@ -86,12 +86,12 @@ record MentionMove(
   }
 
   /** Null if it is erased or in quarantine. Going into quarantine or out of it is no correction. */
-  private static Mention readableMention(ShardLookup shard, long handle) {
+  static Mention readableMention(ShardLookup shard, long handle) {
     return shard.isQuarantined(handle) ? null : shard.mention(handle);
   }
 
   /** A fingerprint, by which a correction is recognized as undone. */
-  private static long partyOf(Mention mention) {
+  static long partyOf(Mention mention) {
     ByteWriter body = new ByteWriter().string(mention.type().name()).string(mention.name());
     new TreeMap<>(mention.attrs()).forEach((key, value) -> body.string(key).string(value));
     return Hashes.of(body.toBytes()) >>> 16 | 1;
