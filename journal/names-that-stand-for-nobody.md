@@ -23,3 +23,5 @@ A common name in a list without dates looks the same, so its words have to be ra
 | one "Zorvana Stores Ltd" at 60 addresses | 1 | 1 |
 
 **Given up.** A chain without a legal form, a number or a common phone is the same bytes as a role, and stays apart. "John Doe" has a common word, so it needs very many addresses. Three filings of a role at one address stay three entities, as those of "Unknown" do.
+
+**The cost,** together with the other new readings of names, numbers and dates, on 100,000 generated mentions and a busy machine, in three alternating runs: `resolve` took 38.2 to 39.3 CPU-seconds before and 38.6 to 40.3 after. A load into `serve` took 72.4 to 77.7 before and 74.5 to 77.8 after.
