@@ -67,6 +67,11 @@ That alone raised pairwise recall on `cases` from .926 to .952. Learning rarer e
 
 A look at the merged names without a word in common showed an older fault: "Leo Mayer" matched "Len M. House", by a typo and an initial, and gained 3 nats. Such a pair is now a conflict. That parted four of those 22 entities, and changed no set's B-cubed F1 for the worse.
 
+## Articles that repeat the full name
+
+The control of the new case failed, on 0.3.0 too: only 37 of 242 mentions of four people were in their entities. Its articles repeat each full name, so no name occurred just once, and the fit took the corpus for one that was collected by name.
+A name now occurs once if it is in one document. That gives 242 of 242, and leaves the other sets of news as they were.
+
 ## What is still wrong
 
 - A family name that its article does not explain goes to no particular bearer. Of 57 such "Baker", most of them James, 44 form an entity of their own, with one stray full name.
