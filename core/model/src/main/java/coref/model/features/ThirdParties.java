@@ -76,10 +76,13 @@ final class ThirdParties {
   private static boolean isSetOff(String text, int at, String marker) {
     String own = before(text, at);
     List<String> words = WordNormalizer.of(own, ParsedName.MAX_WORDS);
+    if (words.stream().allMatch(CompanyNameParser.FILLERS::containsKey)) {
+      return false; // "The trustee for Apex Trust" is how Australia registers a trust.
+    }
     String gap = text.substring(own.length(), at);
     return (!gap.isBlank() && !gap.equals("-"))
         || text.charAt(at + marker.length()) == ':'
-        || (!words.isEmpty() && LegalForms.FORMS.containsKey(words.get(words.size() - 1)))
+        || LegalForms.FORMS.containsKey(words.get(words.size() - 1))
         || (Transliteration.isUpperCase(text.charAt(0))
             && Transliteration.isLowerCase(text.charAt(at))
             && marker.indexOf(' ') > 0);

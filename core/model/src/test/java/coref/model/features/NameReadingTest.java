@@ -167,6 +167,7 @@ class NameReadingTest {
     "COMPANY, APEX A/C REPAIR",
     "COMPANY, 100 % Pure Juice Ltd",
     "COMPANY, C/O Berlin Foundation",
+    "COMPANY, The trustee for Aurora Income Trust",
     "COMPANY, Child-Care of Ohio",
     "PERSON, Maria Fao Lima",
     "PERSON, John C.O. Smith"
