@@ -54,7 +54,7 @@ The six sets were fed to `coref serve` in 20 shuffled days, once each.
 
 The authors have many namesakes, and 3.3% of their ids end ambiguous.
 
-In ten days of 12,000 mentions on a generated base of 400,000, all the stages of ids had 188 of 12,458 samples of Flight Recorder, or 1.5%. That was one run on a busy machine, and leaves out writing their rows into segments. Settling takes at most three barriers, as before, but the third now runs whenever an entity splits. The three that noted the sides of an analyst's merge are gone.
+In ten days of 12,000 mentions on a generated base of 400,000, all the stages of ids had 188 of 12,458 samples of Flight Recorder, or 1.5%. That was one run on a busy machine, and leaves out writing their rows into segments. Settling takes at most three barriers, as before. The third now runs whenever an entity splits, but on four days after a base of 100,000 both versions ran all three. The three that noted the sides of an analyst's merge are gone.
 
 ## The upgrade
 
