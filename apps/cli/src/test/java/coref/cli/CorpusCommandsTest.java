@@ -30,7 +30,7 @@ class CorpusCommandsTest {
     "export --out gs://bucket/backup",
     "generate --mentions=10 --out gs://bucket/corpus",
     "verify file:/backup",
-    "resolve ../docs/officers.csv --out hdfs:///entities.tsv"
+    "resolve ../../docs/officers.csv --out hdfs:///entities.tsv"
   })
   void aUrlIsNotTakenForALocalPath(String command) {
     assertThat(run((Object[]) command.split(" ", -1))).isEqualTo(2);

@@ -13,7 +13,7 @@ import coref.store.backup.BackupRefusedException;
 import coref.store.backup.DownloadStage;
 import coref.store.backup.LastRestore;
 import coref.store.backup.ReplayedLog;
-import coref.store.backup.RestorePlan;
+import coref.store.backup.timeline.RestorePlan;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import coref.store.restore.RestoreStaging;

@@ -20,7 +20,7 @@ import coref.store.backup.BackupPoint;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.PointName;
 import coref.store.backup.ReplayedLog;
-import coref.store.backup.RestorePlan;
+import coref.store.backup.timeline.RestorePlan;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;

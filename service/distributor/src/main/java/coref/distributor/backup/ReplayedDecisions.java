@@ -4,7 +4,7 @@ import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.rebuild.BoundMentionLists;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.DownloadStage;
-import coref.store.backup.RestorePlan;
+import coref.store.backup.timeline.RestorePlan;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.time.Instant;

@@ -11,7 +11,7 @@ import coref.common.DurableFiles;
 import coref.store.FolderIdentity;
 import coref.store.backup.Backup;
 import coref.store.backup.BackupState;
-import coref.store.backup.RestorePlan;
+import coref.store.backup.timeline.RestorePlan;
 import coref.store.export.ExportFile;
 import coref.store.local.LocalStorage;
 import coref.store.restore.RestoreStaging;

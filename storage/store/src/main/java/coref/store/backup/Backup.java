@@ -45,7 +45,7 @@ public record Backup(String address, String owner, BackupTarget target) {
   public static final String MODELS = "models/";
   public static final String SEGMENTS = "segments/";
 
-  static final ObjectMapper JSON =
+  public static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   /** The backup at this address, whoever has made it. */

@@ -14,7 +14,7 @@ public final class DamagedFileException extends BackupRefusedException {
     this.isAbsent = isAbsent;
   }
 
-  static DamagedFileException absent(String file, Throwable cause) {
+  public static DamagedFileException absent(String file, Throwable cause) {
     return new DamagedFileException(file, true, cause);
   }
 

@@ -41,7 +41,7 @@ public final class ListedCatalog {
   }
 
   /** A manifest is written just before its point, so it shows that the newest point is missing. */
-  static void requireNoLaterSnapshot(Backup backup, PointName newest) throws IOException {
+  public static void requireNoLaterSnapshot(Backup backup, PointName newest) throws IOException {
     for (long epoch : manifestsIn(backup)) {
       if (epoch > newest.epoch()) {
         throw new BackupRefusedException(

@@ -76,7 +76,7 @@ public record LogPiece(long point, long stream, long first, long end, long menti
   }
 
   /** The start of the same file, as far as the cut covers it. */
-  Optional<LogPiece> within(Cut cut) {
+  public Optional<LogPiece> within(Cut cut) {
     long last = Math.min(end, cut.of(stream).entries());
     return last <= first
         ? Optional.empty()

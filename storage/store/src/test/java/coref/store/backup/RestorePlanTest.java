@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.schema.ResolutionState;
 import coref.store.backup.BackupPoint.PublishedCut;
+import coref.store.backup.timeline.RestorePlan;
 import coref.store.export.SnapshotClaim;
 import coref.store.log.Cut;
 import coref.store.snapshot.EpochReport;

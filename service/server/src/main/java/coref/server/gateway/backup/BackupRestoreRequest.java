@@ -15,7 +15,7 @@ import coref.store.backup.BackupPoint;
 import coref.store.backup.BackupRefusedException;
 import coref.store.backup.LastRestore;
 import coref.store.backup.PointName;
-import coref.store.backup.RestorePlan;
+import coref.store.backup.timeline.RestorePlan;
 import coref.store.restore.EpochGap;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;

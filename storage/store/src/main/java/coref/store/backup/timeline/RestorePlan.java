@@ -1,6 +1,13 @@
-package coref.store.backup;
+package coref.store.backup.timeline;
 
+import coref.store.backup.Backup;
+import coref.store.backup.BackupCatalog;
+import coref.store.backup.BackupPoint;
 import coref.store.backup.BackupPoint.PublishedCut;
+import coref.store.backup.BackupRefusedException;
+import coref.store.backup.ListedCatalog;
+import coref.store.backup.LogPiece;
+import coref.store.backup.PointName;
 import java.io.IOException;
 import java.util.List;
 
