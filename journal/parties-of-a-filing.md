@@ -16,6 +16,8 @@ Only the last was built.
 | a table of each filing's parties | an upgrade would have to fill it for every id that only looks like one, and exports and salvages would have to carry it |
 | **ask the ids `DOC#1`, `DOC#2`, ... in the pass** (`PartyNumbering`) | chosen |
 
+Parties with ids of their own leave gaps, and the asking ends at six unused numbers. So every sixth number of a gap gets a withdrawal that covers no revision. A long gap of an earlier version is marked only when a line reaches beyond it.
+
 Stored filings need no migration, and the first line of a filing gets the ids that it always got. A pass with such filings has three more stages, and eight more look-ups for each filing than it has parties. Other passes have none. The cost was not measured.
 
 The numbers depend on which revision arrives first. The names that are served do not.
@@ -24,7 +26,18 @@ The numbers depend on which revision arrives first. The names that are served do
 
 An erased party has to be recognized, so something of its name must stay. With 32 bits, a list of names would give it away. With 16 bits, hundreds of any ten million names fit, and a new party of the same filing is taken for the erased one once in 65,536 times.
 
-Earlier erasures have no hash. A new party between the same neighbours is taken for the erased one, whose hash is then noted. That can drop a true newcomer in that very place, as the earlier versions did.
+The first version kept only those 16 bits. It served an erased party again after a corrected typo, after its older revision was sent again, and under a namesake's number. Version 0.3.0 had kept the first two out by their place.
+
+| option for a respelled name | why not |
+| --- | --- |
+| the place alone | it loses the director who succeeds an erased one |
+| a hash of each word, or of the sound | it loses a relative, or John after Joan |
+| try each respelling against the 16 bits | some 800 spellings make 1% of new names pass |
+| **that, with the name's length, between the same neighbours, and judged as a living party's respelling is** | chosen. By calculation, one or two in a thousand pass. About a tenth as many names fit the fingerprint |
+
+Eight bits of the attributes and context tell the erased party from a namesake. The revision tells an older line, whose unknown parties are not stored while an erased one is unaccounted for: they would only have been withdrawn.
+
+Earlier erasures have no hash. A new party between the same neighbours is taken for the erased one, whose fingerprint is then noted, but not from a lower revision: those versions numbered each revision anew, so the number may have been another party's. That can drop a true newcomer in that very place, as the earlier versions did.
 
 ## What it leaves
 

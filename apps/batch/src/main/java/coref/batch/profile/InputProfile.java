@@ -7,6 +7,7 @@ import coref.model.features.MentionAttributes;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.PartyId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -129,6 +130,7 @@ public final class InputProfile {
     if (!mention.extra().isEmpty() && unused.size() < MAX_COLUMNS) {
       Predicate<String> isAttribute = MentionAttributes.flatFields(mention);
       mention.extra().keySet().stream()
+          .filter(field -> !field.equals(PartyId.MARK))
           .filter(isAttribute.negate().and(field -> !Mention.isDateField(field)))
           .limit(MAX_COLUMNS)
           .map(field -> mention.attrs().isEmpty() ? field : field + " (outside attrs)")

@@ -10,39 +10,55 @@ import java.util.Map;
 /**
  * A row of {@link InferenceTables#ERASED}.
  *
- * @param nameHash {@link PartyId#nameHash}, by which a party of a filing stays erased when a
- *     correction moves it to another place; or else {@link PartyId#UNKNOWN_NAME}
+ * @param fingerprint by which a party of a filing stays erased when the filing is corrected. Null
+ *     for other mentions, and for erasures of versions before 0.4.0
+ * @param revision of the body that the fingerprint was taken from
  */
-public record ErasedId(String id, int nameHash) {
+public record ErasedId(String id, PartyFingerprint fingerprint, long revision) {
+  private static final String FINGERPRINT = "fingerprint";
+
+  public ErasedId(String id) {
+    this(id, null, 0);
+  }
+
   public static ErasedId at(RowReader rows, long handle) {
     return fromRow(rows.get(InferenceTables.ERASED, handle));
   }
 
-  /** With the hash of this body's name, if the id has none yet and may be that of a party. */
+  /** With the fingerprint of this body, if the id has none yet and may be that of a party. */
   public ErasedId named(Mention body) {
-    return body == null || nameHash != PartyId.UNKNOWN_NAME
+    return body == null || fingerprint != null
         ? this
         : PartyId.parse(id)
-            .map(party -> new ErasedId(id, PartyId.nameHash(party.filing(), body.name())))
+            .map(it -> new ErasedId(id, PartyFingerprint.of(it.filing(), body), body.revision()))
             .orElse(this);
   }
 
-  /** The tombstone that restores it. Its revision carries the hash, plus one. */
+  /** The tombstone that restores it. */
   public Mention toTombstone() {
-    return new Mention(id, null, Mention.Type.PERSON, "", Map.of(), null, nameHash + 1L, Map.of());
+    Map<String, String> extra =
+        fingerprint == null ? Map.of() : Map.of(FINGERPRINT, Integer.toString(fingerprint.bits()));
+    return new Mention(id, null, Mention.Type.PERSON, "", Map.of(), null, revision, extra);
   }
 
   public static ErasedId ofTombstone(Mention tombstone) {
-    return new ErasedId(tombstone.id(), (int) tombstone.revision() - 1);
+    String bits = tombstone.extra().get(FINGERPRINT);
+    return bits == null
+        ? new ErasedId(tombstone.id())
+        : new ErasedId(
+            tombstone.id(), new PartyFingerprint(Integer.parseInt(bits)), tombstone.revision());
   }
 
   public byte[] toRow() {
     ByteWriter out = new ByteWriter().string(id);
-    return (nameHash == PartyId.UNKNOWN_NAME ? out : out.varint(nameHash)).toBytes();
+    return (fingerprint == null ? out : out.varint(fingerprint.bits()).signed(revision)).toBytes();
   }
 
   public static ErasedId fromRow(byte[] row) {
     ByteReader in = new ByteReader(row);
-    return new ErasedId(in.string(), in.hasMore() ? in.count() : PartyId.UNKNOWN_NAME);
+    String id = in.string();
+    return in.hasMore()
+        ? new ErasedId(id, new PartyFingerprint(in.count()), in.signed())
+        : new ErasedId(id);
   }
 }

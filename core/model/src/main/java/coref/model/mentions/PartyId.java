@@ -1,8 +1,8 @@
 package coref.model.mentions;
 
-import coref.dataflow.codec.Hashes;
 import java.text.Normalizer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -21,9 +21,6 @@ public record PartyId(String filing, int number) {
    * is negative if any has a revision of its own, so that the line is no revision of the filing.
    */
   public static final String MARK = "_coref_parties";
-
-  /** In place of a {@link #nameHash}. */
-  public static final int UNKNOWN_NAME = -1;
 
   /** A line has no room for more parties. */
   private static final int MAX_DIGITS = 5;
@@ -59,21 +56,16 @@ public record PartyId(String filing, int number) {
     return filing + '#' + number;
   }
 
-  /**
-   * What an erasure keeps of a party's name. Its 16 bits tell the party from the few others of its
-   * filing, but fit one in 65,536 of all names, so they do not give the name away. It is stored, so
-   * it must never change.
-   */
-  public static int nameHash(String filing, String name) {
-    return (int) (Hashes.of(Hashes.of(filing), Hashes.of(plainName(name))) & 0xFFFF);
-  }
-
   /** The name without regard to case, accents, punctuation and the order of its words. */
   public static String plainName(String name) {
+    return plainWords(name).stream().sorted().collect(Collectors.joining(" "));
+  }
+
+  /** The name's words in their order, without regard to case and accents. */
+  public static List<String> plainWords(String name) {
     String letters = MARKS.matcher(Normalizer.normalize(name, Normalizer.Form.NFKD)).replaceAll("");
     return Arrays.stream(SEPARATORS.split(letters.toLowerCase(Locale.ROOT), -1))
         .filter(word -> !word.isEmpty())
-        .sorted()
-        .collect(Collectors.joining(" "));
+        .toList();
   }
 }

@@ -16,7 +16,6 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
-import coref.model.mentions.PartyId;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
 import coref.store.compression.WireCompression;
@@ -139,8 +138,8 @@ public record ExportLinesQuery(
       case ERASURES -> {
         ErasedId erased = ErasedId.fromRow(row);
         ObjectNode json = JsonNodeFactory.instance.objectNode().put("id", erased.id());
-        if (withReplaced && erased.nameHash() != PartyId.UNKNOWN_NAME) {
-          json.put("name_hash", erased.nameHash());
+        if (withReplaced && erased.fingerprint() != null) {
+          json.put("fingerprint", erased.fingerprint().bits()).put("revision", erased.revision());
         }
         yield json.toString().getBytes(UTF_8);
       }

@@ -9,7 +9,10 @@ import java.util.Locale;
  * stream of the API that fills them, and their digest. A restore loads them in this order.
  */
 public enum ExportFile {
-  /** The "id" of each mention that was erased, and for an admin any "name_hash". */
+  /**
+   * The "id" of each mention that was erased, and for an admin a party's "fingerprint" and
+   * "revision".
+   */
   ERASURES("ndjson"),
   MENTIONS("ndjson"),
   /** Each mention that is withdrawn, as a {@link WithdrawalLine}. */

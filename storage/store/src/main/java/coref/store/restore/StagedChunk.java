@@ -6,11 +6,11 @@ import coref.common.BadInputException;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ErasedId;
+import coref.inference.schema.PartyFingerprint;
 import coref.inference.schema.Withdrawal;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.MentionJson;
-import coref.model.mentions.PartyId;
 import coref.store.BlobStore;
 import coref.store.export.BindingLine;
 import coref.store.export.DecisionJson;
@@ -110,9 +110,11 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
       case MENTIONS, CONFLICTS, SUPERSEDED -> line.mention().writeTo(out);
       case ERASURES -> {
         JsonNode json = DecisionJson.parse(line.bytes());
-        int nameHash =
-            Math.max(PartyId.UNKNOWN_NAME, json.path("name_hash").asInt(PartyId.UNKNOWN_NAME));
-        new ErasedId(MentionJson.checkId(json.path("id").textValue()), nameHash)
+        int bits = json.path("fingerprint").asInt(-1);
+        new ErasedId(
+                MentionJson.checkId(json.path("id").textValue()),
+                bits < 0 ? null : new PartyFingerprint(bits),
+                json.path("revision").asLong())
             .toTombstone()
             .writeTo(out);
       }

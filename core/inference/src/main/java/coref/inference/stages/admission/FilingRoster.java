@@ -31,7 +31,9 @@ final class FilingRoster {
 
   FilingRoster(String filing, Collection<PartySlot> inUse) {
     this.filing = filing;
-    inUse.forEach(slot -> slots.put(slot.number(), slot));
+    inUse.stream()
+        .filter(slot -> !slot.isGapMarker())
+        .forEach(slot -> slots.put(slot.number(), slot));
   }
 
   /**
@@ -44,13 +46,22 @@ final class FilingRoster {
     long revision = first.revision();
     int mark = Integer.parseInt(first.extra().get(PartyId.MARK));
     boolean isWhole = line.size() == Math.abs(mark);
-    NavigableMap<Integer, Integer> numbers = new PartyMatching(filing, line, slots).numbers();
+    NavigableMap<Integer, Integer> numbers =
+        new PartyMatching(filing, line, isWhole, slots).numbers();
     // It may be another source's filing under the same id.
     boolean hasOnlyStrangers =
         numbers.isEmpty() && isWhole && (first.load() == 0 || first.guarded());
     long latest = mark > 0 ? latestRevision() : Withdrawal.NO_REVISION;
     boolean isOutdated = revision < latest;
     Set<Integer> taken = new HashSet<>(numbers.values());
+    // An outdated line may name an erased party otherwise, and none of its new parties is served.
+    boolean dropsNewParties =
+        isOutdated
+            && slots.values().stream()
+                .anyMatch(slot -> slot.erased() != null && !taken.contains(slot.number()));
+    boolean isHighest =
+        slots.values().stream()
+            .allMatch(it -> it.body() == null || it.body().revision() <= revision);
     line.forEach(
         (place, party) -> {
           PartySlot there = slots.get(place);
@@ -65,10 +76,16 @@ final class FilingRoster {
     int unused =
         1 + Math.max(slots.isEmpty() ? 0 : slots.lastKey(), taken.stream().reduce(0, Math::max));
     for (var party : line.entrySet()) {
-      int number = numbers.containsKey(party.getKey()) ? numbers.get(party.getKey()) : unused++;
-      taken.add(number);
+      int number = numbers.getOrDefault(party.getKey(), unused);
       boolean isNew = !slots.containsKey(number);
-      send(number, party.getValue(), out);
+      if (isNew && dropsNewParties) {
+        continue;
+      }
+      unused = Math.max(unused, number + 1);
+      taken.add(number);
+      if (isNew || isWorthSending(party.getValue(), slots.get(number), isHighest)) {
+        send(number, party.getValue(), out);
+      }
       if (isNew && isOutdated) {
         omit(slots.get(number), latest, null, out);
       }
@@ -86,6 +103,34 @@ final class FilingRoster {
             out);
       }
     }
+    markGaps(out);
+  }
+
+  /**
+   * Versions before 0.4.0 numbered each revision by place. So a number may have had another party
+   * in a lower revision, and a body of that revision must neither give an erasure its fingerprint,
+   * nor make a conflict if it says nothing new.
+   */
+  private static boolean isWorthSending(Mention party, PartySlot slot, boolean isHighest) {
+    if (slot.body() == null) {
+      return isHighest || slot.erased() == null || slot.fingerprint() != null;
+    }
+    return party.revision() >= slot.body().revision()
+        || party.id().equals(slot.body().id())
+        || !PartyMatching.contentOf(party).equals(PartyMatching.contentOf(slot.body()));
+  }
+
+  /** Lets {@link PartyNumbering} find the numbers behind many parties with ids of their own. */
+  private void markGaps(Consumer<Mention> out) {
+    int step = PartyNumbering.UNUSED_IN_A_ROW;
+    int last = 0;
+    for (int used : slots.keySet()) {
+      for (int number = last + step; number < used; number += step) {
+        String id = new PartyId(filing, number).format();
+        out.accept(Mention.withdrawal(id, PartySlot.GAP_MARKER - 1, Mention.LAST_TICKET));
+      }
+      last = used;
+    }
   }
 
   /** The revision of the whole filing. A single party may have been given a higher one. */
@@ -94,7 +139,13 @@ final class FilingRoster {
         .filter(PartySlot::isListed)
         .mapToLong(slot -> slot.body().revision())
         .min()
-        .orElse(Withdrawal.NO_REVISION);
+        .orElseGet(
+            () ->
+                slots.values().stream()
+                    .filter(slot -> slot.fingerprint() != null)
+                    .mapToLong(slot -> slot.erased().revision())
+                    .max()
+                    .orElse(Withdrawal.NO_REVISION));
   }
 
   private void send(int number, Mention party, Consumer<Mention> out) {
@@ -104,7 +155,7 @@ final class FilingRoster {
     slots.put(
         number,
         known == null
-            ? new PartySlot(number, numbered, Withdrawal.NO_REVISION, PartyId.UNKNOWN_NAME)
+            ? new PartySlot(number, numbered, Withdrawal.NO_REVISION, null)
             : known.with(numbered));
     out.accept(numbered);
   }

@@ -1,5 +1,6 @@
 package coref.inference.stages.admission;
 
+import coref.inference.schema.PartyFingerprint;
 import coref.model.corrections.PartyComparison;
 import coref.model.mentions.FilingJson;
 import coref.model.mentions.Mention;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,38 +29,47 @@ final class PartyMatching {
   /** Bounds the time for a long filing in which every party has changed. */
   private static final int MAX_COMPARISONS = 64;
 
+  private static final int MAX_ERASED_IN_A_ROW = 3;
+
   private final NavigableMap<Integer, Mention> parties;
   private final NavigableMap<Integer, PartySlot> free;
   private final NavigableMap<Integer, Integer> numbers = new TreeMap<>();
 
   /** Both are by their numbers, which for the parties are their places in the line. */
   PartyMatching(
-      String filing, NavigableMap<Integer, Mention> line, NavigableMap<Integer, PartySlot> slots) {
+      String filing,
+      NavigableMap<Integer, Mention> line,
+      boolean isWhole,
+      NavigableMap<Integer, PartySlot> slots) {
     parties = new TreeMap<>(line);
     free = new TreeMap<>(slots);
     long revision = line.firstEntry().getValue().revision();
     // The first line of a filing may come in pieces, and may name a party twice.
-    boolean isFirstLine =
-        slots.values().stream()
-            .allMatch(it -> it.body() == null || it.body().revision() == revision);
-    if (isFirstLine) {
+    boolean isPieceOfFirstLine =
+        !isWhole
+            && slots.values().stream()
+                .allMatch(it -> it.body() == null || it.body().revision() == revision);
+    if (isPieceOfFirstLine) {
       parties.keySet().retainAll(slots.keySet());
     }
     match(
         slot -> slot.body() == null ? null : contentOf(slot.body()),
         PartyMatching::contentOf,
         (party, slot) -> true);
+    // An erased party that has not changed must not pass for a namesake that has.
+    match(
+        PartySlot::fingerprint, party -> PartyFingerprint.of(filing, party), (party, slot) -> true);
     match(
         slot -> slot.body() == null ? null : PartyId.plainName(slot.body().name()),
         party -> PartyId.plainName(party.name()),
         (party, slot) ->
             mayCorrect(party, slot) && !PartyComparison.areStrangers(party, slot.body()));
-    Map<Integer, Mention> furtherPieces = new TreeMap<>(isFirstLine ? line : Map.of());
+    Map<Integer, Mention> furtherPieces = new TreeMap<>(isPieceOfFirstLine ? line : Map.of());
     furtherPieces.keySet().removeAll(slots.keySet());
     parties.putAll(furtherPieces);
     match(
-        PartySlot::nameHash,
-        party -> PartyId.nameHash(filing, party.name()),
+        slot -> slot.fingerprint() == null ? null : slot.fingerprint().nameBits(),
+        party -> PartyFingerprint.of(filing, party).nameBits(),
         (party, slot) -> true);
     parties.keySet().removeAll(furtherPieces.keySet());
     match(
@@ -66,7 +77,12 @@ final class PartyMatching {
         Mention::type,
         (party, slot) ->
             mayCorrect(party, slot) && PartyComparison.isRespelled(party, slot.body()));
-    matchUnknownNames();
+    matchBetweenNeighbours(
+        slot -> slot.fingerprint() != null,
+        (party, slot) -> slot.fingerprint().fitsRespelling(filing, party));
+    // An erasure by an earlier version has kept no fingerprint, so the place alone decides.
+    matchBetweenNeighbours(
+        slot -> slot.body() == null && slot.fingerprint() == null, (party, slot) -> true);
   }
 
   /** For the place of each party that was found, its number. */
@@ -111,25 +127,27 @@ final class PartyMatching {
     }
   }
 
-  /**
-   * An erasure by an earlier version has kept no hash of the name. A party that is otherwise new is
-   * taken for that one if it stands between the same neighbours.
-   */
-  private void matchUnknownNames() {
-    TreeSet<Integer> unknown = new TreeSet<>();
-    free.values().stream()
-        .filter(slot -> slot.body() == null && slot.nameHash() == PartyId.UNKNOWN_NAME)
-        .forEach(slot -> unknown.add(slot.number()));
+  /** Pairs a party that is otherwise new with a slot that lies between the same neighbours. */
+  private void matchBetweenNeighbours(
+      Predicate<PartySlot> isCandidate, BiPredicate<Mention, PartySlot> test) {
+    TreeSet<Integer> candidates = new TreeSet<>();
+    free.values().stream().filter(isCandidate).forEach(slot -> candidates.add(slot.number()));
     for (int place : new ArrayList<>(parties.keySet())) {
       Map.Entry<Integer, Integer> previous = numbers.lowerEntry(place);
       Map.Entry<Integer, Integer> next = numbers.higherEntry(place);
       int after = previous == null ? 0 : previous.getValue();
-      Integer number =
-          unknown.contains(place) && place > after ? Integer.valueOf(place) : unknown.higher(after);
-      if (number != null && (next == null || number < next.getValue())) {
-        unknown.remove(number);
-        pair(place, number);
-      }
+      int before = next == null ? Integer.MAX_VALUE : next.getValue();
+      Stream.concat(
+              Stream.of(place).filter(candidates::contains),
+              candidates.tailSet(after, false).stream().limit(MAX_ERASED_IN_A_ROW))
+          .filter(number -> after < number && number < before)
+          .filter(number -> test.test(parties.get(place), free.get(number)))
+          .findFirst()
+          .ifPresent(
+              number -> {
+                candidates.remove(number);
+                pair(place, number);
+              });
     }
   }
 
@@ -140,7 +158,7 @@ final class PartyMatching {
   }
 
   /** What a body says of its party, without what it has from the filing. */
-  private static Mention contentOf(Mention body) {
+  static Mention contentOf(Mention body) {
     Map<String, String> own = new HashMap<>(MentionJson.withoutLayout(body).extra());
     own.keySet().removeIf(key -> key.equals(FilingJson.OTHER_FIELDS) || Mention.isDateField(key));
     return new Mention("", null, body.type(), body.name(), body.attrs(), body.context(), 0, own);

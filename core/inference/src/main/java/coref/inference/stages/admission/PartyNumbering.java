@@ -31,8 +31,8 @@ import java.util.TreeMap;
  * FILING#1}, {@code FILING#2} and so on, until several in a row are unused.
  */
 final class PartyNumbering {
-  /** Parties with ids of their own leave gaps among the numbers. */
-  private static final int UNUSED_IN_A_ROW = 6;
+  /** Parties with ids of their own leave gaps. {@link FilingRoster} marks any that is so long. */
+  static final int UNUSED_IN_A_ROW = 6;
 
   /** About what a decoded slot takes beside its message. */
   private static final int SLOT_BYTES = 1024;
@@ -159,7 +159,9 @@ final class PartyNumbering {
     private static void number(FilingRoster roster, List<Party> parties, Exchange exchange) {
       Map<Party, List<Party>> byVersion =
           new TreeMap<>(
-              Comparator.comparingLong(Party::epoch).thenComparingLong(it -> it.body.revision()));
+              Comparator.comparingLong(Party::epoch)
+                  .thenComparingLong(it -> it.body.revision())
+                  .thenComparing(it -> it.body.extra().get(PartyId.MARK)));
       parties.forEach(
           party -> byVersion.computeIfAbsent(party, absent -> new ArrayList<>()).add(party));
       byVersion.forEach(

@@ -3,6 +3,7 @@ package coref.inference.stages.admission;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ErasedId;
+import coref.inference.schema.PartyFingerprint;
 import coref.inference.schema.ShardLookup;
 import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
@@ -14,14 +15,17 @@ import java.util.Optional;
  *
  * @param body the best one, even if it is withdrawn. Null if it is erased
  * @param firstKept as in {@link Withdrawal}
- * @param nameHash of an erased party
+ * @param erased null unless the party is erased
  */
-record PartySlot(int number, Mention body, long firstKept, int nameHash) {
+record PartySlot(int number, Mention body, long firstKept, ErasedId erased) {
+  /** The {@code firstKept} of a number that only shows that higher ones are in use. */
+  static final long GAP_MARKER = Withdrawal.NO_REVISION + 1;
+
   static Optional<PartySlot> find(PartyId id, ShardLookup lookup) {
     long handle = lookup.handleOf(id.format());
     if (lookup.isErased(handle)) {
-      int nameHash = ErasedId.at(lookup.rows(), handle).nameHash();
-      return Optional.of(new PartySlot(id.number(), null, Withdrawal.NO_REVISION, nameHash));
+      ErasedId erased = ErasedId.at(lookup.rows(), handle);
+      return Optional.of(new PartySlot(id.number(), null, Withdrawal.NO_REVISION, erased));
     }
     Mention body = lookup.bestBody(handle);
     if (body == null && !lookup.isWithdrawn(handle)) {
@@ -29,7 +33,16 @@ record PartySlot(int number, Mention body, long firstKept, int nameHash) {
     }
     Withdrawal withdrawal = Withdrawal.at(lookup.rows(), handle);
     long firstKept = withdrawal == null ? Withdrawal.NO_REVISION : withdrawal.firstKept();
-    return Optional.of(new PartySlot(id.number(), body, firstKept, PartyId.UNKNOWN_NAME));
+    return Optional.of(new PartySlot(id.number(), body, firstKept, null));
+  }
+
+  /** Null unless the party is erased, and its erasure has kept one. */
+  PartyFingerprint fingerprint() {
+    return erased == null ? null : erased.fingerprint();
+  }
+
+  boolean isGapMarker() {
+    return body == null && firstKept == GAP_MARKER;
   }
 
   /** Whether it has a body that no revision of the filing has left out. */
@@ -38,18 +51,19 @@ record PartySlot(int number, Mention body, long firstKept, int nameHash) {
   }
 
   PartySlot omittedBy(long revision) {
-    return new PartySlot(number, body, revision, nameHash);
+    return new PartySlot(number, body, revision, erased);
   }
 
   /** After a body has been sent to it. */
   PartySlot with(Mention sent) {
     return body == null || body.revision() >= sent.revision()
         ? this
-        : new PartySlot(number, sent, firstKept, nameHash);
+        : new PartySlot(number, sent, firstKept, erased);
   }
 
   void writeTo(ByteWriter out) {
-    out.varint(number).signed(firstKept).signed(nameHash).varint(body == null ? 0 : 1);
+    out.varint(number).signed(firstKept).bytes(erased == null ? new byte[0] : erased.toRow());
+    out.varint(body == null ? 0 : 1);
     if (body != null) {
       body.writeTo(out);
     }
@@ -58,8 +72,8 @@ record PartySlot(int number, Mention body, long firstKept, int nameHash) {
   static PartySlot readFrom(ByteReader in) {
     int number = in.count();
     long firstKept = in.signed();
-    int nameHash = (int) in.signed();
-    return new PartySlot(
-        number, in.count() == 0 ? null : Mention.readFrom(in), firstKept, nameHash);
+    byte[] row = in.bytes();
+    ErasedId erased = row.length == 0 ? null : ErasedId.fromRow(row);
+    return new PartySlot(number, in.count() == 0 ? null : Mention.readFrom(in), firstKept, erased);
   }
 }

@@ -23,6 +23,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class PartyNumberingTest {
   private InMemoryWorkers workers = new InMemoryWorkers(4, 1);
@@ -68,15 +71,7 @@ final class PartyNumberingTest {
   @Test
   void anErasureOfAnEarlierVersionIsKnownByItsNeighbours() {
     admit(line(0, "Ann Lee", "Eve Roy", "Bob Day"));
-    admit(List.of(Mention.tombstone("f#2")));
-    long key = ShardLookup.keyOf("f#2");
-    workers.run(
-        (shard, exchange, sums) -> {
-          if (shard.get(InferenceTables.ERASED, key) != null) {
-            shard.put(
-                InferenceTables.ERASED, key, new ErasedId("f#2", PartyId.UNKNOWN_NAME).toRow());
-          }
-        });
+    eraseAsAnEarlierVersion("f#2");
 
     admit(line(1, "Ann Lee", "Bob Day", "Gus Orr"));
     admit(line(2, "Eve Roy", "Bob Day", "Gus Orr"));
@@ -149,6 +144,98 @@ final class PartyNumberingTest {
     admit(line(0, "Ann Lee", "Bob Day"));
 
     assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Dayton"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Jon Smithers, John Smithers",
+    "Peter Smithres, Peter Smithers",
+    "Peter Smythers, 'SMITHERS, Peter'",
+    "Peter Smithers, Peter Alan Smithers",
+    "Peter A. Smithers, Peter Smithers"
+  })
+  void anErasedPartyStaysErasedWhenItsNameIsCorrected(String erased, String corrected) {
+    admit(line(0, "Ann Lee", erased, "Bob Day"));
+    admit(List.of(Mention.tombstone("f#2")));
+    admit(line(1, "Gus Orr", "Ann Lee", corrected, "Bob Day"));
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 3, "Bob Day", 4, "Gus Orr"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Gus Orr", "Peter Lee", "Mario Lee", "Maria Fox"})
+  void aNewPartyMayTakeThePlaceOfAnErasedOne(String name) {
+    admit(line(0, "Maria Lee", "Bob Day"));
+    admit(List.of(Mention.tombstone("f#1")));
+    admit(line(1, name, "Bob Day"));
+
+    assertThat(served()).isEqualTo(Map.of(2, "Bob Day", 3, name));
+  }
+
+  @Test
+  void anOlderRevisionDoesNotStoreAnErasedPartyAgain() {
+    admit(line(0, "P. Smithers"));
+    admit(line(1, "Peter Smithers"));
+    admit(List.of(Mention.tombstone("f#1")));
+    admit(line(0, "P. Smithers"));
+    admit(line(2, "Gus Orr"));
+
+    assertThat(served()).isEqualTo(Map.of(2, "Gus Orr"));
+  }
+
+  @Test
+  void anErasedPartyIsToldFromItsNamesakes() {
+    admit(line(0, "Jo Day/1950-01-02", "Jo Day", "Cy Fox"));
+    admit(List.of(Mention.tombstone("f#1")));
+    admit(line(1, "Jo Day/1950-01-02", "Cy Fox"));
+    assertThat(served()).containsOnlyKeys(3);
+
+    admit(line(2, "Jo Day/1980-11-23", "Jo Day", "Jo Day/1950-01-02", "Cy Fox"));
+    assertThat(served()).containsOnlyKeys(2, 3, 4);
+  }
+
+  @Test
+  void theRevisionsThatAnEarlierVersionHasNumberedMayBeSentAgain() {
+    List<List<Mention>> lines =
+        List.of(line(0, "Ann Lee", "Bob Day", "Cy Fox"), line(1, "Cy Fox", "Ann Lee", "Bob Day"));
+    lines.forEach(line -> admit(line.stream().map(it -> it.without(PartyId.MARK)).toList()));
+    eraseAsAnEarlierVersion("f#1");
+    conflicts = 0;
+    lines.forEach(this::admit);
+
+    assertThat(served()).isEqualTo(Map.of(2, "Ann Lee", 3, "Bob Day"));
+    assertThat(conflicts).isZero();
+  }
+
+  @Test
+  void aPartyIsFoundBehindManyThatHaveTheirOwnIds() {
+    List<Mention> parties = new ArrayList<>(line(0, "Ann Lee", "Bob Day"));
+    parties.set(1, parties.get(1).withIds("f#40", "f"));
+    admit(parties);
+
+    admit(line(1, "Ann Lee", "Bob Day", "Cy Fox"));
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 3, "Cy Fox", 40, "Bob Day"));
+    admit(line(2, "Ann Lee"));
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee"));
+  }
+
+  @Test
+  void aPartyThatIsAddedWithoutAHigherRevisionMakesNoDuplicate() {
+    admit(line(0, "Ann Lee", "Bob Day"));
+    admit(line(0, "Cy Fox", "Ann Lee", "Bob Day"));
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Day", 3, "Cy Fox"));
+  }
+
+  private void eraseAsAnEarlierVersion(String id) {
+    admit(List.of(Mention.tombstone(id)));
+    long key = ShardLookup.keyOf(id);
+    workers.run(
+        (shard, exchange, sums) -> {
+          if (shard.get(InferenceTables.ERASED, key) != null) {
+            shard.put(InferenceTables.ERASED, key, new ErasedId(id).toRow());
+          }
+        });
   }
 
   /** A name may be followed by a slash and a date of birth. */
