@@ -67,12 +67,7 @@ public final class MentionJson {
       throw new BadInputException(
           "this begins with zero bytes, as after a schema registry's serializer; write plain JSON");
     }
-    CharBuffer text;
-    try {
-      text = UTF_8.newDecoder().decode(ByteBuffer.wrap(line, from, length));
-    } catch (CharacterCodingException e) {
-      throw new BadInputException("the line is not valid UTF-8; convert the input to UTF-8");
-    }
+    CharBuffer text = decode(line, from, length);
     try {
       Mention mention = parse(text, /* exactCase= */ true);
       if (mention == null) {
@@ -185,7 +180,7 @@ public final class MentionJson {
   public static Mention parseWithdrawal(byte[] line, long unknown, long ticket) {
     String id = null;
     Long revision = null;
-    try (JsonParser json = JSON.createParser(line)) {
+    try (JsonParser json = JSON.createParser(decode(line, 0, line.length).toString())) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw new BadInputException("the line is not a JSON object; expected {\"id\":...}");
       }
@@ -210,6 +205,14 @@ public final class MentionJson {
     return revision == null
         ? Mention.withdrawal(checkId(id), unknown, ticket)
         : Mention.withdrawal(checkId(id), revision, Mention.LAST_TICKET);
+  }
+
+  private static CharBuffer decode(byte[] line, int from, int length) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(line, from, length));
+    } catch (CharacterCodingException e) {
+      throw new BadInputException("the line is not valid UTF-8; convert the input to UTF-8");
+    }
   }
 
   static JsonParser parserAtStartOf(String value) throws IOException {

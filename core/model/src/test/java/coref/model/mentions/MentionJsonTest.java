@@ -1,7 +1,9 @@
 package coref.model.mentions;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,14 @@ final class MentionJsonTest {
     byte[] written = MentionJson.toBytes(mention);
     assertThat(written.length).isLessThanOrEqualTo(line.length);
     assertThat(MentionJson.parse(written, 0, written.length)).isEqualTo(mention);
+  }
+
+  @Test
+  void aWithdrawalThatIsNotInUtf8IsRefused() {
+    byte[] line = "{\"id\":\"müller-7\"}".getBytes(ISO_8859_1);
+
+    assertThatThrownBy(() -> MentionJson.parseWithdrawal(line, 0, 1))
+        .hasMessageContaining("not valid UTF-8");
   }
 
   @Test
