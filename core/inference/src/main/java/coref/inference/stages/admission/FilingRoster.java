@@ -58,7 +58,8 @@ final class FilingRoster {
     boolean dropsNewParties =
         isOutdated
             && slots.values().stream()
-                .anyMatch(slot -> slot.erased() != null && !taken.contains(slot.number()));
+                .filter(slot -> slot.erased() != null)
+                .anyMatch(slot -> slot.fingerprint() == null || !taken.contains(slot.number()));
     boolean isHighest =
         slots.values().stream()
             .allMatch(it -> it.body() == null || it.body().revision() <= revision);

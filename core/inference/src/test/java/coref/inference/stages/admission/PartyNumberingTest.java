@@ -208,6 +208,17 @@ final class PartyNumberingTest {
   }
 
   @Test
+  void anOlderRevisionDoesNotTellWhomAnEarlierVersionErased() {
+    List<List<Mention>> lines =
+        List.of(line(0, "Ann Lee", "Bob Day", "Cy Fox"), line(1, "Ann Lee", "Cy Fox", "Di Orr"));
+    lines.forEach(line -> admit(line.stream().map(it -> it.without(PartyId.MARK)).toList()));
+    eraseAsAnEarlierVersion("f#2");
+    lines.forEach(this::admit);
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 3, "Di Orr"));
+  }
+
+  @Test
   void aPartyIsFoundBehindManyThatHaveTheirOwnIds() {
     List<Mention> parties = new ArrayList<>(line(0, "Ann Lee", "Bob Day"));
     parties.set(1, parties.get(1).withIds("f#40", "f"));
