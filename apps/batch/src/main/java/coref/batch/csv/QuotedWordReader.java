@@ -31,6 +31,7 @@ public final class QuotedWordReader extends Reader {
   private boolean rowHasQuotedValue;
 
   // Of the plain value that is being read.
+  private boolean blankSoFar;
   private boolean inQuotedWord;
   private boolean endsInUnpairedQuote;
 
@@ -64,6 +65,9 @@ public final class QuotedWordReader extends Reader {
     given = 0;
     for (int at = 0; at < lines.length(); ) {
       char c = lines.charAt(at);
+      // A quote after a value's leading spaces is text to the parser, but may be meant to open it.
+      rowHasQuotedValue |= c == '"' && place == Place.IN_PLAIN_VALUE && blankSoFar;
+      blankSoFar = c == ' ' && (blankSoFar || place == Place.BEFORE_VALUE);
       if (place == Place.IN_PLAIN_VALUE && rowHasQuotedValue) {
         if (endsValue(c) && endsInUnpairedQuote) {
           ambiguous = true;

@@ -25,7 +25,8 @@ final class FollowTheMoney {
           "company");
 
   /** These numbers are issued by the jurisdiction of a company. */
-  private static final Set<String> OF_JURISDICTION = Set.of("registrationNumber", "taxNumber");
+  private static final Set<String> OF_JURISDICTION =
+      Set.of("registrationNumber", "taxNumber", "idNumber");
 
   private static final List<String> NAME_PARTS =
       List.of("firstName", "secondName", "middleName", "fatherName", "lastName", "nameSuffix");
@@ -99,7 +100,7 @@ final class FollowTheMoney {
     } else if (names.isEmpty()) {
       namesFromParts(properties).forEach(name -> party.add("name", name));
     }
-    String jurisdiction = schema.equals("Person") ? "" : only(properties, "jurisdiction");
+    String jurisdiction = schema.equals("Person") ? "" : jurisdictionOf(properties);
     COLUMNS.forEach(
         (name, column) -> {
           String issuer = OF_JURISDICTION.contains(name) ? jurisdiction : "";
@@ -108,6 +109,15 @@ final class FollowTheMoney {
     nested(properties, "addressEntity").forEach(it -> addAddress(it.path("properties"), party));
     nested(properties, "identification").forEach(it -> addDocument(it, party));
     return party;
+  }
+
+  /** Many publishers give a company only a country. Empty if there is none, or several. */
+  private static String jurisdictionOf(JsonNode properties) {
+    return Stream.of("jurisdiction", "mainCountry", "country")
+        .filter(name -> values(properties, name).findAny().isPresent())
+        .findFirst()
+        .map(name -> only(properties, name))
+        .orElse("");
   }
 
   /** One name for each script in which both a first and a last name are given, or else just one. */

@@ -152,10 +152,14 @@ final class SenzingRecords {
 
   /** Empty if nothing tells. Senzing's specification has NAME_FULL for a record of unknown type. */
   private String impliedType() {
-    if (first("NAME_ORG").isPresent() && first("NAME_LAST").isEmpty()) {
-      return "company";
+    boolean personal = OF_PERSONS.stream().anyMatch(it -> first(it).isPresent());
+    if (first("NAME_ORG").isEmpty()) {
+      return personal ? "person" : "";
     }
-    return OF_PERSONS.stream().anyMatch(it -> first(it).isPresent()) ? "person" : "";
+    // Beside a person's own name, NAME_ORG is the employer.
+    boolean hasOwnName =
+        Stream.of("NAME_FULL", "NAME_FIRST", "NAME_LAST").anyMatch(it -> first(it).isPresent());
+    return personal && hasOwnName ? "person" : "company";
   }
 
   private static void add(Map<String, String> group, String attribute, String column, Party party) {

@@ -216,6 +216,7 @@ final class OrdinaryFilesTest {
         "'Pipes (12'), Fittings Ltd',Leeds\n",
         "'Pipes 12', Fittings Ltd' ,Leeds\n",
         "'Pipes 12' wide, 6' Fittings',Leeds\n",
+        " 'Pipes, Fittings',Leeds\n",
         "'Al 'Bud,Ray,Jr'"
       })
   void aQuoteThatMayCloseAnEarlierValueIsRefusedWithItsLine(String row) {

@@ -25,6 +25,31 @@ class RegisterFormatsTest {
   private final List<String> notes = new ArrayList<>();
 
   @Test
+  void aCompanysCountryIssuesItsNumbersIfItHasNoJurisdiction() throws IOException {
+    String entities =
+        """
+        {"id":"a","schema":"Company","properties":{"name":["Quill A/S"],"country":["dk"],"idNumber":["12"]}}
+        {"id":"b","schema":"Company","properties":{"name":["Nib Ltd"],"country":["dk"],"jurisdiction":["cy"],"idNumber":["12"]}}
+        {"id":"c","schema":"Company","properties":{"name":["Ink AB"],"country":["dk","se"],"idNumber":["12"]}}
+        """;
+    assertThat(read(entities, "ftm"))
+        .extracting(it -> it.attrs().get("national_id"))
+        .containsExactly("12 [dk]", "12 [cy]", "12");
+  }
+
+  @Test
+  void anUntypedPersonIsNotTakenForTheEmployer() throws IOException {
+    String records =
+        """
+        {"RECORD_ID":"1","NAME_FULL":"Ann Quill","NAME_ORG":"Nib Ltd","DATE_OF_BIRTH":"1970-02-03"}
+        {"RECORD_ID":"2","NAME_ORG":"Nib Ltd","DATE_OF_BIRTH":"1970-02-03"}
+        """;
+    assertThat(read(records, "senzing"))
+        .extracting(it -> it.type() + " " + it.name())
+        .containsExactly("PERSON Ann Quill", "COMPANY Nib Ltd");
+  }
+
+  @Test
   void aSenzingNumberKeepsItsIssuerAndType() throws IOException {
     String records =
         """
