@@ -20,4 +20,17 @@ A revocation may be in no snapshot yet, and may have come through another gatewa
 
 A script that decides, revokes and decides again with plain requests breaks until it repeats with the ticket. The cases' own clients had to learn that. A revocation costs one more write to ZooKeeper, and a plain request one more read of a shard.
 
-A plain removal of a user is still never refused. A late one takes access away, which a new grant mends.
+## Removals of users
+
+A late plain removal undid a later grant in the same way. But here a refusal is not simply the cautious reading: a script that ignores the 409 leaves a leaver with access, so the user must never be able to cause it.
+
+| refuse a plain removal if | why not |
+| --- | --- |
+| the user was ever granted anything | Every removal follows a grant |
+| the user was removed, and then granted something, as for decisions | An administrator's second account does both, and no script can remove them any more |
+| its sender made the last removal, or else the last grant | The second account supplies the other half |
+| **its sender made the last removal, and a grant since** | Chosen |
+
+The sender is the token, since an administrator can make one in any name. The refusal begins the pause of grants, so one repeat with a ticket succeeds. That covers the operator whose first try hangs, who tries again, and who then adds the user back. It costs one entry for each user who was ever removed, and a script that removes, adds and removes one user needs a ticket for the last step.
+
+**The rest has no fix.** If no retry got through, the late try and an ordinary first removal are the same bytes on the same table. If another token made the grant, they are the same as a removal that the user's second account is contesting. That removal has to take effect, so the late try does too. It takes only access away, the audit trail has the former rights, and the commands and the Python client send tickets.

@@ -363,6 +363,37 @@ class UsersTest {
   }
 
   @Test
+  void aLatePlainRemovalUndoesNoGrantOfItsSenderAndNobodyElseHoldsOneOff() throws Exception {
+    String ana = tokenOfNewUser("ana", "admin");
+    String eve = tokenOfNewUser("eve", "admin");
+    String posing =
+        send(eve, "POST", "/v1/tokens", "{\"user\":\"ana\"}").json().path("token").asText();
+    for (List<String> removerAndGranter :
+        List.of(List.of(ana, posing), List.of(posing, ana), List.of(posing, posing))) {
+      removeAndGrantEve(removerAndGranter.get(0), removerAndGranter.get(1));
+      assertThat(send(ana, "DELETE", "/v1/users/eve", "").status()).isEqualTo(200);
+    }
+
+    removeAndGrantEve(ana, ana);
+    String again =
+        send(ana, "POST", "/v1/tokens", "{\"user\":\"eve\"}").json().path("token").asText();
+    problem(send(ana, "DELETE", "/v1/users/eve", ""), 409);
+    assertThat(send(again, "GET", "/v1/users", "").status()).isEqualTo(200);
+
+    String nextTry = "/v1/users/eve?ticket=" + ticket("users");
+    problem(send(posing, "POST", "/v1/tokens", "{\"user\":\"eve\"}"), 503);
+    assertThat(send(ana, "DELETE", nextTry, "").status()).isEqualTo(200);
+    problem(send(again, "GET", "/v1/me", ""), 401);
+    assertThat(send(ana, "DELETE", "/v1/users/eve", "").status()).as("a repeat").isEqualTo(200);
+  }
+
+  private void removeAndGrantEve(String remover, String granter) throws Exception {
+    assertThat(send(remover, "DELETE", "/v1/users/eve", "").status()).isEqualTo(200);
+    String grant = "/v1/users/eve?ticket=" + ticket("users");
+    assertThat(send(granter, "PUT", grant, "{\"rights\":[\"admin\"]}").status()).isEqualTo(200);
+  }
+
+  @Test
   void theTableDoesNotGrowWithTheCredentialsThatHaveMadeGrants() throws Exception {
     tokenOfNewUser("ana", "admin");
     tokenOfNewUser("bob", "read");

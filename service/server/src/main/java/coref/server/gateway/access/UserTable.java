@@ -30,7 +30,8 @@ import java.util.TreeSet;
  * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}.
  *     Under a name followed by a space, it has that of the last rights or token that the user got.
  *     Under a space, a name, a space and an account, it has that of the removal that this account
- *     has announced
+ *     has announced. Under two spaces, a name, a space and the credential of the user's last
+ *     removal, it has that of the last grant which this credential has made to them since, or 0
  * @param everRestricted the users who have ever lost a right or were removed, or whose rights were
  *     set with a ticket or without a gain; and {@link #SETTINGS}, unless logging was only ever
  *     turned on, once and without a ticket
@@ -167,6 +168,7 @@ public record UserTable(
     Map<String, Long> tickets = new LinkedHashMap<>(changedAt);
     tickets.remove(grantKey(user));
     tickets.keySet().removeIf(key -> key.startsWith(removalPrefix(user)));
+    tickets.keySet().removeIf(key -> key.startsWith(removerPrefix(user)));
     Set<String> restricted = new TreeSet<>(everRestricted);
     List<String> former =
         changedAt.keySet().stream()
@@ -191,8 +193,31 @@ public record UserTable(
   }
 
   /** Notes that the user's rights were set, or that they were made a token. */
-  public UserTable withGrantAt(String user, long ticket) {
-    return withChangedAt(grantKey(user), ticket);
+  public UserTable withGrantAt(String user, Caller granter, long ticket) {
+    UserTable next = withChangedAt(grantKey(user), ticket);
+    String remover = removerKey(user, granter);
+    return changedAt.containsKey(remover) ? next.withChangedAt(remover, ticket) : next;
+  }
+
+  public UserTable withRemover(String user, Caller remover) {
+    Map<String, Long> tickets = new LinkedHashMap<>(changedAt);
+    tickets.keySet().removeIf(key -> key.startsWith(removerPrefix(user)));
+    tickets.put(removerKey(user, remover), 0L);
+    return withTickets(tickets);
+  }
+
+  /** Whether the caller made the user's last removal, and has granted them something since. */
+  public boolean wasRemovedAndGrantedBy(String user, Caller caller) {
+    return changedAt.getOrDefault(removerKey(user, caller), 0L) > 0;
+  }
+
+  /** The account alone would not do, since an administrator can make a token in any name. */
+  private static String removerKey(String user, Caller caller) {
+    return removerPrefix(user) + caller.token() + " " + caller.account();
+  }
+
+  private static String removerPrefix(String user) {
+    return "  " + user + " ";
   }
 
   /** The ticket of the last grant to the user, or 0. */

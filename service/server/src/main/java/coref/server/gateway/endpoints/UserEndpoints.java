@@ -127,7 +127,7 @@ public record UserEndpoints(
     Tickets.Places ticket = tickets.of(request);
     UserTable next =
         inOrder(ticket, name, table, roomy.withRights(name, rights))
-            .withGrantAt(name, ticket.now());
+            .withGrantAt(name, request.caller(), ticket.now());
     // Taking rights away never waits. It cannot be repeated for ever, so it holds no removal off.
     if (rights.equals(before) || !before.containsAll(rights)) {
       next = afterPause(next, name);
@@ -195,23 +195,27 @@ public record UserEndpoints(
   private static ProblemException grantsPause(String name) {
     return new ProblemException(
         409,
-        "%s was granted something after the request had begun, and is not removed. Grants to them now pause: repeat it at once, with a new ticket."
+        "%s is not removed, since they may have been granted something after the request had begun. Grants to them now pause: repeat it at once, with ?ticket= and a new ticket from POST /v1/tickets/users."
             .formatted(name));
   }
 
   /**
    * A removal with a ticket yields to later grants. Administrators could hold off their own removal
-   * with those, so a refused one can pause the grants until its client's next try.
+   * with those, so a refused one can pause the grants until its client's next try. One without a
+   * ticket yields only to its own sender's grants, which nobody else can make. See
+   * journal/late-requests-without-a-ticket.md.
    */
   private Change remove(ApiRequest request, UserTable table, String name) throws IOException {
     requireUser(table, name);
     UserTable removed =
         table.withRights(name, Set.of()).withRestricted(name).withRevoked(table.tokenIdsOf(name));
     Tickets.Places ticket = tickets.of(request);
-    if (Tickets.isIn(request)
-        && ticket.begun() < table.lastGrantTo(name)
-        && !removed.equals(table)) {
-      if (!request.flag("pause_grants")) {
+    boolean mayBeLate =
+        Tickets.isIn(request)
+            ? ticket.begun() < table.lastGrantTo(name)
+            : table.wasRemovedAndGrantedBy(name, request.caller());
+    if (mayBeLate && !removed.equals(table)) {
+      if (Tickets.isIn(request) && !request.flag("pause_grants")) {
         throw changedMeanwhile();
       }
       return new Change(
@@ -222,6 +226,7 @@ public record UserEndpoints(
     return new Change(
         removed
             .withChangedAt(name, ticket.now())
+            .withRemover(name, request.caller())
             .withoutAnnouncedRemoval(name, request.caller().account()),
         AuditTrail.entry(
             request, "remove_user", Map.of("user", name, "before", table.rightsOf(name))),
@@ -280,7 +285,7 @@ public record UserEndpoints(
     }
     return new Change(
         afterPause(table, user)
-            .withGrantAt(user, tickets.of(request).now())
+            .withGrantAt(user, request.caller(), tickets.of(request).now())
             .withToken(
                 id,
                 new UserTable.Token(
