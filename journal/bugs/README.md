@@ -95,6 +95,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A failed attempt's task failed the next attempt too](clusters/old-task-fails-the-next-attempt.md)
 - [`cluster restart` went ahead beside a lost node](clusters/restart-beside-a-lost-node.md)
 - [`cluster drain --undo` ended with a bare ConnectionLoss](clusters/drain-loses-its-connection.md)
+- [A node never became ready: not reproduced](clusters/node-never-becomes-ready.md)
 - [`coref cluster restart` refused while a zone was full](clusters/restart-while-a-zone-is-full.md)
 - [Two tests that failed now and then](clusters/two-unsteady-tests.md)
 - [A drained node that was stopped counted as down](clusters/drained-node-blocks-a-restart.md)

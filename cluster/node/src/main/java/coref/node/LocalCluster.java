@@ -30,7 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -262,27 +262,44 @@ public final class LocalCluster {
     return command;
   }
 
-  /** Waits until each node has joined and passes the test, and the cluster can spare a voter. */
-  public void await(Predicate<NodeConfig> ready, Duration limit)
+  /**
+   * Waits until each node has joined and is ready, and the cluster can spare a voter.
+   *
+   * @param notReadyReason a sentence, or empty if the node is ready
+   */
+  public void await(Function<NodeConfig, Optional<String>> notReadyReason, Duration limit)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + limit.toNanos();
     List<NodeConfig> nodes = nodes();
     for (NodeConfig node : nodes) {
-      while (status(node).filter(NodeStatus::joined).isEmpty()
-          || !ready.test(node)
-          || !hasSpareVoter(nodes)) {
+      Optional<String> reason;
+      while ((reason = reasonToWait(node, nodes, notReadyReason)).isPresent()) {
         for (NodeConfig any : nodes) {
           failIfExited(any);
         }
         if (System.nanoTime() - deadline > 0) {
           throw new IOException(
-              "%s is not ready after %d s. Its logs are in %s"
-                  .formatted(node.id(), limit.toSeconds(), node.path("logs")));
+              "%s is not ready after %d s: %s Its logs are in %s"
+                  .formatted(node.id(), limit.toSeconds(), reason.get(), node.path("logs")));
         }
         Thread.sleep(POLL_MILLIS);
       }
     }
     DurableFiles.replace(dir.resolve(FOUNDED), new byte[0]);
+  }
+
+  private Optional<String> reasonToWait(
+      NodeConfig node,
+      List<NodeConfig> nodes,
+      Function<NodeConfig, Optional<String>> notReadyReason)
+      throws IOException {
+    if (status(node).filter(NodeStatus::joined).isEmpty()) {
+      return Optional.of("It has not joined the cluster.");
+    }
+    Optional<String> reason = notReadyReason.apply(node);
+    return reason.isPresent() || hasSpareVoter(nodes)
+        ? reason
+        : Optional.of("The added nodes have not become voters.");
   }
 
   /**

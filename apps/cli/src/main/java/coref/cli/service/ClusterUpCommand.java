@@ -1,6 +1,8 @@
 package coref.cli.service;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import coref.cli.options.NodeOptions;
 import coref.cli.options.OptionChecks;
 import coref.common.BadInputException;
@@ -126,10 +128,12 @@ public final class ClusterUpCommand implements Callable<Integer> {
     boolean wasDown = cluster.nodes().stream().allMatch(node -> cluster.processes(node).isEmpty());
     try {
       ClusterFile listing = cluster.start(List.of(MAIN_CLASS, "node", "--config"));
-      cluster.await(node -> probe(node) == Readiness.SERVING, TIMEOUT);
+      cluster.await(node -> probe(node).map(NotReady::reason), TIMEOUT);
       return listing;
     } catch (IOException e) {
-      if (cluster.nodes().stream().anyMatch(node -> probe(node) == Readiness.UPGRADING)) {
+      if (cluster.nodes().stream()
+          .flatMap(node -> probe(node).stream())
+          .anyMatch(NotReady::upgrading)) {
         throw new IOException(
             "The nodes are still upgrading their data, and go on with it. `coref status` says when they are done.",
             e);
@@ -141,13 +145,10 @@ public final class ClusterUpCommand implements Callable<Integer> {
     }
   }
 
-  private enum Readiness {
-    SERVING,
-    UPGRADING,
-    NOT_READY
-  }
+  private record NotReady(String reason, boolean upgrading) {}
 
-  private static Readiness probe(NodeConfig node) {
+  /** Empty if the node is ready. */
+  private static Optional<NotReady> probe(NodeConfig node) {
     try {
       var request = (HttpURLConnection) URI.create(node.url() + "/readyz").toURL().openConnection();
       request.setConnectTimeout(PROBE_MILLIS);
@@ -160,19 +161,17 @@ public final class ClusterUpCommand implements Callable<Integer> {
         secure.setHostnameVerifier((host, session) -> host.equals(node.address().host()));
       }
       int status = request.getResponseCode();
-      boolean upgrading =
+      JsonNode problem =
           status == HttpURLConnection.HTTP_UNAVAILABLE
-              && new ObjectMapper()
-                  .readTree(request.getErrorStream())
-                  .path("upgrading")
-                  .asBoolean();
+              ? new ObjectMapper().readTree(request.getErrorStream())
+              : MissingNode.getInstance();
       request.disconnect();
-      if (status == HttpURLConnection.HTTP_OK) {
-        return Readiness.SERVING;
-      }
-      return upgrading ? Readiness.UPGRADING : Readiness.NOT_READY;
+      String reason = problem.path("detail").asText("/readyz answers " + status + ".");
+      return status == HttpURLConnection.HTTP_OK
+          ? Optional.empty()
+          : Optional.of(new NotReady(reason, problem.path("upgrading").asBoolean()));
     } catch (IOException | GeneralSecurityException e) {
-      return Readiness.NOT_READY;
+      return Optional.of(new NotReady("Its server does not answer (" + e + ").", false));
     }
   }
 }

@@ -147,7 +147,7 @@ class IdentityTest {
       }
       NodeConfig first = fixture.node(0);
       String id = Founding.found(first, StorageTestCluster.TIMEOUT);
-      fixture.cluster.await(node -> true, StorageTestCluster.TIMEOUT);
+      fixture.cluster.await(node -> Optional.empty(), StorageTestCluster.TIMEOUT);
       fixture.awaitBookies(fixture.cluster.nodes());
       await("the list of voters", () -> VoterEnsemble.known(first).version() > 0);
       assertThatThrownBy(() -> Founding.found(first, StorageTestCluster.TIMEOUT))

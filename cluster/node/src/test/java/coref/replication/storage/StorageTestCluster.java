@@ -89,7 +89,7 @@ public final class StorageTestCluster implements AutoCloseable {
   public void up(int nodes, String... zones) throws Exception {
     plan(nodes, zones);
     cluster.start(main);
-    cluster.await(node -> true, TIMEOUT);
+    cluster.await(node -> Optional.empty(), TIMEOUT);
     awaitBookies(cluster.nodes());
   }
 
