@@ -2,9 +2,6 @@ package coref.distributor.backup;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import coref.store.Orders;
 import coref.store.backup.AccessRestore;
 import coref.store.backup.Backup;
@@ -169,22 +166,6 @@ public final class OwnBackups {
         .flatMap(backup -> pointsBeyond(backup, epoch))
         .flatMap(point -> point.epochs().stream())
         .toList();
-  }
-
-  /** The stretches of epochs beyond that one during which the log was held for a point. */
-  RangeSet<Long> heldBeyond(long epoch) {
-    RangeSet<Long> held = TreeRangeSet.create();
-    for (Backup backup : backups) {
-      List<PointName> all = points(backup, BackupCatalog::points);
-      List<PointName> logged = points(backup, BackupCatalog::pointsWithLog);
-      for (BackupPoint point : pointsBeyond(backup, epoch).toList()) {
-        int at = all.indexOf(point.name());
-        if (at > 0 && point.logSincePrevious() != null && logged.contains(point.name())) {
-          held.add(Range.encloseAll(List.of(all.get(at - 1).epoch(), point.name().epoch())));
-        }
-      }
-    }
-    return held;
   }
 
   /** The points whose log may reach beyond that epoch. */

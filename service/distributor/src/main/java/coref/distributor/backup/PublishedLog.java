@@ -43,11 +43,10 @@ public record PublishedLog(
    * @param streams as {@link ReplayedLog} reads them
    * @param gaplessUpTo an entry with a higher {@link ArrivalOrder} may follow one that is missing.
    *     It is {@link Long#MAX_VALUE} if none is
-   * @param hasEveryCut if not, a stream may have been lost together with the cuts that named it
    */
-  public record Stored(Cut streams, long gaplessUpTo, boolean hasEveryCut) {
+  public record Stored(Cut streams, long gaplessUpTo) {
     public boolean isProvenWhole() {
-      return hasEveryCut && gaplessUpTo == Long.MAX_VALUE;
+      return gaplessUpTo == Long.MAX_VALUE;
     }
   }
 
@@ -86,33 +85,24 @@ public record PublishedLog(
       List<LogEntry> read = read(piece, order, found.apply(piece.stream()));
       streams.putAll(ReplayedLog.store(read, environment, next));
     }
-    RangeSet<Long> untrimmed = backups.heldBeyond(epoch);
-    untrimmed.add(Range.atLeast(hold.epoch()));
-    long gapless = lastGaplessEpoch(epoch, cuts, untrimmed, found);
+    long gapless = lastGaplessEpoch(epoch, cuts, found);
     return new Stored(
         new Cut(streams),
-        gapless == published.epoch() ? Long.MAX_VALUE : ArrivalOrder.endOf(gapless),
-        cuts.subMap(epoch, true, published.epoch(), true).size() > published.epoch() - epoch);
+        gapless == published.epoch() ? Long.MAX_VALUE : ArrivalOrder.endOf(gapless));
   }
 
   /**
-   * The last epoch up to which every entry since the given one was found.
-   *
-   * @param untrimmed the epochs during which the log was held. At other times a stream may have
-   *     been trimmed between two known cuts, and the later one does not show it
+   * The last epoch up to which every entry since the given one was found. An unknown cut counts as
+   * a gap: it may have named a stream that was trimmed or lost since, which later cuts leave out.
    */
   private long lastGaplessEpoch(
-      long since,
-      NavigableMap<Long, Cut> cuts,
-      RangeSet<Long> untrimmed,
-      LongFunction<RangeSet<Long>> found) {
+      long since, NavigableMap<Long, Cut> cuts, LongFunction<RangeSet<Long>> found) {
     Long last = cuts.floorKey(since);
     if (last == null) {
       return since;
     }
     for (long epoch : cuts.subMap(last, false, published.epoch(), true).keySet()) {
-      boolean showsAllStreams = epoch == last + 1 || untrimmed.encloses(Range.closed(last, epoch));
-      if (!showsAllStreams
+      if (epoch != last + 1
           || !LogPiece.between(0, cuts.get(last), cuts.get(epoch)).stream()
               .allMatch(
                   it ->

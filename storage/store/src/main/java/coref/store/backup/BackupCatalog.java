@@ -53,11 +53,6 @@ public record BackupCatalog(
     return points.stream().filter(point -> snapshots.contains(point.epoch())).toList();
   }
 
-  /** The points that have given up neither their log nor their predecessor. */
-  public List<PointName> pointsWithLog() {
-    return points.stream().filter(point -> !withoutLog.contains(point.number())).toList();
-  }
-
   /** With a new point, and its snapshot. */
   public BackupCatalog plus(PointName point) {
     return with(
