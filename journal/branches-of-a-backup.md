@@ -20,4 +20,17 @@ Only a request or a missed schedule begins a branch. A clone on which somebody t
 
 ## What remains
 
-The branch is a second whole copy. A purge that is requested on an early clone still deletes the target's older backups, since it passes for the original's. If the original never runs again, nothing shows that the target's last writer was a clone.
+The branch is a second whole copy. If the original never runs again, nothing shows that the target's last writer was a clone.
+
+## A purge on an early clone has no fix
+
+It still deletes the target's older backups. Take two histories. In one, a service is stopped and started, and an administrator erases a mention and runs `coref purge`. In the other, the same is done on a clone while the original is stopped. The disks, the machine's id, the requests and the target are equal byte for byte, so every rule acts alike in both. In the first, the older backups have to go, since they hold the erased bytes and the purge promises that. So they go in the second.
+
+| option | why not |
+| --- | --- |
+| Keep them until the deadline, as after [a purge that nobody requested](backups-outlast-a-purge.md) | Nothing could then remove erased bytes at once |
+| Keep them for a while after each start, so that the original can return | It may return at any later time, and a purge would stall after each restart |
+| Ask for a flag | Whoever tries a purge on a clone passes it too |
+| Doubt a new host name or address | Containers get one at each start, and a clone need not |
+
+The original's own data is untouched, and its next backup is whole. A new `/etc/machine-id` on the clone prevents all of this.

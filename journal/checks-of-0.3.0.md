@@ -88,6 +88,15 @@ Each was seen once, or read in the code.
 - If every copy of a published stream that is held for the next backup is lost, the bookies count as refilling until that backup. No mention was missing.
 - In a salvage of six nodes, one retired id got another successor. Whether that was right was not checked.
 
+Four of them were followed up later:
+
+- The decision under 0.2.0 [is now refused](bugs/decisions/old-decision-made-again-binds-others.md#a-bug-of-the-first-fix).
+- The salvage's gap [was real](bugs/salvage/salvage-misses-a-trimmed-gap.md#a-held-log-proved-nothing-either).
+- The bookies that count as refilling give no wrong answer: they do lack entries that a backup still awaits, and the state ends with that backup. This was reasoned, and not run.
+- The salvage of six nodes left no record, and the rule that chose that successor has since been replaced. It was not run again.
+
+A time before an upgrade that [is refused](verdicts-in-a-replay.md) is no wrong answer either. The backup does not hold the verdict, the restore changes nothing, and the whole backups on both sides of that time can be restored.
+
 ## Accuracy
 
 At `30a088c0`, B-cubed F1 equalled that of `33ad79b8` to three decimals on all 33 sets. Three sets were measured again at `4a859868`, with the same result. At `a32fef66` it equalled that of `47aac347` on all 33. [The fix at `22baf44c`](bugs/decisions/merge-draws-a-stranger.md) has its own figures.

@@ -14,3 +14,11 @@ of the snapshot are too large by themselves. If only the waiting ones make it so
 **Cost.** Two more reads of shards for each batch of decisions. Two chains that each fill over half of the limit are not joined, even if their values are alike.
 
 A chain can also grow without a new decision, by revisions or by a revocation. [Then a `same` gives way](revocation-joins-chains-beyond-the-heap.md).
+
+## Merges of entities
+
+A merge of entities that were too large together still got a 200, and was then contradicted. So was a `same` on two mentions that merges bound to such entities. `MergeLimit` now counts a whole entity for each side that is an entity or a bound mention, with the same 409 and 429. It is tested by two tests of `DecisionAdmissionTest`, and by `too-large-merge-overrules-a-same`.
+
+A bound mention counts its whole entity even if the merge binds little of that, so near the limit a `same` that would fit can be refused.
+
+A 200 cannot promise room in general: the epoch that reads a decision may read revisions that were sent after it. The answer says `pending`, and the listing then says `contradicted`, both truly. One form that the gateway could foresee is left to the epoch as well: a named mention that is unbound, but chained to a bound one. Seeing that takes the entity's summary, which is too large for a query at these sizes.

@@ -27,3 +27,5 @@
 **Fix.** `Manifest.canBindMentionsOf` asks for that.
 
 **Cost.** The manifest does not say which version ran a first load, and 0.2.0 wrote no log in one. So for 30 days a decision from such a load can still bind other mentions, if it is made again while its revocation waits. That follows from the code, and was not run.
+
+**Fix of that.** Revocations pass through the admission log by now. If clients cannot read the changes since a decision's epoch, its revocation and a later repeat may not wait together. The repeat gets the 409 that it would get once the revocation is published. A revocation that is admitted after a repeat which outranks it gets a 429. No data of 0.2.0 was run; `DecisionAdmissionTest.aDecisionOfAnUnloggedEpoch...` tests the rule.

@@ -6,7 +6,10 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.model.factors.Bindings;
 import coref.query.index.EntityProfile;
+import java.util.Arrays;
 
 /** The steps from a mention's id to the size of its entity. */
 public final class EntitySizeQueries {
@@ -15,8 +18,16 @@ public final class EntitySizeQueries {
   /** An entity's mentions, and the length of its row. */
   public record EntitySize(long mentions, long bytes) {}
 
-  /** {@link EntityIds#NONE} for a mention that is erased or unknown. */
-  public record EntityOf(String id) implements ShardQuery.ByMentionId<Long> {
+  /**
+   * Where a mention is.
+   *
+   * @param entity {@link EntityIds#NONE} for a mention that is erased or unknown
+   * @param isBound whether a "same" on entities binds it
+   */
+  public record Membership(long entity, boolean isBound) {}
+
+  /** The first step. */
+  public record EntityOf(String id) implements ShardQuery.ByMentionId<Membership> {
     @Override
     public Kind kind() {
       return Kind.ENTITY_OF_ID;
@@ -28,12 +39,15 @@ public final class EntitySizeQueries {
 
     @Override
     public void answer(ShardLookup shard, ByteWriter out) {
-      out.fixed64(Assignment.entityOf(shard.assignment(shard.handleOf(id))));
+      long handle = shard.handleOf(id);
+      long[] ends = MentionConstraints.bindings(shard.rows(), handle);
+      out.fixed64(Assignment.entityOf(shard.assignment(handle)));
+      out.varint(Arrays.stream(ends).anyMatch(Bindings::isOfSame) ? 1 : 0);
     }
 
     @Override
-    public Long readAnswer(ByteReader in) {
-      return in.fixed64();
+    public Membership readAnswer(ByteReader in) {
+      return new Membership(in.fixed64(), in.varint() == 1);
     }
   }
 
@@ -64,7 +78,7 @@ public final class EntitySizeQueries {
     }
   }
 
-  /** Of an entity that exists. */
+  /** Both are 0 for an id that names no entity. */
   public record SizeOf(long key) implements ShardQuery<EntitySize> {
     @Override
     public Kind kind() {
@@ -83,7 +97,8 @@ public final class EntitySizeQueries {
     @Override
     public void answer(ShardLookup shard, ByteWriter out) {
       byte[] row = shard.rows().get(shard.tables().entities(), key);
-      out.varint(EntityMembers.readFrom(new ByteReader(row)).size()).varint(row.length);
+      out.varint(row == null ? 0 : EntityMembers.readFrom(new ByteReader(row)).size());
+      out.varint(row == null ? 0 : row.length);
     }
 
     @Override

@@ -15,6 +15,7 @@ import coref.query.shard.EntitySizeQueries;
 import coref.query.suggestions.SuggestionId;
 import coref.server.gateway.decisions.DecisionAdmission;
 import coref.server.gateway.http.GatewayLimits;
+import coref.store.changelog.ChangeLogState;
 import coref.store.local.LocalAdmissionLog;
 import coref.store.local.LocalStorage;
 import coref.store.log.AdmissionLog;
@@ -58,6 +59,7 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
   private GatewayFixture fixture;
   private volatile boolean logIsPublished;
   private volatile boolean suggested = true;
+  private volatile boolean hasChangeLog = true;
   private long ticket = 1;
 
   private static final class SharedLog implements AdmissionLog {
@@ -205,6 +207,70 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
     assertThat(admits(other, new Decision(Kind.DIFFERENT, "100", "159"), null).join()).isTrue();
   }
 
+  @Test
+  void aMergeOfEntitiesStopsAtTheHeapAlsoWithThoseThatWait() throws Exception {
+    fixture.resolve(
+        IntStream.range(100, 104).mapToObj(DecisionAdmissionTest::withCodes).collect(joining()));
+    chainBytes = 2 * bytesOfEntity(100) + bytesOfEntity(100) / 2;
+    Decision first = merge("100", "101");
+
+    assertThat(statusOf(first, /* revokes= */ false, ticket)).isEqualTo(200);
+    assertThat(statusOf(merge("101", "102"), /* revokes= */ false, ticket)).isEqualTo(429);
+    try (IngestLog.Appender appender = fixture.storage().log().appender()) {
+      appender.append(event(first, false)).join();
+    }
+    nextEpoch();
+    chainBytes = bytesOfEntity(100) + bytesOfEntity(102) - 1;
+    assertThat(entityOf("100")).isEqualTo(entityOf("101"));
+    assertThat(statusOf(merge("101", "102"), /* revokes= */ false, ticket)).isEqualTo(409);
+    assertThat(statusOf(merge("102", "103"), /* revokes= */ false, ticket)).isEqualTo(200);
+  }
+
+  @Test
+  void aMentionThatAMergeBindsBringsItsEntity() throws Exception {
+    fixture.resolve(
+        IntStream.range(100, 104).mapToObj(DecisionAdmissionTest::withCodes).collect(joining()));
+    try (IngestLog.Appender appender = fixture.storage().log().appender()) {
+      appender.append(event(merge("100", "101"), false)).join();
+      appender.append(event(merge("102", "103"), false)).join();
+    }
+    nextEpoch();
+    chainBytes = bytesOfEntity(100) + bytesOfEntity(102) - 1;
+
+    assertThat(statusOf(link(101), /* revokes= */ false, ticket)).isEqualTo(409);
+    assertThat(statusOf(new Decision(Kind.SAME, "0", "101"), /* revokes= */ false, ticket))
+        .isEqualTo(200);
+  }
+
+  @Test
+  void aDecisionOfAnUnloggedEpochIsNeverReadAfterItsRevocation() throws Exception {
+    Decision merge = merge("0", "1");
+    try (IngestLog.Appender appender = fixture.storage().log().appender()) {
+      appender.append(event(merge, false)).join();
+    }
+    nextEpoch();
+    hasChangeLog = false;
+
+    assertThat(statusOf(merge, /* revokes= */ false, 11)).as("a repeat").isEqualTo(200);
+    assertThat(statusOf(merge, /* revokes= */ true, 10)).isEqualTo(429);
+    assertThat(statusOf(merge, /* revokes= */ true, 12)).isEqualTo(200);
+    assertThat(statusOf(merge, /* revokes= */ false, 13)).isEqualTo(409);
+    hasChangeLog = true;
+    assertThat(statusOf(merge, /* revokes= */ false, 13)).isEqualTo(200);
+  }
+
+  private Decision merge(String mention, String otherMention) throws Exception {
+    return new Decision(
+        Kind.SAME, entityOf(mention), entityOf(otherMention), fixture.files.newest().epoch());
+  }
+
+  private int statusOf(Decision decision, boolean revokes, long place) {
+    return one.admit(new Entry(decision, revokes, place), null, OptionalLong.empty(), ended)
+        .join()
+        .map(it -> it.toReply().status())
+        .orElse(200);
+  }
+
   private long bytesOfEntity(int mention) throws Exception {
     var size = new EntitySizeQueries.SizeOf(EntityIds.parse(entityOf(Integer.toString(mention))));
     return reader(fixture.files.newest()).shards().query(size).join().bytes();
@@ -300,7 +366,9 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
 
   @Override
   public CompletableFuture<Manifest> latest() {
-    return completedFuture(fixture.files.newest());
+    Manifest newest = fixture.files.newest();
+    ChangeLogState none = ChangeLogState.beginningAfter(newest.epoch());
+    return completedFuture(hasChangeLog ? newest : newest.with(newest.provenance().with(none)));
   }
 
   @Override

@@ -66,7 +66,7 @@ final class ChainLimit {
         + bytes.getOrDefault(other.chain(), bytesOf(sized.link.second(), sized.second));
   }
 
-  private static long bytesOf(ChainSize chain, EntitySize entity) {
+  static long bytesOf(ChainSize chain, EntitySize entity) {
     return ChainSize.rowShare(chain.ends() / 2 + 1, entity.mentions(), entity.bytes());
   }
 

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * Admits the decisions of all gateways in one order. Each is judged by the newest snapshot together
@@ -64,6 +65,14 @@ public final class DecisionAdmission implements AutoCloseable {
 
   private static final String ANSWERED =
       "Somebody has decided on this meanwhile. Look at it again after the next snapshot.";
+
+  private static final String ENTITIES_UNKNOWN =
+      "This decision was revoked, and what its entities had in its epoch is no longer known. Look at"
+          + " them again.";
+
+  private static final String MADE_AGAIN =
+      "A later request that makes this decision waits for a snapshot; send this again shortly."
+          + " Nothing was stored.";
 
   /** What is read of the service. */
   public interface Snapshots {
@@ -179,6 +188,9 @@ public final class DecisionAdmission implements AutoCloseable {
             request.drawnTicket.isEmpty()
                 ? null
                 : lateness.objectionTo(request.entry, request.drawnTicket.getAsLong()).orElse(null);
+        if (reason == null) {
+          reason = reasonNotToBindAgain(request.entry, snapshot, accepted);
+        }
         if (reason == null && further != null) {
           reason = reasonToRefuse(further, request.answers, snapshot);
         }
@@ -226,6 +238,30 @@ public final class DecisionAdmission implements AutoCloseable {
       case TOO_MANY_BYTES -> conflict(ENTITY_TOO_LARGE);
       case UNKNOWN -> ProblemException.overloaded(ROOM_UNKNOWN);
     };
+  }
+
+  /**
+   * A decision on entities that is read after its revocation binds its mentions anew, and version
+   * 0.2.0 logged too little of a first load for that. So the two events of a decision from a first
+   * load may not wait together. Null if they would not.
+   */
+  private ProblemException reasonNotToBindAgain(
+      Entry asked, Manifest snapshot, List<Request> accepted) {
+    Decision decision = asked.decision();
+    if (!decision.isOnEntities() || snapshot.knowsEntitiesOf(decision.epoch())) {
+      return null;
+    }
+    Stream<Entry> opposed =
+        Stream.concat(admitted.stream().map(it -> it.entry), accepted.stream().map(Request::entry))
+            .filter(it -> it.decision().equals(decision) && it.revokes() != asked.revokes());
+    if (asked.revokes()) {
+      return opposed.anyMatch(made -> made.ticket() > asked.ticket())
+          ? ProblemException.overloaded(MADE_AGAIN)
+          : null;
+    }
+    return opposed.anyMatch(revoked -> revoked.ticket() < asked.ticket())
+        ? conflict(ENTITIES_UNKNOWN)
+        : null;
   }
 
   private static ProblemException conflict(String reason) {

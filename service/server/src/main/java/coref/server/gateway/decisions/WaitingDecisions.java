@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Streams;
 import coref.inference.schema.EntityIds;
+import coref.inference.stages.decisions.ChainSize;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.Decision;
 import coref.query.CompletableFutures;
@@ -13,7 +14,9 @@ import coref.query.SnapshotReader;
 import coref.query.shard.ChainLimitQuery.Link;
 import coref.query.shard.EntitySizeQueries;
 import coref.query.shard.EntitySizeQueries.EntitySize;
+import coref.query.shard.EntitySizeQueries.Membership;
 import coref.server.gateway.decisions.ChainLimit.SizedLink;
+import coref.server.gateway.decisions.MergeLimit.Side;
 import coref.store.log.AdmissionLog.Entry;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,8 +37,9 @@ final class WaitingDecisions {
 
   private final SnapshotReader reader;
   private final ChainLimit chains;
+  private final MergeLimit merges;
   private final Set<Decision> waiting = new HashSet<>();
-  private final Map<String, Long> entityOfMention = new HashMap<>();
+  private final Map<String, Membership> memberships = new HashMap<>();
   private final Map<Long, EntitySize> sizes =
       new HashMap<>(Map.of(EntityIds.NONE, new EntitySize(0, 0)));
 
@@ -44,11 +48,13 @@ final class WaitingDecisions {
    *
    * @param lastMade the ticket with which it was last made before its revocation, or 0
    * @param link null if it is on entities
+   * @param sides none unless it is a "same"
    */
-  record Absent(Decision decision, long lastMade, SizedLink link) {}
+  record Absent(Decision decision, long lastMade, SizedLink link, List<Side> sides) {}
 
   WaitingDecisions(SnapshotReader reader, long chainBytes) {
     this.chains = new ChainLimit(chainBytes);
+    this.merges = new MergeLimit(chainBytes);
     this.reader = reader;
   }
 
@@ -63,39 +69,65 @@ final class WaitingDecisions {
     List<Link> links =
         await(reader.decisions().chains(all.stream().filter(it -> !it.isOnEntities()).toList()));
     locate(links.stream().flatMap(link -> link.decision().mentions().stream()));
+    measure(all.stream().flatMap(it -> it.entities().stream()).map(EntityIds::parse));
     var onEntities =
         CompletableFutures.inBatches(
             all.stream().filter(Decision::isOnEntities).toList(),
             QUERIES_AT_ONCE,
             some -> CompletableFutures.all(some.stream().map(this::lookUpOnEntities).toList()));
     return Stream.concat(
-            links.stream().map(link -> new Absent(link.decision(), link.lastMade(), sized(link))),
-            await(onEntities).stream().flatMap(List::stream))
+            links.stream().map(this::absent), await(onEntities).stream().flatMap(List::stream))
         .collect(toMap(Absent::decision, absent -> absent));
   }
 
   private void locate(Stream<String> mentions) {
-    List<String> ids = mentions.filter(id -> !entityOfMention.containsKey(id)).distinct().toList();
-    List<Long> found =
+    List<String> ids = mentions.filter(id -> !memberships.containsKey(id)).distinct().toList();
+    List<Membership> found =
         await(reader.shards().queryAll(ids.stream().map(EntitySizeQueries.EntityOf::new).toList()));
-    List<Long> entities = found.stream().filter(id -> !sizes.containsKey(id)).distinct().toList();
+    measure(found.stream().map(Membership::entity));
+    Streams.forEachPair(ids.stream(), found.stream(), memberships::put);
+  }
+
+  private void measure(Stream<Long> ids) {
+    List<Long> entities = ids.filter(id -> !sizes.containsKey(id)).distinct().toList();
     List<EntitySize> measured =
         await(
             reader
                 .shards()
                 .queryAll(entities.stream().map(EntitySizeQueries.SizeOf::new).toList()));
-    Streams.forEachPair(ids.stream(), found.stream(), entityOfMention::put);
     Streams.forEachPair(entities.stream(), measured.stream(), sizes::put);
   }
 
-  private SizedLink sized(Link link) {
-    return new SizedLink(
-        link,
-        sizes.get(entityOfMention.get(link.decision().first())),
-        sizes.get(entityOfMention.get(link.decision().second())));
+  private Absent absent(Link link) {
+    Decision decision = link.decision();
+    Membership first = memberships.get(decision.first());
+    Membership second = memberships.get(decision.second());
+    return new Absent(
+        decision,
+        link.lastMade(),
+        new SizedLink(link, sizes.get(first.entity()), sizes.get(second.entity())),
+        decision.kind() == Decision.Kind.SAME
+            ? List.of(sideOf(first, link.first()), sideOf(second, link.second()))
+            : List.of());
+  }
+
+  private Side sideOf(Membership mention, ChainSize chain) {
+    EntitySize size = sizes.get(mention.entity());
+    return mention.isBound()
+        ? wholeSide(mention.entity())
+        : new Side(mention.entity(), size.bytes(), ChainLimit.bytesOf(chain, size), false);
+  }
+
+  private Side wholeSide(long entity) {
+    long bytes = sizes.get(entity).bytes();
+    return new Side(entity, bytes, bytes, true);
   }
 
   private CompletableFuture<List<Absent>> lookUpOnEntities(Decision decision) {
+    List<Side> sides =
+        decision.kind() == Decision.Kind.SAME
+            ? decision.entities().stream().map(EntityIds::parse).map(this::wholeSide).toList()
+            : List.of();
     return reader
         .decisions()
         .state(decision)
@@ -104,7 +136,8 @@ final class WaitingDecisions {
                 state.filter(DecisionState::isActive).isPresent()
                     ? List.of()
                     : List.of(
-                        new Absent(decision, state.map(DecisionState::lastMade).orElse(0L), null)));
+                        new Absent(
+                            decision, state.map(DecisionState::lastMade).orElse(0L), null, sides)));
   }
 
   boolean contains(Decision decision) {
@@ -112,11 +145,14 @@ final class WaitingDecisions {
   }
 
   ChainLimit.Room roomFor(Absent absent) {
-    return absent.link == null ? ChainLimit.Room.ENOUGH : chains.roomFor(absent.link);
+    ChainLimit.Room room =
+        absent.link == null ? ChainLimit.Room.ENOUGH : chains.roomFor(absent.link);
+    return room == ChainLimit.Room.ENOUGH ? merges.roomFor(absent.sides) : room;
   }
 
   void add(Absent absent) {
     waiting.add(absent.decision);
+    merges.add(absent.sides);
     if (absent.link != null) {
       chains.add(absent.link);
     }
@@ -130,7 +166,10 @@ final class WaitingDecisions {
   private Set<String> entitiesOf(Decision decision) {
     return Stream.concat(
             decision.entities().stream(),
-            decision.mentions().stream().map(entityOfMention::get).map(EntityIds::format))
+            decision.mentions().stream()
+                .map(memberships::get)
+                .map(Membership::entity)
+                .map(EntityIds::format))
         .collect(toSet());
   }
 
