@@ -50,7 +50,7 @@ final class OlderRecords {
   }
 
   /** A snapshot's segments for the keys of a lost one, oldest first. */
-  record OlderSnapshot(long epoch, List<Segment> intact, List<Segment> damaged)
+  record OlderSnapshot(long epoch, int generation, List<Segment> intact, List<Segment> damaged)
       implements Serializable {
     boolean isIntactAt(long key) {
       return damaged.stream().noneMatch(it -> keysOf(it).contains(key));
@@ -89,7 +89,9 @@ final class OlderRecords {
       List<Segment> both = stack == null ? record : withOlder(stack, record, open);
       if (!damaged.enclosesAll(open)) {
         var parts = record.stream().collect(partitioningBy(it -> intact.get(it.blob())));
-        snapshots.add(new OlderSnapshot(older.epoch(), parts.get(true), parts.get(false)));
+        snapshots.add(
+            new OlderSnapshot(
+                older.epoch(), older.resolution().generation(), parts.get(true), parts.get(false)));
       }
       open.removeAll(damaged.complement());
       boolean addsRows =

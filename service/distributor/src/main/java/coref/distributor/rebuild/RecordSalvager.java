@@ -146,6 +146,11 @@ final class RecordSalvager {
               published.changeLog().since());
       listParts.add(admit(logged.streams(), published.sharding(), admission, passes));
     }
+    var sides = RebindFromSnapshotsStage.sidesOf(orders.decisions(), older.snapshots());
+    if (!sides.isEmpty()) {
+      var rebinding = new RebindFromSnapshotsStage(rewriting, olderSnapshots(older), sides);
+      listParts.add(passes.run(pipeline -> pipeline.run(rebinding)));
+    }
     if (!environment.storage().blobs().hasAll(retained.stream().map(List::of).toList())) {
       throw new IOException("An older snapshot has expired, so the salvage begins again");
     }
@@ -222,7 +227,8 @@ final class RecordSalvager {
       List<OlderSnapshot> copies = new ArrayList<>();
       for (OlderSnapshot it : lost.getValue()) {
         copies.add(
-            new OlderSnapshot(it.epoch(), fromBackups.withCopies(it.intact()), it.damaged()));
+            new OlderSnapshot(
+                it.epoch(), it.generation(), fromBackups.withCopies(it.intact()), it.damaged()));
       }
       all.put(lost.getKey(), copies);
     }
