@@ -60,6 +60,18 @@ The dropped snapshots were a real flaw. An id names {a, a, b, b}, {a, a, b, b, b
 The aim was at most 1% over all sets. Two sets are above it by themselves. The oracle finds none of their 300s needless: the search has regrouped those mentions.
 The model of the later build differs too, so the two halves do not have quite the same entities.
 
+## What it found in the new rule
+
+None was a wrong 200. All three are mended.
+
+- An erased mention whose neighbours parted evenly counted for nobody, even once they had rejoined. The id answered 300 for good, with one candidate (`mended-split-leaves-an-id-in-doubt`).
+- The upgrade took an earlier correction for a split, so a person lost a live id at the next change (`upgrade-takes-a-correction-for-a-split`).
+- A watchlist did not list an id that went from 300 to 404.
+
+After the first and third fix, `random-histories` held on seeds 21 to 40, with 30 steps and at least one restore each. So did two histories of entities with hundreds of mentions, and the checker across an upgrade from 0.2.0.
+
+One oddity remains. If 0.2.0 retired an id and erased all of its mentions, the id goes on leading to its successor, and offers the parts if that splits. A 404 would be right, but nothing says any more whom it named.
+
 ## What we got wrong
 
 - The first oracle held that a mention which is corrected to another party is lost to its id for good. A correction that is undone has to give the id back.
