@@ -37,6 +37,11 @@ final class Circumstances {
   private static final Pattern AGE_KEY =
       Pattern.compile("(^|_)(age|yob)(_|$)|^age(group|band)|birth_?year|year_?of_?birth");
 
+  /** Columns in which most rows of a register agree. */
+  private static final Pattern COMMON_VALUE_KEY =
+      Pattern.compile(
+          "country|nationality|citizenship|jurisdiction|status|active|gender|^sex$|type$|category|legalform|source|currency");
+
   private static final Set<String> LASTING_KEYS = Set.of("birth_date", "identifier");
 
   private final ComparedRow one;
@@ -104,6 +109,17 @@ final class Circumstances {
     return moved
         ? 0
         : (int) Stream.of("address", "phone", "email").filter(sameContacts::contains).count();
+  }
+
+  /** Whether a value is the same that is not likely to be so for any two rows. */
+  boolean keepTellingValue() {
+    return shareAnyContact()
+        || one.sharedKeys(other)
+            .filter(key -> one.agrees(key, other))
+            .map(AttributeKeys::identity)
+            .anyMatch(
+                key ->
+                    !INCIDENTAL_KEY.matcher(key).find() && !COMMON_VALUE_KEY.matcher(key).find());
   }
 
   private boolean isCompared(String key) {

@@ -82,7 +82,7 @@ public final class PartyComparison {
 
   /**
    * Whether two revisions of one id plainly name different parties. A sender who raises a revision
-   * means to change something, so one change needs no support.
+   * means to change something, so one change needs less support.
    */
   public static boolean isReplacement(Mention lower, Mention higher) {
     PartyComparison comparison = of(lower, higher);
@@ -104,14 +104,18 @@ public final class PartyComparison {
     return new PartyComparison(a, b, isNamedAfter ? NameOverlap.WEAK : name);
   }
 
-  /** One lasting fact under the same name, or a new name that a party of this type may take. */
+  /**
+   * One lasting fact under the same name, or a new name that a party of this type may take. Some
+   * value has to stay beside the new name, or any two lists of names would pass for renamings.
+   */
   private boolean isSingleChange() {
     if (name.compareTo(NameOverlap.NEAR) >= 0) {
       return otherFacts() <= 1;
     }
     return (!person || name == NameOverlap.FIRST_WORD)
         && otherFacts() == 0
-        && circumstances.changes() == 0;
+        && circumstances.changes() == 0
+        && (support() != Support.NONE || circumstances.keepTellingValue());
   }
 
   private int otherFacts() {

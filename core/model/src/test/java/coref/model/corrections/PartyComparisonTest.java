@@ -95,7 +95,13 @@ final class PartyComparisonTest {
           """
           false | PERSON  | Ann Lee/city=York                | Ann Marsh/city=York
           false | PERSON  | Ann Lee/dob=1971-04-09/city=York | Ann Lee/dob=1984-11-23/city=Hull
-          false | COMPANY | Quill Ltd                        | Nib plc
+          false | COMPANY | Quill Ltd/city=York              | Nib plc/city=York
+          true  | COMPANY | Quill Ltd                        | Nib plc
+          true  | COMPANY | Quill Ltd/city=York              | Nib plc/sector=Ink
+          true  | COMPANY | Quill Ltd/country=GB/status=live | Nib plc/country=GB/status=live
+          true  | COMPANY | Quill Ltd/batch=7                | Nib plc/batch=7
+          true  | PERSON  | Ann Lee                          | Ann Marsh
+          true  | PERSON  | Ann Lee/gender=F                 | Ann Marsh/gender=F
           true  | PERSON  | Ann Lee                          | Tom Orr
           true  | PERSON  | Ann Lee                          | Tom Lee
           true  | PERSON  | Ann Lee/city=York                | Ann Marsh/city=Hull

@@ -221,7 +221,7 @@ final class AdmitMentionsStageTest {
           }
           assertThat(conflicts(workers))
               .as("%s", order)
-              .containsExactlyInAnyOrder("Anne Lee", "Zed Day", "Rob Fox")
+              .containsExactlyInAnyOrder("Anne Lee", "Bob Day", "Zed Day", "Rob Fox")
               .hasSize((int) count);
         }
       }
