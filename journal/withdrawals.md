@@ -25,4 +25,8 @@ Deleting the other bodies, as an erasure does, would have made the superseded re
 
 Decisions treat a withdrawn mention as a quarantined one without an entity. Its bindings stay in their table, so a revocation reaches them. A replay found what the first version missed: a decision that binds a mention which is already withdrawn has to leave a row of constraints, or the return is not judged again.
 
-A `same` that waits has the status `contradicted`, as beside a quarantine. A status of its own was not built.
+A `same` that waited first had the status `contradicted`, as beside a quarantine, so the operations page said that analysts disagree. It is now `waiting`, by a flag in its row. Finding that out at each read would have left the filter and the count wrong.
+
+A service whose mentions were all withdrawn counted as empty, and took a restore. The manifest now notes that a body was ever withheld. The cut could not tell, since it forgets streams that are trimmed.
+
+A correction of a one-line filing does not withdraw a party that has an id of its own. Such an id may be a register's number for the person, which other lines use too, and a line does not say so. Withdrawing it would take the person out of those filings.

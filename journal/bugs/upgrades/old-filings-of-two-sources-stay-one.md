@@ -8,6 +8,6 @@
   3. one file without a source, whose own ids have a colon.
 
   The first needs two filings, and the others one. A migration sees only what is stored, so it would get one of them wrong, and would cut true links. Sending the files again with `--source` and `--shared-ids` parts the filings, and `coref ingest` now does that for NDJSON too.
-- **Mended later,** by the cautious reading. An upgrade from 0.2.0, or a restore of its export, marks each mention whose filing lacks its source's name. A marked mention is linked only within its source, until it is sent again in that filing. That cuts the true links of uses 2 and 3 meanwhile. Rewriting `doc` would have needed no mark, but changes what users have sent. A service that 0.3.0 has upgraded cannot be told from one that was sent `--shared-docs`, and is not marked.
+- **Mended later,** by the cautious reading. An upgrade from 0.2.0, or a restore of its export, marks each mention whose filing lacks its source's name. A marked mention is linked only within its source, until it is sent again in that filing. That cuts the true links of uses 2 and 3 meanwhile. Rewriting `doc` would have needed no mark, but changes what users have sent. A service that 0.3.0 has upgraded cannot be told from one that was sent `--shared-docs`, and is not marked: that would cut the links of everybody who has used the option, or ids with a colon. `filings-stay-mixed-after-two-upgrades` is expected to fail for that.
 - **Test:** that case. Its control sends the files again.
 - **Cost:** links of mentions in shared filings take one more round of look-ups.

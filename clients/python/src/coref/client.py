@@ -184,7 +184,7 @@ class Client(Analysis, Backups, Following, Review, Screening):
         self._transport.send("DELETE", f"/v1/decisions/{segment(decision)}", query).confirm("mentions")
 
     def decisions(
-        self, *, mention: str | None = None, status: Literal["held", "contradicted", "revoked"] | None = None
+        self, *, mention: str | None = None, status: Literal["held", "waiting", "contradicted", "revoked"] | None = None
     ) -> Iterator[Decision]:
         """The newest first."""
         items = self._items("/v1/decisions", "decisions", mention=mention, status=status)

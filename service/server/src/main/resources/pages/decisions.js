@@ -9,7 +9,7 @@ import { badge, card, code, empty, entityLink, heading, mentionLink, notice, pag
 const PAGE = 20;
 const LISTED_APART = 3;
 const POLL_MILLIS = 500;
-const TONES = { held: "good", contradicted: "danger", revoked: "plain" };
+const TONES = { held: "good", waiting: "plain", contradicted: "danger", revoked: "plain" };
 
 export async function decisions(parameters) {
   if (parameters.id) return oneDecision(parameters.id);
@@ -109,6 +109,7 @@ function standing({ id, status, in_force: inForce, contradicts, revoked, entitie
     badge(TONES[status], status),
     revoked &&
       h("small", { title: revoked.time }, "by ", text(revoked.author ?? "someone unnamed"), ` ${ago(revoked.time)}`),
+    status === "waiting" && h("small", {}, "until its withdrawn mention returns"),
     status === "contradicted" &&
       h("small", {}, force, h("a", { href: address("decisions", { id }) }, rivals)),
   ];

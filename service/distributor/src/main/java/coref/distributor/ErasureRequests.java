@@ -20,7 +20,7 @@ record ErasureRequests(long erasures, long purges) {
     return !published.erasures().afterEpoch(0, erasures, purges, 0).equals(published.erasures());
   }
 
-  /** The same snapshot, with these requests and the erasures of its epoch counted. */
+  /** The same snapshot, with these requests and the erasures and withdrawals of its epoch noted. */
   Manifest countedIn(Manifest next) {
     Map<String, Long> totals = next.report().totals();
     long applied =
@@ -28,6 +28,8 @@ record ErasureRequests(long erasures, long purges) {
             + totals.getOrDefault(CounterNames.RESENT_ERASED, 0L);
     ErasureState counted =
         next.erasures().afterEpoch(applied, erasures, purges, next.publishedAt());
-    return next.with(next.provenance().with(counted));
+    boolean everWithdrawn =
+        next.provenance().everWithdrawn() || totals.getOrDefault(CounterNames.WITHHELD, 0L) > 0;
+    return next.with(next.provenance().with(counted).withEverWithdrawn(everWithdrawn));
   }
 }

@@ -16,6 +16,9 @@ public final class CounterNames {
   /** Mentions that a withdrawal takes out of the snapshot. */
   public static final String WITHDRAWN = "withdrawn";
 
+  /** Bodies that were put in a withdrawal's row, whether or not a snapshot has had them. */
+  public static final String WITHHELD = "withheld";
+
   /** Ids that were erased earlier, and for which a body or a decision came since. */
   public static final String RESENT_ERASED = "resent_erased";
 

@@ -124,7 +124,8 @@ public final class DecisionJson {
             json.path("bound").asLong(),
             json.path("apart_size").asLong(),
             json.path("apart").valueStream().map(JsonNode::asText).toList(),
-            json.path("notes_erased").asBoolean()));
+            json.path("notes_erased").asBoolean()),
+        json.path("status").asText().equals(DecisionState.Status.WAITING.label()));
   }
 
   private static Attribution parseAttribution(JsonNode json, long ticket) {

@@ -103,7 +103,10 @@ public record Manifest(
 
   /** Whether the service has never held anything, so that it can take a restore. */
   public boolean isEmpty() {
-    return resolution.mentions() == 0 && provenance.restore() == null && erasures().applied() == 0;
+    return resolution.mentions() == 0
+        && provenance.restore() == null
+        && erasures().applied() == 0
+        && !provenance.everWithdrawn();
   }
 
   /** An empty snapshot, or one of an older version, begins a log. */

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * @param tuning the one that was wanted when the epoch began, as {@link Tuning#toText} gives it, or
  *     null if none ever was
  * @param earlierGaps the {@link #gaps} of the snapshot that was restored
+ * @param everWithdrawn whether a mention was withdrawn here. Its body is kept, and no count has it
  */
 @RecordBuilder
 public record Provenance(
@@ -40,7 +41,8 @@ public record Provenance(
     @JsonInclude(JsonInclude.Include.NON_NULL) ChangeLogState changeLog,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> splits,
     @JsonInclude(JsonInclude.Include.NON_NULL) String tuning,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Gap> earlierGaps)
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Gap> earlierGaps,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean everWithdrawn)
     implements ProvenanceBuilder.With {
   /** Of a service that this build has founded. */
   public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
@@ -176,7 +178,7 @@ public record Provenance(
   }
 
   public Provenance(FormatVersions format, RestoreInfo restore) {
-    this(format, 0, restore, null, null, null, 0, null, null, null, null, null);
+    this(format, 0, restore, null, null, null, 0, null, null, null, null, null, false);
   }
 
   public Provenance after(SalvageInfo last) {

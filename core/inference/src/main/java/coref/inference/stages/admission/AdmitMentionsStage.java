@@ -170,6 +170,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
     }
     if (isOut) {
       if (winner != null) {
+        counters.add(CounterNames.WITHHELD, 1);
         listIfReplaced(ranking.winner(), sent, losers);
       }
       if (stored != null && withheld == null) {

@@ -2,6 +2,7 @@ package coref.inference.stages.constraints;
 
 import coref.dataflow.Channels;
 import coref.dataflow.Exchange;
+import coref.inference.schema.EntityIds;
 import coref.inference.stages.constraints.ConstraintResolver.Node;
 import coref.inference.stages.constraints.FindBoundStage.Holding;
 import coref.inference.stages.constraints.FindBoundStage.HoldingCount;
@@ -57,6 +58,11 @@ final class LocatedBatch {
     exchange.forEach(
         HoldingCount.CHANNEL, (storeKey, count) -> holdings.put(count.holding(), count.mentions()));
     exchange.forEach(EntitySize.CHANNEL, (storeKey, size) -> sizes.put(size.entity(), size));
+  }
+
+  boolean isWithdrawn(String id) {
+    LocatedMention mention = mentions.getOrDefault(id, bystanders.get(id));
+    return mention != null && mention.entity() == EntityIds.NONE;
   }
 
   List<LocatedMention> toRegroup() {

@@ -103,7 +103,7 @@ record ResolveConstraintsStage(
     ConstraintResolver resolver = resolve(batch, places, standing, excess);
     List<Decision> pairs = decisions.stream().filter(one -> !one.isOnEntities()).toList();
     ChainSize.store(List.copyOf(batch.mentions.keySet()), pairs, shard);
-    if (storeOutcomes(standing, resolver, excess, new EntityOutcomes(batch), writer)
+    if (storeOutcomes(standing, resolver, excess, batch, writer)
         && !excess.isEmpty()
         && mayJudgeAgain) {
       counters.add(ConstraintStages.JUDGED_AGAIN, 1);
@@ -199,8 +199,9 @@ record ResolveConstraintsStage(
       List<ActiveDecision> standing,
       ConstraintResolver resolver,
       Set<Decision> excess,
-      EntityOutcomes outcomes,
+      LocatedBatch batch,
       DecisionStoreWriter writer) {
+    EntityOutcomes outcomes = new EntityOutcomes(batch);
     boolean changed = false;
     for (ActiveDecision one : standing) {
       Decision decision = one.decision;
@@ -211,6 +212,9 @@ record ResolveConstraintsStage(
               : before.withOutcome(
                   resolver.isInForce(decision) && !excess.contains(decision),
                   resolver.against(decision));
+      if (!after.inForce() && decision.mentions().stream().anyMatch(batch::isWithdrawn)) {
+        after = after.asWaiting();
+      }
       changed |= after.inForce() != before.inForce();
       if (decision.isOnEntities() && outcomes.bindsNone(decision)) {
         if (before.extent().erased()) {

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param others the decision events besides {@code made} and {@code revoked}, by ticket. Of the
  *     older ones, only those are kept that have an author or a note of their own
  * @param extent what a decision on entities binds
+ * @param waiting whether it is on a pair, and out of force since one of the two is withdrawn
  */
 public record DecisionState(
     Decision decision,
@@ -33,7 +34,8 @@ public record DecisionState(
     boolean inForce,
     List<Decision> contradicts,
     List<DecisionEvent> others,
-    Extent extent) {
+    Extent extent,
+    boolean waiting) {
   /**
    * The mentions that a decision on entities binds, or bound until it was revoked.
    *
@@ -69,6 +71,7 @@ public record DecisionState(
 
   private static final int IN_FORCE = 1;
   private static final int HAS_OTHERS = 2;
+  private static final int WAITING = 4;
 
   /** One that was made once. */
   public DecisionState(
@@ -78,11 +81,12 @@ public record DecisionState(
       Attribution revoked,
       boolean inForce,
       List<Decision> contradicts) {
-    this(decision, made, lastMade, revoked, inForce, contradicts, List.of(), Extent.NONE);
+    this(decision, made, lastMade, revoked, inForce, contradicts, List.of(), Extent.NONE, false);
   }
 
   public enum Status {
     HELD,
+    WAITING,
     CONTRADICTED,
     REVOKED;
 
@@ -163,7 +167,8 @@ public record DecisionState(
         inForce,
         contradicts,
         events,
-        extent);
+        extent,
+        waiting);
   }
 
   private static boolean isBefore(DecisionEvent one, DecisionEvent other) {
@@ -217,17 +222,23 @@ public record DecisionState(
         all.set(i, part.others.get(i));
       }
     }
-    return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts, all, extent);
+    return new DecisionState(
+        decision, made, lastMade, revoked, inForce, contradicts, all, extent, waiting);
   }
 
   public DecisionState withOutcome(boolean inForce, List<Decision> contradicts) {
     return new DecisionState(
-        decision, made, lastMade, revoked, inForce, contradicts, others, extent);
+        decision, made, lastMade, revoked, inForce, contradicts, others, extent, false);
+  }
+
+  public DecisionState asWaiting() {
+    return new DecisionState(
+        decision, made, lastMade, revoked, false, List.of(), others, extent, true);
   }
 
   public DecisionState with(Extent extent) {
     return new DecisionState(
-        decision, made, lastMade, revoked, inForce, contradicts, others, extent);
+        decision, made, lastMade, revoked, inForce, contradicts, others, extent, waiting);
   }
 
   /** A decision on entities goes on without a mention that is erased or lost, but keeps no note. */
@@ -246,7 +257,8 @@ public record DecisionState(
         others.stream()
             .map(one -> new DecisionEvent(decision, one.revokes(), one.attribution().withoutNote()))
             .toList(),
-        extent);
+        extent,
+        waiting);
   }
 
   /** Whether anybody has made it. A revocation can overtake the decision event that did. */
@@ -276,6 +288,9 @@ public record DecisionState(
     if (!isActive()) {
       return Status.REVOKED;
     }
+    if (waiting) {
+      return Status.WAITING;
+    }
     return inForce && contradicts.isEmpty() ? Status.HELD : Status.CONTRADICTED;
   }
 
@@ -289,7 +304,8 @@ public record DecisionState(
         inForce,
         contradicts,
         others.stream().map(DecisionEvent::withoutText).toList(),
-        extent);
+        extent,
+        waiting);
   }
 
   public byte[] toRow() {
@@ -297,7 +313,8 @@ public record DecisionState(
     decision.writeTo(out);
     made.writeTo(out);
     revoked.writeTo(out.varint(lastMade));
-    out.varint((inForce ? IN_FORCE : 0) | (others.isEmpty() ? 0 : HAS_OTHERS));
+    out.varint(
+        (inForce ? IN_FORCE : 0) | (waiting ? WAITING : 0) | (others.isEmpty() ? 0 : HAS_OTHERS));
     if (!others.isEmpty()) {
       out.varint(others.size());
       others.forEach(one -> one.attribution().writeTo(out.varint(one.revokes() ? 1 : 0)));
@@ -326,6 +343,14 @@ public record DecisionState(
       contradicts.add(Decision.readFrom(in));
     }
     return new DecisionState(
-        decision, made, lastMade, revoked, (flags & IN_FORCE) != 0, contradicts, others, extent);
+        decision,
+        made,
+        lastMade,
+        revoked,
+        (flags & IN_FORCE) != 0,
+        contradicts,
+        others,
+        extent,
+        (flags & WAITING) != 0);
   }
 }

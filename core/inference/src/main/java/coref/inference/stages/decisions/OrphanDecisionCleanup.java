@@ -124,7 +124,7 @@ final class OrphanDecisionCleanup {
     /** What contradicted a decision may be gone, and a repaired assignment may disobey one. */
     private static boolean isStale(DecisionState state, boolean together) {
       return switch (state.status()) {
-        case CONTRADICTED -> true;
+        case CONTRADICTED, WAITING -> true;
         case HELD -> together != (state.decision().kind() == Decision.Kind.SAME);
         case REVOKED -> false;
       };

@@ -433,7 +433,9 @@ public final class DecisionEndpoints implements AutoCloseable {
     }
     if (label != null) {
       throw new BadInputException(
-          "\"status\" is \"" + label + "\"; expected \"held\", \"contradicted\" or \"revoked\"");
+          "\"status\" is \""
+              + label
+              + "\"; expected \"held\", \"waiting\", \"contradicted\" or \"revoked\"");
     }
     return null;
   }
