@@ -52,10 +52,10 @@ The dropped snapshots were a real flaw. An id names {a, a, b, b}, {a, a, b, b, b
 | `aminer_authors` | 2,137 | 31 | 163 | 2,234 | 82 (3.67%) | 0 | 0 |
 | `febrl3` | 2,004 | 0 | 0 | 2,007 | 0 | 0 | 0 |
 | `fec_committees` | 28,302 | 86 | 290 | 28,595 | 121 (0.42%) | 0 | 0 |
-| `historical_50k` | 7,116 | 32 | 101 | 7,402 | 37 (0.50%) | 0 | 0 |
-| `ofac_sanctions` | 11,521 | 54 | 268 | 11,797 | 135 (1.14%) | 0 | 0 |
+| `historical_50k` | 7,116 | 32 | 101 | 7,404 | 36 (0.49%) | 0 | 0 |
+| `ofac_sanctions` | 11,521 | 54 | 268 | 11,796 | 134 (1.14%) | 0 | 0 |
 | `patstat_companies` | 177 | 0 | 1 | 176 | 0 | 0 | 0 |
-| all | 51,257 | 203 (0.40%) | 823 | 52,211 | **375 (0.72%)** | **0** | **0** |
+| all | 51,257 | 203 (0.40%) | 823 | 52,212 | **373 (0.71%)** | **0** | **0** |
 
 The aim was at most 1% over all sets. Two sets are above it by themselves. The oracle finds none of their 300s needless: the search has regrouped those mentions.
 The model of the later build differs too, so the two halves do not have quite the same entities.
