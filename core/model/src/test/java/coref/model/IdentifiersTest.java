@@ -90,6 +90,13 @@ class IdentifiersTest {
           identifier=481516234RC0001        | identifier=481516234 RT 0002 |  1
           identifier=481516234RC0001        | identifier=902107745RC0001   | -1
           identifier=481 516 234            | identifier=48151623400017    |  1
+          identifier=732 829 320 00074      | identifier=732 829 320 00017 |  1
+          identifier=732 829 320 00074      | identifier=732 829 320 00018 | -1
+          identifier=11.222.333/0001-81     | identifier=11.222.333/0002-62 |  1
+          identifier=11.222.333/0001-81     | identifier=11.222.333/0001-82 | -1
+          identifier=AFZPK7190K             | identifier=27AFZPK7190K1Z5   |  1
+          identifier=07AFZPK7190K2ZB        | identifier=27AFZPK7190K1Z5   |  1
+          identifier=27BQRCD4432M1Z8        | identifier=27AFZPK7190K1Z5   | -1
           identifier=481516234              | identifier=51 481 516 234    |  1
           identifier=48151623               | identifier=4815162399        | -1
           identifier=91110108MA01X7YQ2K     | identifier=91110108MA55B3CD4T | -1

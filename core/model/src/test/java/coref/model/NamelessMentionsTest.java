@@ -25,6 +25,7 @@ final class NamelessMentionsTest {
       mentions.add(person("Eigentümer", "address", address));
       mentions.add(company("Not On Record", "address", address));
       mentions.add(company("Zenith Stores Ltd", "address", address));
+      mentions.add(company("Dunkelbrot", "address", address, "website", "dunkelbrot.example"));
       mentions.add(person("Ivo Kranzler", "address", address, "phone", "0113 496 0123"));
       mentions.add(person("Boris Quill", "address", address, "birth_date", "1971-04-09"));
       mentions.add(person("John Smith", "address", address));
@@ -40,6 +41,7 @@ final class NamelessMentionsTest {
     "PERSON, Eigentümer, true",
     "COMPANY, Not On Record, true",
     "COMPANY, Zenith Stores Ltd, false",
+    "COMPANY, Dunkelbrot, false",
     "PERSON, Ivo Kranzler, false",
     "PERSON, Boris Quill, false",
     "PERSON, John Smith, false"

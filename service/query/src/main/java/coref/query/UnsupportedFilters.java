@@ -21,7 +21,7 @@ public final class UnsupportedFilters {
   /** What "attr.city!=Leeds" and "attr.dob[gte]=1970" leave in the key. */
   private static final Pattern OPERATOR_IN_KEY =
       Pattern.compile(
-          "(?i)(?:[!<>~]|\\[(?:[gl]te?|ne|in)]|__(?:[gl]te?|ne|in|range|contains))\\s*$");
+          "(?i)(?:[!<>~]|\\[(?:[gl]te?|eq|ne|in)]|\\.(?:[gl]te|ne)|__(?:[gl]te?|ne|in|range|contains))\\s*$");
 
   /** The parser of dates would skip these, and seek the one year beside them. */
   private static final Pattern OPEN_PERIOD =
@@ -33,6 +33,17 @@ public final class UnsupportedFilters {
 
   private static final Pattern RANGE = Pattern.compile("\\d ?\\.\\.|\\.\\. ?\\d|^[<>≤≥]=? ?\\d");
   private static final Pattern WILDCARD = Pattern.compile("\\*(?![* -]*\\d)|^%|\\p{L}%$");
+
+  /** A period or a guess, of which the parser of dates has sought only one year. */
+  private static final Pattern LOOSE_DATE =
+      Pattern.compile(
+          "(?i)^\\s*(?:~|(?:from|to|[gl]te?|ca?|circa|about|around)\\b)|\\d\\+\\s*$"
+              + "|^\\s*\\d{4} ?[-–/] ?(?:1[3-9]|[2-9]\\d)?\\s*$");
+
+  /** Alternatives, negations and single wildcards, as other search engines write them. */
+  private static final Pattern EXPRESSION =
+      Pattern.compile(
+          "\\S ?\\| ?\\S|\\p{Ll} (?:OR|AND) \\p{L}|^NOT \\p{L}\\p{Ll}|^!|\\p{L}\\?\\p{L}");
 
   private static final Set<String> FIELDS = Set.of("id", "doc", "name", "context", "revision");
   private static final Set<String> TYPES = Set.of("person", "company");
@@ -93,13 +104,16 @@ public final class UnsupportedFilters {
     }
     if (holdsDates(key)) {
       for (String item : AttributeTerms.partsOf(key, value)) {
-        if (TWO_YEARS.matcher(item).find()) {
+        if (TWO_YEARS.matcher(item).find() || LOOSE_DATE.matcher(item).find()) {
           return NO_PERIODS;
         }
         if (identity.equals("birth_date") && !new AttributeValue(identity, item).isDate()) {
           return "the value is no date; write it as 1971, 1971-04 or 1971-04-19";
         }
       }
+    }
+    if (EXPRESSION.matcher(value).find()) {
+      return "a filter has no alternatives, negations or wildcards; search once for each value";
     }
     return RANGE.matcher(value).find() || WILDCARD.matcher(value).find()
         ? "a filter has no ranges or wildcards; give the whole value"

@@ -204,11 +204,14 @@ public final class IdentifierComparison {
 
   /**
    * Whether one number is the other with more digits before or after it, as a SIRET is a SIREN with
-   * five more; or both are accounts under one number.
+   * five more; or both are accounts or branches under one number.
    */
   private static boolean differByExtension(String a, String b) {
     if (Math.max(a.length(), b.length()) < MIN_EXTENDED_NUMBER) {
       return false;
+    }
+    if (BranchNumbers.haveOneHolder(a, b)) {
+      return true;
     }
     String one = number(a);
     String other = number(b);

@@ -1,6 +1,7 @@
 package coref.model.factors;
 
 import coref.dataflow.codec.Hashes;
+import coref.model.comparison.BranchNumbers;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.FixedPoint;
 import coref.model.comparison.IdentifierComparison;
@@ -148,6 +149,7 @@ public final class EntitySignature {
             || IdentifierScope.hasType(code)
             || IdentifierParser.isMasked(last)
             || number.length() >= IdentifierComparison.MIN_EXTENDED_NUMBER
+            || BranchNumbers.isGstin(IdentifierScope.strip(code))
         ? UNKNOWN
         : field(Hashes.of(last.isEmpty() ? IdentifierScope.strip(code) : last));
   }

@@ -12,13 +12,14 @@ public final class ContactPoint {
   public static final long NONE = 0;
 
   /**
-   * The steadiest first: an agent may give each client's address, and always one e-mail address.
+   * The steadiest first: an agent may give each client's address, and always one e-mail address. A
+   * chain's branches have their own phones, and one website.
    */
-  private static final List<String> KEYS = List.of("email", "phone", "address");
+  private static final List<String> KEYS = List.of("website", "email", "phone", "address");
 
   private ContactPoint() {}
 
-  /** A hash of the first of its e-mail address, phone number and address that it gives. */
+  /** A hash of the first of its website, e-mail address, phone number and address that it gives. */
   public static long of(Mention mention) {
     int best = KEYS.size();
     String value = null;

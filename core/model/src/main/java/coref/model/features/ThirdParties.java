@@ -6,6 +6,8 @@ import coref.model.text.WordList;
 import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -13,7 +15,19 @@ import java.util.stream.Stream;
  * The rest is neither a part of the name nor an alias, or the mention would join the two parties.
  */
 final class ThirdParties {
-  private record Marker(String text, boolean always) {}
+  /** The labels of the list. */
+  private enum Kind {
+    ALWAYS,
+    PHRASE,
+    BETWEEN
+  }
+
+  private record Marker(String text, Kind kind) {}
+
+  /** Clerks often leave out the space after these. */
+  private static final Set<String> NEED_NO_SPACE = Set.of("c/o", "%");
+
+  private static final Set<String> LIKE_INITIALS = Set.of("c.o", "f.a.o", "t.a.v", "z.h", "z. h");
 
   private static final int BUCKETS = 1024;
 
@@ -26,7 +40,8 @@ final class ThirdParties {
         .forEach(
             (word, label) -> {
               String text = word.replace('_', ' ');
-              MARKERS.get(bucket(text + " ", 0)).add(new Marker(text, label.equals("always")));
+              Kind kind = Kind.valueOf(label.toUpperCase(Locale.ROOT));
+              MARKERS.get(bucket(text + " ", 0)).add(new Marker(text, kind));
             });
   }
 
@@ -44,9 +59,9 @@ final class ThirdParties {
       for (int i = 0; i < markers.size(); i++) {
         Marker marker = markers.get(i);
         if (standsAt(text, at, marker.text)
-            && (marker.always
-                ? person || words > 0
-                : person ? words > 1 : words > 0 && isSetOff(text, at, marker.text))) {
+            && (person
+                ? endsPerson(text, at, marker, words)
+                : endsCompany(text, at, marker, words))) {
           return before(text, at);
         }
       }
@@ -55,8 +70,30 @@ final class ThirdParties {
     return text;
   }
 
+  private static boolean endsPerson(String text, int at, Marker marker, int wordsBefore) {
+    int end = at + marker.text.length();
+    boolean mayBeInitials =
+        LIKE_INITIALS.contains(marker.text) && Transliteration.isUpperCase(text.charAt(at));
+    if (marker.kind != Kind.BETWEEN && !mayBeInitials) {
+      return marker.kind == Kind.ALWAYS || wordsBefore > 1;
+    }
+    boolean capitalized =
+        Transliteration.isUpperCase(text.charAt(at))
+            && Transliteration.isLowerCase(text.charAt(at + 1));
+    return !capitalized
+        && wordsBefore > 1
+        && WordNormalizer.of(text.substring(end), ParsedName.MAX_WORDS).size() > 1;
+  }
+
+  private static boolean endsCompany(String text, int at, Marker marker, int wordsBefore) {
+    return wordsBefore > 0
+        && (marker.kind == Kind.ALWAYS
+            || (marker.kind == Kind.PHRASE && isSetOff(text, at, marker.text)));
+  }
+
   private static int bucket(String text, int at) {
-    return (text.charAt(at) & 31) << 5 | (text.charAt(at + 1) & 31);
+    char first = text.charAt(at);
+    return (first & 31) << 5 | (first == '%' ? 0 : text.charAt(at + 1) & 31);
   }
 
   private static boolean isSeparator(char c) {
@@ -68,7 +105,9 @@ final class ThirdParties {
     int end = at + marker.length();
     return end + 2 < text.length()
         && text.regionMatches(true, at, marker, 0, marker.length())
-        && (isSeparator(text.charAt(end)) || ".:".indexOf(text.charAt(end)) >= 0)
+        && (isSeparator(text.charAt(end))
+            || ".:".indexOf(text.charAt(end)) >= 0
+            || (NEED_NO_SPACE.contains(marker) && Transliteration.isUpperCase(text.charAt(end))))
         && text.charAt(end) != '-';
   }
 

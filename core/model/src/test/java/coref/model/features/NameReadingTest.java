@@ -146,6 +146,16 @@ class NameReadingTest {
           PERSON  | PATRICK NOON ITF ROSE VALE          | PATRICK NOON
           PERSON  | PATRICK NOON % ROSE VALE            | PATRICK NOON
           PERSON  | Hans Roth z.Hd. Eva Kern            | Hans Roth
+          PERSON  | Hans Roth z.H. Eva Kern             | Hans Roth
+          PERSON  | HANS ROTH Z.H. EVA KERN             | HANS ROTH
+          PERSON  | Hans Roth bei Eva Kern              | Hans Roth
+          PERSON  | Ole Berg v/ Eva Lund                | Ole Berg
+          PERSON  | Ole Berg Att: Eva Lund              | Ole Berg
+          PERSON  | Patrick Noon c/oRose Vale           | Patrick Noon
+          PERSON  | PATRICK NOON %ROSE VALE             | PATRICK NOON
+          PERSON  | PATRICK NOON C/0 ROSE VALE          | PATRICK NOON
+          PERSON  | PATRICK NOON CO ROSE VALE           | PATRICK NOON
+          PERSON  | Patrick Noon by Rose Vale           | Patrick Noon
           PERSON  | Ram Kumar S/O Shyam Lal             | Ram Kumar
           PERSON  | Al Bo c/o Rose Vale aka Rose Quill  | Al Bo
           PERSON  | c/o Rose Vale                       | Unknown
@@ -169,7 +179,13 @@ class NameReadingTest {
     "COMPANY, C/O Berlin Foundation",
     "COMPANY, The trustee for Aurora Income Trust",
     "COMPANY, Child-Care of Ohio",
+    "COMPANY, Nordisk Kabel A/S Holding Nord",
     "PERSON, Maria Fao Lima",
+    "PERSON, Ana Paula C.O. Silva",
+    "PERSON, T.A.V. Jansen",
+    "PERSON, Jan T.A.V. de Vries",
+    "PERSON, Dr Anna Bei Li Wang",
+    "PERSON, MARIA TERESA CO TAN",
     "PERSON, John C.O. Smith"
   })
   void aMarkerMayBeAPartOfAName(Mention.Type type, String name) {
