@@ -1,6 +1,7 @@
 package coref.inference.stages.admission;
 
 import coref.inference.schema.BodyFingerprint;
+import coref.inference.schema.ErasedId;
 import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
@@ -105,6 +106,17 @@ final class FilingRoster {
       }
     }
     markGaps(out);
+  }
+
+  /** Notes an erasure that admission will apply before the next line. */
+  void erase(int number) {
+    PartySlot slot = slots.get(number);
+    if (slot == null || slot.erased() == null) {
+      ErasedId erased =
+          new ErasedId(new PartyId(filing, number).format())
+              .named(slot == null ? null : slot.body());
+      slots.put(number, new PartySlot(number, null, Withdrawal.NO_REVISION, erased));
+    }
   }
 
   /**

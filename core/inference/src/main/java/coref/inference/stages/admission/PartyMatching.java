@@ -52,6 +52,14 @@ final class PartyMatching {
     if (isPieceOfFirstLine) {
       parties.keySet().retainAll(slots.keySet());
     }
+    // A party that is named twice may have a withdrawn number too, which a repeat must not take.
+    match(
+        slot ->
+            slot.body() == null || slot.body().revision() != revision
+                ? null
+                : contentOf(slot.body()),
+        PartyMatching::contentOf,
+        (party, slot) -> true);
     match(
         slot -> slot.body() == null ? null : contentOf(slot.body()),
         PartyMatching::contentOf,

@@ -82,11 +82,12 @@ final class PartyNumbering {
             in -> new FoundSlot(in.string(), PartySlot.readFrom(in)));
   }
 
+  /** In a replay, it may also be the tombstone of a numbered party. */
   @SuppressWarnings("ArrayRecordComponent") // Parties are never compared for equality.
   private record Party(long epoch, PartyId id, Mention body, byte[] row) {
     static Party of(SentBody sent) {
       Mention body = ShardLookup.mentionOf(sent.body());
-      return new Party(sent.epoch(), PartyId.ofUnnumbered(body).orElseThrow(), body, sent.body());
+      return new Party(sent.epoch(), PartyId.parse(body.id()).orElseThrow(), body, sent.body());
     }
   }
 
@@ -131,6 +132,9 @@ final class PartyNumbering {
         List<PartySlot> slots,
         Exchange exchange,
         Counters counters) {
+      if (parties.stream().allMatch(party -> party.body.isTombstone())) {
+        return;
+      }
       int places = parties.stream().mapToInt(party -> party.id.number()).max().orElseThrow();
       int lastUsed = slots.stream().mapToInt(PartySlot::number).max().orElse(0);
       if (round > 0 && lastUsed + UNUSED_IN_A_ROW <= reach(places, round - 1)) {
@@ -155,17 +159,22 @@ final class PartyNumbering {
       return (long) (places + UNUSED_IN_A_ROW + 2) << (2 * round);
     }
 
-    /** A replay numbers the lines in the order of the epochs that first took them. */
+    /** A replay follows the order of the first epochs, each of which numbered before it erased. */
     private static void number(FilingRoster roster, List<Party> parties, Exchange exchange) {
       Map<Party, List<Party>> byVersion =
           new TreeMap<>(
               Comparator.comparingLong(Party::epoch)
+                  .thenComparing(it -> it.body.isTombstone())
                   .thenComparingLong(it -> it.body.revision())
-                  .thenComparing(it -> it.body.extra().get(PartyId.MARK)));
+                  .thenComparing(it -> it.body.extra().getOrDefault(PartyId.MARK, "")));
       parties.forEach(
           party -> byVersion.computeIfAbsent(party, absent -> new ArrayList<>()).add(party));
       byVersion.forEach(
           (first, version) -> {
+            if (first.body.isTombstone()) {
+              version.forEach(erased -> roster.erase(erased.id.number()));
+              return;
+            }
             for (NavigableMap<Integer, Mention> line : linesOf(version)) {
               roster.add(
                   line,

@@ -75,13 +75,19 @@ public record ReadMentionsStage(
           // A log of format 5 may hold a second reading of a table's row, which is not stored.
           mention.without("coref:earlier").writeTo(body.clear());
           Optional<PartyId> party = PartyId.ofUnnumbered(mention);
-          if (party.isPresent()) {
+          // An erasure bears on the numbers of later lines, which a replay has in the same pass.
+          Optional<PartyId> toNumbering =
+              mention.isTombstone() && Verdict.epochIn(epoch) > 0
+                  ? PartyId.parse(mention.id())
+                  : party;
+          if (toNumbering.isPresent()) {
             counters.add(PARTIES, 1);
             exchange.send(
                 SentBody.PARTIES,
-                ShardLookup.keyOf(party.get().filing()),
+                ShardLookup.keyOf(toNumbering.get().filing()),
                 new SentBody(Verdict.epochIn(epoch), body.toBytes()));
-          } else {
+          }
+          if (party.isEmpty()) {
             SentBody.send(key, epoch, body, exchange);
           }
           read[0]++;

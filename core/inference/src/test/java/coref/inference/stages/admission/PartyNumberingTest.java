@@ -10,6 +10,7 @@ import coref.inference.context.CounterNames;
 import coref.inference.schema.ErasedId;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.mentions.FilingJson;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -219,6 +222,50 @@ final class PartyNumberingTest {
   }
 
   @Test
+  void aRepeatedLineDoesNotBringBackAnotherNumberOfItsParty() {
+    admit(line(0, "Ann Lee", "Bob Day", "Bob Day"));
+    admit(line(1, "Gus Orr", "Di Orr", "Cy Fox", "Ann Lee"));
+    admit(line(2, "Ann Lee", "Gus Orr", "Bob Day"));
+    admit(line(2, "Ann Lee", "Bob Day", "Gus Orr"));
+
+    assertThat(served().values()).containsExactlyInAnyOrder("Ann Lee", "Bob Day", "Gus Orr");
+  }
+
+  @Test
+  void aReplayNumbersAsTheEpochsAroundAnErasureDid() {
+    List<List<Mention>> epochs =
+        List.of(
+            line(1, "Ann Lee", "Bob Day"),
+            List.of(Mention.tombstone("f#2")),
+            line(0, "Ann Lee", "Cy Fox"),
+            line(2, "Ann Lee", "Cy Fox", "Di Orr"));
+    epochs.forEach(this::admit);
+    Map<Integer, String> first = served();
+    workers.close();
+    workers = new InMemoryWorkers(4, 1);
+    admit(new Replay(epochs));
+
+    assertThat(served()).hasSize(3).isEqualTo(first);
+  }
+
+  private record Replay(List<List<Mention>> epochs) implements MentionInput {
+    @Override
+    public void read(int part, int parts, Consumer<Mention> consumer) {
+      readWithEpochs(part, parts, (mention, epoch) -> consumer.accept(mention), event -> {});
+    }
+
+    @Override
+    public void readWithEpochs(
+        int part, int parts, ObjLongConsumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
+      for (int at = part; at < epochs.size(); at += parts) {
+        for (Mention mention : epochs.get(at)) {
+          mentions.accept(mention, at + 1);
+        }
+      }
+    }
+  }
+
+  @Test
   void aPartyIsFoundBehindManyThatHaveTheirOwnIds() {
     List<Mention> parties = new ArrayList<>(line(0, "Ann Lee", "Bob Day"));
     parties.set(1, parties.get(1).withIds("f#40", "f"));
@@ -265,9 +312,13 @@ final class PartyNumberingTest {
     return FilingJson.parse(json, 0, json.length).orElseThrow();
   }
 
-  /** A pass without a search. */
   private void admit(List<Mention> mentions) {
-    new ReadMentionsStage(TestPopulation.source(mentions), Integer.MAX_VALUE, null).runOn(workers);
+    admit(TestPopulation.source(mentions));
+  }
+
+  /** A pass without a search. */
+  private void admit(MentionInput input) {
+    new ReadMentionsStage(input, Integer.MAX_VALUE, null).runOn(workers);
     conflicts += workers.run(new AdmitMentionsStage(0)).get(CounterNames.CONFLICTS);
     workers.run(
         (shard, exchange, sums) -> {
