@@ -161,7 +161,7 @@ public final class RestoreClient {
     String taken = state.path("target").asText(target);
     if (!taken.equals(BackupTarget.normalize(target))) {
       progress.accept(
-          "The last backups went to the branch %s, which is restored. --ignore-branch would give what another copy of the service wrote before."
+          "The last backups went to the branch %s, which is restored. --ignore-branch would give what another copy of the service wrote before. Repeat the erasures that only that copy has had."
               .formatted(taken));
     }
     progress.accept("The service is copying the backup, and finishes also without this command.");
