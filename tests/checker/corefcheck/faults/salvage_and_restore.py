@@ -136,14 +136,15 @@ def _judge_ids(injector, before, after, rows):
     while cursor := pages[-1]["next"]:
         pages.append(injector.read(f"{changes}&cursor={quote(cursor)}"))
     told = {change["entity"] for page in pages for change in page["changes"]}
+    restored = {change["entity"] for page in pages for change in page["changes"] if change["kind"] == "restored"}
     listed = {(row[1], row[2]) for row in rows if row[0] == "maybe-moved"}
     untold = {old[mention] for mention in moved if (mention, new[mention]) not in listed} - told
     probe("salvage", not untold, f"the list or the feed tells of a survivor's other id: not for {sorted(untold)[:5]}")
     redirects = [dict(line.decode().split("\t") for line in lines(folder, "redirects")) for folder in (before, after)]
     kept = {new[mention] for mention in old.keys() & new.keys() if old[mention] == new[mention]}
-    reused = set(new.values()) & ((set(old.values()) - kept - told) | (redirects[0].keys() - told))
+    reused = set(new.values()) & ((set(old.values()) - kept - told) | (redirects[0].keys() - restored))
     probe("entity-ids", not reused, f"after a salvage no id names someone else: {sorted(reused)[:5]}")
-    gone = redirects[0].keys() - redirects[1].keys() - told
+    gone = redirects[0].keys() - redirects[1].keys() - restored
     admitted = any(row[0].startswith("redirect") for row in rows)
     probe("salvage", not gone or admitted, f"the list says that redirects are gone: {len(gone)} are")
 

@@ -211,6 +211,42 @@ final class EpochBuilderTest {
     assertThat(entitiesOf(101).get(100)).as("found by its keys").isEqualTo(after.get(30));
   }
 
+  /** The larger part leaves over several passes, and the smaller is renamed in further ones. */
+  @Test
+  void anIdGoesToItsLargestPartThoughTheOtherIsTooLargeToMoveAtOnce() throws IOException {
+    Map<String, String> known = Map.of("identifier", "40417735", "city", "York");
+    build(
+        230,
+        i ->
+            i < 130
+                ? new Mention("m" + i, null, Mention.Type.COMPANY, "Northgate Ltd", known, null)
+                : filing(i, 0, 20));
+    String id = entitiesOf(1).get(0);
+    assertThat(entitiesOf(230)).containsOnly(id);
+
+    use(InferenceSettings.STANDARD.withTaskBytes(300_000).withFullMentions(10));
+    // A new name in the same city does not make them another party.
+    Map<String, String> city = Map.of("city", "York");
+    build(
+        130,
+        i -> new Mention("m" + i, null, Mention.Type.COMPANY, "Vantrix", city, null, 1, Map.of()));
+
+    List<String> after = entitiesOf(230);
+    String renamed = after.get(130);
+    assertThat(after.subList(0, 130)).containsOnly(id);
+    assertThat(after.subList(130, 230)).containsOnly(renamed).doesNotContain(id);
+    SnapshotReader reader = local.reader(snapshot);
+    assertThat(Stream.of(id, renamed).map(one -> reader.entity(one, 1, null).join().orElseThrow()))
+        .extracting(listing -> listing.entity().name() + " " + listing.entity().size())
+        .containsExactly("Vantrix 130", "Northgate Ltd 100");
+    assertThat(reader.changes(ChangeFeed.of(0, 1, 2, EntityChange.KINDS), 10).join().items())
+        .extracting(change -> change.kind() + " " + change.mentions())
+        .containsExactlyInAnyOrder("CREATED 100", "SPLIT 100");
+    scan(IndexTables.POSTPONED_MENTIONS, row -> fail("the index is behind"));
+    build(1, i -> filing(230, 0, 0));
+    assertThat(entitiesOf(231).get(230)).as("found by its keys").isEqualTo(renamed);
+  }
+
   /** The larger part leaves over several passes. */
   @Test
   void anIdStaysWithItsFirmThoughTheCorrectedFilingsAreTooManyToMoveAtOnce() throws IOException {

@@ -19,10 +19,12 @@ import coref.query.index.PassPosition;
 import coref.query.results.AmbiguousIdException;
 import coref.query.shard.ChangeLogQueries.Move;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -43,6 +45,7 @@ final class IdHistoryTest {
   @AutoClose private final ScriptedCorpus corpus = new ScriptedCorpus(3);
   private final Multimap<Long, Set<String>> shown = ArrayListMultimap.create();
   private int entities = 100;
+  private boolean erases;
 
   private record Opened(long entity, Set<Long> candidates) {
     static Opened one(long entity) {
@@ -55,6 +58,17 @@ final class IdHistoryTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void inARandomHistoryEachOpensTheEntityWithHalfOfEverySnapshot(int seed) {
+    checkRandomHistory(seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void inARandomHistoryWithErasuresNoneMisleadsOrIsInDoubtWithoutNeed(int seed) {
+    erases = true;
+    checkRandomHistory(seed);
+  }
+
+  private void checkRandomHistory(int seed) {
     Random random = new Random(seed);
     for (int i = 0; i < 60; i++) {
       put("m" + i, entity(random.nextInt(25)));
@@ -67,7 +81,7 @@ final class IdHistoryTest {
       SnapshotReader reader = publishRandomEpoch(random);
       Past now = look(epoch, reader);
 
-      now.opened.forEach((id, opened) -> assertThat(opened).isEqualTo(byTheRule(id)));
+      now.opened.forEach(this::assertObeysTheRule);
       assertFeedLeads(past.get(past.size() - 1), now, reader);
       assertWatchlistLeads(past.get(random.nextInt(past.size())), now, reader);
       past.add(now);
@@ -155,6 +169,18 @@ final class IdHistoryTest {
   }
 
   @Test
+  void aVeryLargeEntityIsFollowedToItsLastMention() {
+    for (int step = 1; step <= 3; step++) {
+      for (int i = 0; i < 6000; i++) {
+        put("m" + i, entity(step == 3 && i % 3 == 0 ? 2 : step));
+      }
+      assertThat(opened(corpus.publish(), entity(1))).isEqualTo(Opened.one(entity(step)));
+    }
+    IntStream.range(0, 5999).forEach(i -> corpus.erase("m" + i));
+    assertThat(opened(corpus.publish(), entity(1))).isEqualTo(Opened.one(entity(3)));
+  }
+
+  @Test
   void anEntityThatFallsApartKeepsABoundedHistoryAndIsFoundWhenItRejoins() {
     IntStream.range(0, 5000).forEach(i -> put("m" + i, entity(1)));
     corpus.publish();
@@ -198,6 +224,37 @@ final class IdHistoryTest {
         epoch, Map.copyOf(corpus.entityOf), Maps.toMap(shown.keySet(), id -> opened(reader, id)));
   }
 
+  /** An erased mention may count for any entity or for nobody, so it leaves only bounds. */
+  private void assertObeysTheRule(long id, Opened opened) {
+    if (corpus.entityOf.containsValue(id)
+        || shown.get(id).stream().allMatch(corpus.entityOf.keySet()::containsAll)) {
+      assertThat(opened).isEqualTo(byTheRule(id));
+      return;
+    }
+    Set<Long> holders = new HashSet<>();
+    Set<Long> majorities = new HashSet<>();
+    for (Set<String> named : shown.get(id)) {
+      List<Long> places =
+          named.stream().map(corpus.entityOf::get).filter(Objects::nonNull).toList();
+      holders.addAll(places);
+      majorities.add(
+          places.stream()
+              .filter(entity -> 2 * Collections.frequency(places, entity) > named.size())
+              .findAny()
+              .orElse(EntityIds.NONE));
+      long elsewhere =
+          places.stream()
+              .filter(entity -> entity != opened.entity && !opened.candidates.contains(entity))
+              .count();
+      assertThat(2 * elsewhere).as("%s for %s", opened, named).isLessThanOrEqualTo(named.size());
+    }
+    assertThat(holders).containsAll(opened.candidates);
+    assertThat(opened.entity).isIn(Sets.union(holders, Set.of(EntityIds.NONE)));
+    if (majorities.size() == 1 && !majorities.contains(EntityIds.NONE)) {
+      assertThat(majorities).containsExactly(opened.entity);
+    }
+  }
+
   private Opened byTheRule(long id) {
     if (corpus.entityOf.containsValue(id)) {
       return Opened.one(id);
@@ -228,9 +285,13 @@ final class IdHistoryTest {
     return corpus.end(passes == 1 ? PassPosition.ONLY : PassPosition.LAST);
   }
 
-  /** Perhaps adds a mention, and moves all or some of an entity's. */
+  /** Perhaps erases and adds a mention, and moves all or some of an entity's. */
   private void change(List<Long> ids, Random random) {
     if (random.nextInt(3) == 0) {
+      if (erases) {
+        corpus.erase(
+            List.copyOf(corpus.mentions.keySet()).get(random.nextInt(corpus.mentions.size())));
+      }
       put("new" + entities++, ids.get(random.nextInt(ids.size())));
     }
     long from = ids.get(random.nextInt(ids.size()));
@@ -268,7 +329,11 @@ final class IdHistoryTest {
         new Watchlist(reader, first.epoch).read(List.copyOf(first.opened.keySet())).join();
     Map<Long, Watchlist.Change> listed =
         result.changed().stream().collect(toMap(Watchlist.Change::id, change -> change));
-    assertThat(result.unknown()).isEmpty();
+    assertThat(result.unknown())
+        .containsExactlyInAnyOrderElementsOf(
+            Sets.filter(
+                first.opened.keySet(),
+                id -> first.opened.get(id).equals(NOTHING) && now.opened.get(id).equals(NOTHING)));
     first.opened.forEach(
         (id, opened) -> {
           long start = opened.entity;
@@ -282,7 +347,10 @@ final class IdHistoryTest {
           Set<String> has =
               Maps.filterValues(now.entityOf, it -> it == (parted ? end.entity : start)).keySet();
           assertThat(listed.containsKey(id))
-              .isEqualTo(!had.equals(has) || !end.candidates.isEmpty());
+              .isEqualTo(
+                  !had.equals(has)
+                      || !end.candidates.isEmpty()
+                      || (!opened.candidates.isEmpty() && end.equals(NOTHING)));
           if (listed.containsKey(id)) {
             assertThat(listed.get(id).gained())
                 .map(Move::mention)

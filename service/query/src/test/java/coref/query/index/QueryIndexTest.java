@@ -27,10 +27,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +44,7 @@ class QueryIndexTest {
       List.of("Okafor", "Petrov", "Wang", "Khan", "Smith", "Lopez", "Meyer");
 
   private final Map<String, Mention> mentions = new HashMap<>();
-  private final Multimap<String, Mention> everNamed = HashMultimap.create();
+  private final Multimap<String, Set<Mention>> shown = HashMultimap.create();
 
   @Test
   void staysInStepWithTheAssignmentThroughNewMentionsRevisionsAndRefits() {
@@ -133,22 +133,36 @@ class QueryIndexTest {
                       hits.size() == SearchRequest.MAX_LIMIT
                           || hits.stream().anyMatch(hit -> hit.entity().id().equals(id)));
         });
-    entities.forEach((id, members) -> everNamed.putAll(id, members));
-    everNamed
+    entities.forEach((id, members) -> shown.put(id, Set.copyOf(members)));
+    Map<Mention, String> entityOf = new HashMap<>();
+    entities.forEach((id, members) -> members.forEach(member -> entityOf.put(member, id)));
+    shown
         .asMap()
         .forEach(
-            (id, named) -> {
-              // Revisions may have turned the others into other parties.
-              if (named.stream().allMatch(it -> it.equals(mentions.get(it.id())))) {
-                assertThat(
-                        reader
-                            .entity(id, 1, null)
-                            .thenApply(Optional::isPresent)
-                            .exceptionally(e -> e.getCause() instanceof AmbiguousIdException))
-                    .as("whether %s leads somewhere", id)
-                    .isCompletedWithValue(true);
+            (id, showings) -> {
+              Set<String> reached = reachedBy(id, reader);
+              for (Set<Mention> named : showings) {
+                // A revised mention may name another party now, and so count for any entity.
+                long elsewhere =
+                    named.stream()
+                        .map(entityOf::get)
+                        .filter(entity -> entity != null && !reached.contains(entity))
+                        .count();
+                assertThat(2 * elsewhere)
+                    .as("%s leads to %s", id, reached)
+                    .isLessThanOrEqualTo(named.size());
               }
             });
+  }
+
+  /** The entity that the id opens, or its candidates. */
+  private static Set<String> reachedBy(String id, SnapshotReader reader) {
+    try {
+      return reader.entity(id, 1, null).join().map(it -> Set.of(it.entity().id())).orElse(Set.of());
+    } catch (CompletionException e) {
+      return ((AmbiguousIdException) e.getCause())
+          .candidates().stream().map(it -> it.id()).collect(Collectors.toSet());
+    }
   }
 
   private static SnapshotReader reader(InMemoryWorkers workers, ResolutionState resolution) {

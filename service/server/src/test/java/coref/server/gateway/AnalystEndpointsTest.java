@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import coref.client.backup.ExportClient;
 import coref.client.backup.RestoreClient;
 import coref.inference.stages.decisions.DecisionEvent;
@@ -267,6 +269,7 @@ class AnalystEndpointsTest {
     System.out.println("-Dseed=" + seed);
     Random random = new Random(seed);
     Map<String, Boolean> stands = new HashMap<>();
+    Set<String> revised = new HashSet<>();
     for (int day = 1; day <= 4; day++) {
       for (int i = 0; i < 15; i++) {
         int one = random.nextInt(MENTIONS / 10);
@@ -281,12 +284,13 @@ class AnalystEndpointsTest {
         }
       }
       fixture.client().requestRefit();
-      fixture.resolve(
-          mention("m" + 10 * random.nextInt(MENTIONS / 10), random.nextInt(PEOPLE), day));
+      String corrected = "m" + 10 * random.nextInt(MENTIONS / 10);
+      revised.add(corrected);
+      fixture.resolve(mention(corrected, random.nextInt(PEOPLE), day));
       checkListing(stands, settled());
       assertThat(verify(export(day % 2 + 1))).isEqualTo(settled().path("score").asLong());
     }
-    checkChanges(settled().path("epoch").asLong());
+    checkChanges(settled().path("epoch").asLong(), revised);
   }
 
   private void checkListing(Map<String, Boolean> stands, JsonNode snapshot) throws Exception {
@@ -312,7 +316,7 @@ class AnalystEndpointsTest {
   }
 
   /** Works each epoch's changes out from its assignment and the one before. */
-  private void checkChanges(long last) throws Exception {
+  private void checkChanges(long last, Set<String> revised) throws Exception {
     List<String> expected = new ArrayList<>();
     Set<String> old = new HashSet<>();
     for (long epoch = 1; epoch <= last; epoch++) {
@@ -331,7 +335,7 @@ class AnalystEndpointsTest {
       }
     }
     List<JsonNode> changes = all("/v1/changes?from=0&limit=9", "changes");
-    checkRedirects(changes, last);
+    checkRedirects(changes, last, revised);
     assertThat(changes)
         .filteredOn(change -> !isRedirect(change))
         .flatMap(AnalystEndpointsTest::forEachMention)
@@ -352,9 +356,17 @@ class AnalystEndpointsTest {
     return Set.of("redirected", "ambiguous", "restored").contains(change.path("kind").asText());
   }
 
-  /** Each id that was ever shown opens what the feed has last said of it. */
-  private void checkRedirects(List<JsonNode> changes, long last) throws Exception {
-    Set<String> live = new HashSet<>(assignments(last).values());
+  /**
+   * Each id opens what the feed has last said of it, and that has half of each of its snapshots.
+   */
+  private void checkRedirects(List<JsonNode> changes, long last, Set<String> revised)
+      throws Exception {
+    List<Map<String, String>> snapshots = new ArrayList<>();
+    for (long epoch = 1; epoch <= last; epoch++) {
+      snapshots.add(assignments(epoch));
+    }
+    Map<String, String> now = assignments(last);
+    Set<String> live = new HashSet<>(now.values());
     Map<String, JsonNode> told = new HashMap<>();
     changes.forEach(change -> told.put(change.path("entity").asText(), change));
     for (JsonNode change : told.values()) {
@@ -374,6 +386,18 @@ class AnalystEndpointsTest {
         assertThat(opened.status()).isEqualTo(404);
       } else {
         assertThat(opened.json().path("id").asText()).isEqualTo(into.get(0));
+      }
+      Set<String> reached = Set.copyOf(kind.equals("merged") ? into.subList(0, 1) : into);
+      for (Map<String, String> snapshot : snapshots) {
+        Set<String> named = Maps.filterValues(snapshot, id::equals).keySet();
+        // A revised mention may name another party now, and so count for any entity.
+        assertThat(
+                2
+                    * Sets.filter(
+                            named, it -> revised.contains(it) || reached.contains(now.get(it)))
+                        .size())
+            .as("%s leads to %s", id, reached)
+            .isGreaterThanOrEqualTo(named.size());
       }
     }
   }

@@ -469,7 +469,7 @@ class SalvageTest {
             before.keySet().stream().collect(groupingBy(before::get, toSet())).values());
   }
 
-  /** A known limit, which is expected to fail: nothing that is left has ever heard of these ids. */
+  /** A known limit: if the mention's shard is the lost one, nothing that is left knows the id. */
   @Test
   void aRetiredIdWhoseRedirectAndFeedAreLostIsFoundByItsMention() throws Exception {
     startAndRetireSomeIds();

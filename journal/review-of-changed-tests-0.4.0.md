@@ -1,0 +1,56 @@
+# A review of the tests that were changed for 0.4.0
+
+A reader who wrote none of the changes read the diff of every test, case, checker rule and promise that was changed or deleted since `79566d7e`. The questions were those of [the earlier review](review-of-changed-tests.md): did the old test demand what is now ruled out, and is the new one as strict?
+
+No limit, timeout or seed was loosened. Nine tests had lost more than the new behaviour needs.
+
+## Made strict again
+
+| test | what it had lost | now |
+|-|-|-|
+| `surviving-id-keeps-its-side` | Its subject. All its merges were of equals, so no id survived one any more | 14 further pairs with a larger A go through the purge, the split, the restore and all seven endings |
+| `EpochBuilderTest.anIdGoesToItsLargestPartThough…` | With the expectation inverted, no entity that is too large to move was renamed | Back beside the inverted one, with a renaming that names no other party |
+| `QueryIndexTest` | It skipped each id that had ever named a revised mention | Every id has to lead to half of each of its snapshots. Only the revised mentions are excused |
+| `IdHistoryTest` | Erasures in its random history, and the entity of 6,000 that is followed to its last mention | Both are back. An id with erased mentions is judged by bounds, and its feed and watchlist exactly. A planted bug that reads only the last snapshot fails all 8 seeds; `QueryIndexTest` did not notice it in one run |
+| `AnalystEndpointsTest.checkRedirects` | It compared the service only with its own feed | It also counts the mentions of each snapshot |
+| `twin-named-thomas-is-a-match` | Three rows of `initial-beside-an-umlaut-is-no-match` had been dropped, and nothing demanded that a row with a typo is found | Those rows are here. Each has to have the stored person as its best candidate |
+| `same-table-conflicts-after-an-upgrade` | The second run could end with any exit code | It has to be 0 |
+| `random-histories` | A line of the stream `erasures` could hold anything beside the id | Only the id, a fingerprint and a revision |
+| The checker's ids after a salvage | Any entry of the feed excused a retired id that was in use again | Only `restored` does. No salvage was run with this |
+
+P37 promised that every undone merge gives both ids back, which several cases contradict. It now names the exception.
+
+## Rightly changed, and as strict
+
+| tests | why the old ones were wrong |
+|-|-|
+| `large-correction-takes-the-id`, `correction-to-a-known-party-takes-the-id`, `decided-corrections-take-the-id`, and two in `EpochBuilderTest` | They demanded that an id follows mentions which were corrected to another party. The histories and sizes are the same, and the answer is still exact |
+| `tied-mention-loses-its-side`, `pair-removals-lose-their-side`, the last step of `surviving-id-keeps-its-side`, the two cases on merges of 0.2.0 | The id had been shown for two majorities. They demand a 300 with exactly both. The first two had only forbidden the stranger |
+| The other cases on revoked merges, and on their upgrade | They accept a 300 only for an id that was shown for mostly others, and the oracle judges the ids besides |
+| The oracle, for `Sides` and `inheritance.py` | Those copied the old rule. The oracle demands half of every snapshot, which implies the promise, and it flags a needless 300, 404 or new id |
+| `plain-corrections-are-held-back`, `late-revision-is-a-conflict`, `PartyComparisonTest`, `AdmitMentionsStageTest` | Their bare rows cannot be told from strangers. Each bare form is now tested as a stranger |
+| `gwen-…` and `max-…` (deleted) | They demanded an automatic match for a row that a twin could have. `twin-passes-for-a-nickname` has all six names, and demands the best candidate |
+| `late-tries`, `late-decision-without-ticket`, the watchlists' tests | Stricter |
+| `answer-made-again-is-overlooked` | It skips a merge whose mention the feed has moved. On 0.3.0 with seed 2, that had happened in all three merges that were accepted, and in none of the six that were refused as answered |
+| Four known issues that became limits: the old model's weights, the old erasure, the interrupted publish, the same table | They demanded what no stored data can give. Each now asserts the refusal or the report |
+| `AttributeTermsTest`, `SearchByValueTest` | A date of a feed whose order is not yet known is now found by both readings |
+| Channels, table sets, new arguments, the protocol's numbers, `ArchitectureTest` | The assertions are the same, or stricter |
+
+## Still weaker
+
+| test | what is no longer checked | why it stays |
+|-|-|-|
+| `InvariantChecker.follow`, in `DecisionsTest`, `EpochResolverTest` and `IdleSearchTest` | Where a retired id leads. They check only that it is reserved | The in-memory resolver writes no targets any more. `QueryIndexTest` and `random-histories` judge them behind the real search |
+| The oracle | A revised mention may count for either party, unless no initial and no value is left. After an epoch that was not read, a needless 300 passes. Over 64 mentions, a 300 passes up to five eighths | It knows no parties, and the last is the documented margin |
+| `random-histories` | The number of mentions in a `redirected` entry. A late decision may also get a 404. The three `short-history` seeds take another course | The number came from the old rule. A 404 stores nothing, and the history still demands that the decision stays revoked |
+| The cases' clients, and `AnalystEndpointsTest`, which repeat a 409 with its ticket | That a first decision needs no ticket | Live clients have to repeat. The checker's `only_a_possible_late_try_needs_a_ticket` judges it, and the cases on late tries call plainly |
+| `releases.py`, `UpgradeTest`, `BackupUpgradeTest` | `former_ids` line by line, and in `releases.py` also `redirects` | They are converted. `releases.py` judges each retired id by its answer instead |
+| The checker | Ids and their feed before an upgrade. A salvage after a drain without `--nodes-are-gone` | The old version has the old rule. docs/backup.md asks for drained nodes too |
+| `twin-named-thomas-is-a-match`, `initial-beside-an-umlaut-is-no-match` | An automatic match beside a typo in the family name | The product gives that up, since it cannot tell which word is the family name. **This goes further than the twins' bug needs** where the order of the words is plain |
+| `too-large-merge-overrules-a-same` | Its merge binds 2 mentions, and no longer 1,500 | The large one is now refused. Nobody has shown that the new form fails without the old fix |
+| `SalvageTest.aRetiredIdWhoseRedirect…` | If the mention's shard is the lost one, it expects no entity | The old test expected that always |
+| `QueryEndpointsTest` | A token for reconciliation's manifest and for `OPTIONS` | The reconciliation API demands both without one |
+| `test_the_advice_for_a_lost_node…` (new) | That the added node is "up" before the advised command. It was, in one run of two | The advice does not say to wait for that. The write, the drain and full replication are still demanded |
+| P48 | A plain request that gets a 409 does not hold | A late try has the same bytes. P187 gains what this loses |
+| P252 | Older backups outlast an automatic purge | Otherwise one erasure ends all kept backups. A requested purge and the deadline hold as before |
+| P262 | Over 1,000 revisions now make a 409 too | A side effect of telling watchlists of revisions. It refuses, and loses nothing |
