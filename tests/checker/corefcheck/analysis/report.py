@@ -22,6 +22,7 @@ PROMISES = [
     "changes",
     "conflicts",
     "loads",
+    "withdrawals",
     "retention",
     "entity-ids",
     "search",

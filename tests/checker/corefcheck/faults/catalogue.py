@@ -33,6 +33,7 @@ from . import (
     storage,
     tuning,
     upgrade,
+    withdrawals,
     workers,
     wrong_disks,
     zones,
@@ -246,6 +247,7 @@ KINDS = {
     "erase-many-bodies": Kind(far_reaching.erase_many_bodies, "a larger --backlog"),
     "entity-decisions-and-power-loss": Kind(entity_decisions.decide_and_lose_power, "loop devices"),
     "sources-under-kills": Kind(sources.sources_under_kills, "four nodes"),
+    "withdrawals-under-faults": Kind(withdrawals.withdraw_under_faults, "four nodes", "namespaces", "loop devices"),
     "salvage-first-shard": Kind(partial(salvage_and_restore.salvage, whole_bookies=False, shard=0)),
     "salvage-one-shard": Kind(partial(salvage_and_restore.salvage, whole_bookies=False)),
     "salvage-three-bookies": Kind(partial(salvage_and_restore.salvage, whole_bookies=True)),
@@ -260,7 +262,7 @@ FROM_THREE = ["grow-from-three", "replaced-voter-returns", "seeds-replaced"]
 FINAL_KINDS = [
     name
     for name in KINDS
-    if name.startswith(("search-disks", "erase-m", "entity-", "sources-", "salvage-", "restore-"))
+    if name.startswith(("search-disks", "erase-m", "entity-", "sources-", "withdrawals-", "salvage-", "restore-"))
 ]
 """They come after the clients have stopped, and the last snapshot was read."""
 HEAVY = ("overload", "wide-filings", "huge-entity", "idle", "long-purge")

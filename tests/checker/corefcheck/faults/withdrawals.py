@@ -1,0 +1,45 @@
+"""Withdrawals and corrected filings, while nodes fail.
+
+They come after the last snapshot was read, since the other judges let only an erasure take a mention away.
+"""
+
+import random
+import threading
+import time
+
+from ..clients.correctors import Caller, correct_until
+from ..waiting import spawn
+from . import storage
+from .injector import Injector
+from .outages import cut_node, kill_node, pause_node
+
+CLIENTS = 12
+
+
+def withdraw_under_faults(injector: Injector) -> None:
+    cluster, record, over = injector.cluster, injector.record, threading.Event()
+    urls, clients = [node.url for node in cluster.nodes], []
+    for number in range(CLIENTS):
+        caller = Caller(record, urls, cluster.token, injector.timeout, random.Random(injector.rng.random()))
+        clients.append(spawn(record, correct_until, caller, f"{injector.workload.prefix}c{number}-", over.is_set))
+    try:
+        _await_epochs(injector)
+        for fail, role in ((kill_node, "distributor"), (pause_node, "distributor"), (cut_node, "zookeeper-leader")):
+            node = injector.node_with(role)
+            with fail(injector, node, None), injector.fault([node], what=f"{fail.__name__} of the {role}"):
+                _await_epochs(injector)
+            injector.expect("every node is ready", cluster.ready)
+            _await_epochs(injector)
+        storage.power_loss(injector, moment="any")
+        injector.expect("every node is ready", cluster.ready)
+        _await_epochs(injector)
+    finally:
+        over.set()
+    injector.expect("the clients finish", lambda: not any(client.is_alive() for client in clients))
+
+
+def _await_epochs(injector: Injector) -> None:
+    """Enough of them for a client's changes to be read, and then a moment, so that faults hit any stage."""
+    due = injector.read("/v1/snapshots/latest")["epoch"] + 4
+    injector.expect("epochs keep coming", lambda: injector.read("/v1/snapshots/latest")["epoch"] >= due)
+    time.sleep(injector.rng.uniform(0, 2))
