@@ -44,9 +44,26 @@ def ids_answer_as_the_feed_says(history: History) -> Iterator[Violation]:
         if exchange["epoch"] <= feed.read_to:
             answer = Answer.of(exchange["status"], exchange["body"])
             for finding in feed.judge(exchange["id"], exchange["epoch"], answer):
-                yield Violation("entity-ids", str(finding), exchange)
+                if answer.status != 404 or not _ended_by_upgrade(history, exchange["id"], exchange["epoch"]):
+                    yield Violation("entity-ids", str(finding), exchange)
         elif exchange["status"] == 404 and history.last_epoch is not None:
             yield Violation("entity-ids", f"{exchange['id']} was given out, and is unknown", exchange)
+
+
+def _ended_by_upgrade(history: History, entity_id: str, epoch: int) -> bool:
+    """An earlier version led an id after mentions that were corrected to others. The upgrade ends that, unlisted."""
+    feed, upgraded = feed_of(history), history.upgraded_epoch
+    if not feed.is_retired(entity_id, upgraded) or feed.last_told(entity_id, upgraded) != feed.last_told(
+        entity_id, epoch
+    ):
+        return False
+    streams = (stream for stream in history.streams if stream.op == "assignments")
+    named = {line.id for stream in streams for line in history.read(stream) if line.entity == entity_id}
+    names = collections.defaultdict(set)
+    for version, sent in history.first_sent.items():
+        if version.id in named and sent < history.of("upgrade")[0]["end"]:
+            names[version.id].add(history.texts[version][0])
+    return bool(named) and all(len(names[mention_id]) > 1 for mention_id in named)
 
 
 def no_entry_of_the_feed_is_needless(history: History) -> Iterator[Violation]:

@@ -9,13 +9,16 @@ from .history import NOT_READ, Violation
 
 
 def figures_never_change(history):
-    """A newer version may say more of an old epoch, but nothing else. Each version's own answers are all alike."""
+    """A newer version may say more of an old epoch, and exports it in its own format.
+
+    Each version's own answers are all alike.
+    """
     upgraded = min((event["end"] for event in history.of("upgrade")), default=math.inf)
     first_of_version = {}
     for exchange in history.answers("latest", "snapshot"):
         body, first = exchange["body"], history.snapshots[exchange["epoch"]]
         alike = first_of_version.setdefault((exchange["epoch"], exchange["end"] > upgraded), body)
-        if body != alike or not first.items() <= body.items():
+        if body != alike or any(key not in body or body[key] != first[key] for key in first.keys() - {"export_format"}):
             yield Violation("whole", f"one epoch was described as {first} and as {body}", exchange)
 
 
