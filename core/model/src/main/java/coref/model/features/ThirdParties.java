@@ -19,6 +19,7 @@ final class ThirdParties {
   private enum Kind {
     ALWAYS,
     PHRASE,
+    FIDUCIARY,
     BETWEEN
   }
 
@@ -116,7 +117,7 @@ final class ThirdParties {
     String own = before(text, at);
     List<String> words = WordNormalizer.of(own, ParsedName.MAX_WORDS);
     if (words.stream().allMatch(CompanyNameParser.FILLERS::containsKey)) {
-      return false; // "The trustee for Apex Trust" is how Australia registers a trust.
+      return false; // "The care of Apex Trust" has no name before its marker.
     }
     String gap = text.substring(own.length(), at);
     return (!gap.isBlank() && !gap.equals("-"))

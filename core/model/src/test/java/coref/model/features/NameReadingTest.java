@@ -161,7 +161,7 @@ class NameReadingTest {
           PERSON  | c/o Rose Vale                       | Unknown
           PERSON  | Unknown c/o Rose Vale               | Unknown
           COMPANY | Apex c/o Nadir Ltd                  | Apex
-          COMPANY | Apex Pty Ltd ATF Vale Family Trust  | Apex Pty Ltd
+          PERSON  | Patrick Noon ATF Vale Family Trust  | Patrick Noon
           COMPANY | Apex Trading care of Nadir Ltd      | Apex Trading
           COMPANY | APEX TRADING - ATTENTION ROSE VALE  | APEX TRADING
           """)
@@ -178,6 +178,8 @@ class NameReadingTest {
     "COMPANY, 100 % Pure Juice Ltd",
     "COMPANY, C/O Berlin Foundation",
     "COMPANY, The trustee for Aurora Income Trust",
+    "COMPANY, Apex Pty Ltd ATF Vale Family Trust",
+    "COMPANY, Apex Ltd as trustee for Aurora Income Trust",
     "COMPANY, Child-Care of Ohio",
     "COMPANY, Nordisk Kabel A/S Holding Nord",
     "PERSON, Maria Fao Lima",
