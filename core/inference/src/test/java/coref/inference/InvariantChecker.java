@@ -42,7 +42,8 @@ public final class InvariantChecker {
   static Map<String, Long> of(
       InMemoryResolver resolver, Map<String, Mention> expected, Set<Decision> standing) {
     SnapshotRows snapshot = resolver.snapshot();
-    Map<Long, List<Mention>> entities = check(snapshot, resolver.model());
+    Map<Long, List<Mention>> entities =
+        check(snapshot, snapshot.resolution().model() == null ? null : resolver.model());
     Map<String, Long> entityOf = new HashMap<>();
     entities.forEach(
         (entity, mentions) -> {
@@ -59,7 +60,10 @@ public final class InvariantChecker {
     return entityOf;
   }
 
-  /** Checks any snapshot, with no knowledge of its input. Returns each entity's mentions. */
+  /**
+   * Checks any snapshot, with no knowledge of its input. An empty one may have no model. Returns
+   * each entity's mentions.
+   */
   public static Map<Long, List<Mention>> check(SnapshotRows snapshot, Model model) {
     Map<Long, List<Mention>> entities = new HashMap<>();
     Set<String> ids = new HashSet<>();
