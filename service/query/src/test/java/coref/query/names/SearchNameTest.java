@@ -131,7 +131,7 @@ final class SearchNameTest {
                 name -> Stream.of(Mention.Type.values()).map(type -> SearchName.of(name, type)))
             .mapToLong(name -> Hashes.of(name.words().toString()))
             .reduce(terms, Hashes::of);
-    assertThat(hash).isEqualTo(4085864367926122108L);
+    assertThat(hash).isEqualTo(-5658423983593706703L);
   }
 
   private static Stream<String> listed(String... lists) {
