@@ -361,6 +361,7 @@ class ClientTest {
             "bindings-00000.tsv",
             "former_ids-00000.tsv",
             "id_histories-00000.tsv",
+            "withdrawals-00000.ndjson",
             "loaded-00000.ndjson",
             "conflicts-00000.ndjson",
             "superseded-00000.ndjson",
