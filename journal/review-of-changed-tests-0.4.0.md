@@ -34,6 +34,8 @@ P37 promised that every undone merge gives both ids back, which several cases co
 | `answer-made-again-is-overlooked` | It skips a merge whose mention the feed has moved. On 0.3.0 with seed 2, that had happened in all three merges that were accepted, and in none of the six that were refused as answered |
 | Four known issues that became limits: the old model's weights, the old erasure, the interrupted publish, the same table | They demanded what no stored data can give. Each now asserts the refusal or the report |
 | `AttributeTermsTest`, `SearchByValueTest` | A date of a feed whose order is not yet known is now found by both readings |
+| The checker's `figures_never_change` | An old epoch is exported in the running version's format. Only `export_format` may differ, and only across an upgrade |
+| The checksums of `RuleVersionTest` and `SearchNameTest`, and the digests | They follow the model, whose formats were raised |
 | Channels, table sets, new arguments, the protocol's numbers, `ArchitectureTest` | The assertions are the same, or stricter |
 
 ## Still weaker
@@ -46,6 +48,7 @@ P37 promised that every undone merge gives both ids back, which several cases co
 | The cases' clients, and `AnalystEndpointsTest`, which repeat a 409 with its ticket | That a first decision needs no ticket | Live clients have to repeat. The checker's `only_a_possible_late_try_needs_a_ticket` judges it, and the cases on late tries call plainly |
 | `releases.py`, `UpgradeTest`, `BackupUpgradeTest` | `former_ids` line by line, and in `releases.py` also `redirects` | They are converted. `releases.py` judges each retired id by its answer instead |
 | The checker | Ids and their feed before an upgrade. A salvage after a drain without `--nodes-are-gone` | The old version has the old rule. docs/backup.md asks for drained nodes too |
+| The checker's `ids_answer_as_the_feed_says` | A 404 without an entry in the feed, for an id that the earlier version retired | The upgrade lists nothing for such ids (P302). Each of the id's mentions has to have been sent under a second name |
 | `twin-named-thomas-is-a-match`, `initial-beside-an-umlaut-is-no-match` | An automatic match beside a typo in the family name | The product gives that up, since it cannot tell which word is the family name. **This goes further than the twins' bug needs** where the order of the words is plain |
 | `too-large-merge-overrules-a-same` | Its merge binds 2 mentions, and no longer 1,500 | The large one is now refused. Nobody has shown that the new form fails without the old fix |
 | `SalvageTest.aRetiredIdWhoseRedirect…` | If the mention's shard is the lost one, it expects no entity | The old test expected that always |
