@@ -41,6 +41,20 @@ Since an erasure bears on the numbers of later lines, a replay gives its tombsto
 
 Earlier erasures have no hash. A new party between the same neighbours is taken for the erased one, whose fingerprint is then noted, but not from a lower revision: those versions numbered each revision anew, so the number may have been another party's. That can drop a true newcomer in that very place, as the earlier versions did.
 
+## A revision with no party to number
+
+Such a line had no mention to carry it, so it withdrew nothing.
+
+| option | why not |
+| --- | --- |
+| refuse an empty list | a revised article may name nobody, and a list of parties with their own ids has the same fault |
+| mark a party that has its own id | an empty list has none, and passes are divided by that id |
+| **send a stand-in on the parties' path** | chosen |
+
+The numbering consumes the stand-in, and notes its revision as a withdrawal of `DOC##`, so that a lower revision which arrives later is not served. `DOC#0` would hit senders who count from zero. So every revised filing whose parties all have their own ids now takes the numbering's stages, and one row. That cost was not measured. A line that writes `DOC#n` itself gets no stand-in, since it may correct only that party.
+
 ## What it leaves
 
-A line with an empty list has no mention to carry it, so it withdraws nothing. Parties with ids of their own cannot be found by asking, so they are not withdrawn either.
+A line that is sent again with other parties but the same revision is not always a conflict. A receipt finds a conflict only under the id of a place in the sent line, and a dropped party may have none.
+
+Parties with ids of their own cannot be found by asking, so they are not withdrawn either.

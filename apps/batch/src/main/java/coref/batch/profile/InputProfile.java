@@ -127,6 +127,9 @@ public final class InputProfile {
     } catch (BadInputException refusedElsewhere) {
       return;
     }
+    if (PartyId.isEmptyList(mention)) {
+      return;
+    }
     if (!mention.extra().isEmpty() && unused.size() < MAX_COLUMNS) {
       Predicate<String> isAttribute = MentionAttributes.flatFields(mention);
       mention.extra().keySet().stream()

@@ -37,7 +37,8 @@ public final class FilingJson {
   private FilingJson() {}
 
   /**
-   * The mentions of a filing, or nothing if the line is none. Most other lines are not parsed.
+   * The mentions of a filing, or nothing if the line is none. Most other lines are not parsed. The
+   * last may be a stand-in: {@link PartyId#isEmptyList}.
    *
    * @throws BadInputException if the filing or any of its mentions is bad
    */
@@ -86,6 +87,7 @@ public final class FilingJson {
     Optional<String> dateField = filing.keySet().stream().filter(Mention::isDateField).findFirst();
     String mark = mark(list);
     int number = 1;
+    boolean namesNumberedParty = false;
     try (JsonParser json = MentionJson.parserAtStartOf(list)) {
       for (long bytes = 0; json.nextToken() != JsonToken.END_ARRAY; number++) {
         if (!json.isExpectedStartObjectToken()) {
@@ -102,11 +104,37 @@ public final class FilingJson {
         }
         byte[] line = MentionJson.unicode(object(own), "mentions").getBytes(UTF_8);
         bytes += line.length;
-        consumer.accept(parseMention(line, bytes > maxBytes));
+        Mention party = parseMention(line, bytes > maxBytes);
+        namesNumberedParty |=
+            PartyId.parse(party.id()).filter(id -> id.filing().equals(doc)).isPresent();
+        consumer.accept(party);
       }
     } catch (BadInputException e) {
       throw new BadInputException("mention %d of the filing: %s".formatted(number, e.getMessage()));
     }
+    if (!namesNumberedParty && shared.containsKey("revision")) {
+      emptyList(doc, shared.get("revision")).ifPresent(consumer);
+    }
+  }
+
+  /** As {@link PartyId#isEmptyList}. A first revision has nobody to withdraw. */
+  private static Optional<Mention> emptyList(String doc, String revision) {
+    Map<String, String> fields =
+        Map.of(
+            "id",
+            quoted(new PartyId(doc, 1).format()),
+            "doc",
+            quoted(doc),
+            "type",
+            quoted(Mention.Type.PERSON.label()),
+            "name",
+            quoted("(no parties)"),
+            "revision",
+            revision,
+            PartyId.MARK,
+            PartyId.NO_PARTIES);
+    byte[] line = object(fields).getBytes(UTF_8);
+    return Optional.of(MentionJson.parse(line, 0, line.length)).filter(it -> it.revision() > 0);
   }
 
   /** The value of {@link PartyId#MARK}. */

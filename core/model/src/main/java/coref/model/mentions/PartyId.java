@@ -22,6 +22,12 @@ public record PartyId(String filing, int number) {
    */
   public static final String MARK = "_coref_parties";
 
+  /** The {@link #MARK} of the stand-in that is sent if a revision has no such party. */
+  static final String NO_PARTIES = "0";
+
+  /** The number under which admission notes that revision. No party has it. */
+  public static final int EMPTY_LIST = 0;
+
   /** A line has no room for more parties. */
   private static final int MAX_DIGITS = 5;
 
@@ -40,9 +46,15 @@ public record PartyId(String filing, int number) {
   /** Empty unless the mention still has to get its number. */
   public static Optional<PartyId> ofUnnumbered(Mention mention) {
     String mark = mention.extra().get(MARK);
-    return mark != null && isNumber(mark.substring(mark.startsWith("-") ? 1 : 0))
+    return mark != null
+            && (mark.equals(NO_PARTIES) || isNumber(mark.substring(mark.startsWith("-") ? 1 : 0)))
         ? parse(mention.id())
         : Optional.empty();
+  }
+
+  /** Whether it only tells admission that a revision has no such party. It is never stored. */
+  public static boolean isEmptyList(Mention mention) {
+    return NO_PARTIES.equals(mention.extra().get(MARK)) && parse(mention.id()).isPresent();
   }
 
   private static boolean isNumber(String text) {
@@ -53,7 +65,8 @@ public record PartyId(String filing, int number) {
   }
 
   public String format() {
-    return filing + '#' + number;
+    // Senders who count from zero have DOC#0 as an id of their own.
+    return filing + '#' + (number == EMPTY_LIST ? "#" : number);
   }
 
   /** The name without regard to case, accents, punctuation and the order of its words. */

@@ -30,11 +30,18 @@ final class FilingRoster {
   private final String filing;
   private final NavigableMap<Integer, PartySlot> slots = new TreeMap<>();
 
+  /** The highest revision that had no party to number. */
+  private long emptiedIn = Withdrawal.NO_REVISION;
+
   FilingRoster(String filing, Collection<PartySlot> inUse) {
     this.filing = filing;
-    inUse.stream()
-        .filter(slot -> !slot.isGapMarker())
-        .forEach(slot -> slots.put(slot.number(), slot));
+    for (PartySlot slot : inUse) {
+      if (slot.number() == PartyId.EMPTY_LIST) {
+        emptiedIn = slot.firstKept();
+      } else if (!slot.isGapMarker()) {
+        slots.put(slot.number(), slot);
+      }
+    }
   }
 
   /**
@@ -45,6 +52,10 @@ final class FilingRoster {
   void add(NavigableMap<Integer, Mention> line, Consumer<Mention> out) {
     Mention first = line.firstEntry().getValue();
     long revision = first.revision();
+    if (PartyId.isEmptyList(first)) {
+      omitAll(revision, out);
+      return;
+    }
     int mark = Integer.parseInt(first.extra().get(PartyId.MARK));
     boolean isWhole = line.size() == Math.abs(mark);
     NavigableMap<Integer, Integer> numbers =
@@ -52,7 +63,7 @@ final class FilingRoster {
     // It may be another source's filing under the same id.
     boolean hasOnlyStrangers =
         numbers.isEmpty() && isWhole && (first.load() == 0 || first.guarded());
-    long latest = mark > 0 ? latestRevision() : Withdrawal.NO_REVISION;
+    long latest = mark > 0 ? Math.max(latestRevision(), emptiedIn) : Withdrawal.NO_REVISION;
     boolean isOutdated = revision < latest;
     Set<Integer> taken = new HashSet<>(numbers.values());
     // An outdated line may name an erased party otherwise, and none of its new parties is served.
@@ -93,11 +104,7 @@ final class FilingRoster {
       }
     }
     for (PartySlot slot : List.copyOf(slots.values())) {
-      if (mark > 0
-          && !taken.contains(slot.number())
-          && slot.body() != null
-          && slot.body().revision() < revision
-          && slot.firstKept() < revision) {
+      if (mark > 0 && !taken.contains(slot.number()) && isOlder(slot, revision)) {
         omit(
             slot,
             revision,
@@ -106,6 +113,22 @@ final class FilingRoster {
       }
     }
     markGaps(out);
+  }
+
+  /** The revision is noted, since a lower one may still arrive. */
+  private void omitAll(long revision, Consumer<Mention> out) {
+    for (PartySlot slot : List.copyOf(slots.values())) {
+      if (isOlder(slot, revision)) {
+        omit(slot, revision, /* stranger= */ null, out);
+      }
+    }
+    emptiedIn = Math.max(emptiedIn, revision);
+    String id = new PartyId(filing, PartyId.EMPTY_LIST).format();
+    out.accept(Mention.withdrawal(id, revision - 1, Mention.LAST_TICKET));
+  }
+
+  private static boolean isOlder(PartySlot slot, long revision) {
+    return slot.body() != null && slot.body().revision() < revision && slot.firstKept() < revision;
   }
 
   /** Notes an erasure that admission will apply before the next line. */

@@ -146,7 +146,7 @@ final class PartyNumbering {
         exchange.send(
             SentBody.PARTIES, ShardLookup.keyOf(filing), new SentBody(party.epoch, party.row));
       }
-      for (int number = 1; number <= reach(places, round); number++) {
+      for (int number = PartyId.EMPTY_LIST; number <= reach(places, round); number++) {
         PartyId id = new PartyId(filing, number);
         exchange.send(FoundSlot.REQUESTS, ShardLookup.keyOf(id.format()), id);
       }

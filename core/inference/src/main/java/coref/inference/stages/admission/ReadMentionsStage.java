@@ -95,7 +95,7 @@ public record ReadMentionsStage(
             if (quarantines) {
               UpdateQuarantineStage.sendSuspect(mention.id(), exchange);
             }
-          } else if (uses != null) {
+          } else if (uses != null && !PartyId.isEmptyList(mention)) {
             uses.offer(key, mention);
           }
         },

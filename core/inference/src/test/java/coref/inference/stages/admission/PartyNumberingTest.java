@@ -285,6 +285,28 @@ final class PartyNumberingTest {
     assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Day", 3, "Cy Fox"));
   }
 
+  @Test
+  void aRevisionWithoutPartiesWithdrawsAllInAnyOrder() {
+    List<List<Mention>> lines =
+        new ArrayList<>(
+            List.of(line(0, "Ann Lee", "Bob Day"), line(1, "Cy Fox", "Ann Lee"), line(2), line(2)));
+    Random random = new Random(1);
+    for (int i = 0; i < 30; i++) {
+      workers.close();
+      workers = new InMemoryWorkers(4, 1);
+      Collections.shuffle(lines, random);
+      int first = 1 + random.nextInt(lines.size());
+      admit(lines.subList(0, first).stream().flatMap(List::stream).toList());
+      lines.subList(first, lines.size()).forEach(this::admit);
+      assertThat(served()).isEmpty();
+
+      admit(line(3, "Bob Day", "Di Orr"));
+      admit(line(2));
+      assertThat(served().values()).containsExactlyInAnyOrder("Bob Day", "Di Orr");
+      assertThat(conflicts).isZero();
+    }
+  }
+
   private void eraseAsAnEarlierVersion(String id) {
     admit(List.of(Mention.tombstone(id)));
     long key = ShardLookup.keyOf(id);

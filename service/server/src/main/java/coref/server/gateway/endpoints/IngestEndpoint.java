@@ -289,7 +289,7 @@ public final class IngestEndpoint implements AutoCloseable {
       LOG.warn("Could not append {} mentions: {}", body.mentions(), failure.toString());
       throw unknownOutcome();
     }
-    return body.mentions();
+    return body.mentions() - body.standIns();
   }
 
   private ApiResponse acknowledgement(long mentions, String receipt) {

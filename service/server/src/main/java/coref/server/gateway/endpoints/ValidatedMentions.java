@@ -3,6 +3,7 @@ package coref.server.gateway.endpoints;
 import coref.common.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
 import coref.model.mentions.Revisions;
 import coref.server.gateway.http.ProblemException;
 import coref.store.log.IngestLog;
@@ -16,14 +17,22 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 
-/** The mentions of a request whose every line is good, ready for the log. */
-public record ValidatedMentions(List<LogEntry> batches) {
+/**
+ * The mentions of a request whose every line is good, ready for the log.
+ *
+ * @param standIns how many of them the sender has not written: {@link PartyId#isEmptyList}
+ */
+public record ValidatedMentions(List<LogEntry> batches, long standIns) {
   /** The size of an ordinary mention. */
   private static final int ORDINARY_BYTES = 512;
 
   private static final int MAX_ERRORS = 100;
 
   private record LineError(long line, String detail) {}
+
+  ValidatedMentions(List<LogEntry> batches) {
+    this(batches, 0);
+  }
 
   /**
    * As {@link #read}. What is stored of each mention is what {@code prepare} makes of it.
@@ -40,14 +49,33 @@ public record ValidatedMentions(List<LogEntry> batches) {
               memory.accept(batch.bytes().length);
               batches.add(batch);
             });
-    read(body, maxRevision, mention -> batcher.add(prepare.apply(mention)));
+    long[] standIns = {0};
+    readWithStandIns(
+        body,
+        maxRevision,
+        mention -> {
+          standIns[0] += PartyId.isEmptyList(mention) ? 1 : 0;
+          batcher.add(prepare.apply(mention));
+        });
     batcher.flush();
-    return new ValidatedMentions(batches);
+    return new ValidatedMentions(batches, standIns[0]);
   }
 
   /** Throws a {@link ProblemException} that lists the bad lines, if there is any. */
   public static void read(InputStream body, long maxRevision, Consumer<Mention> mentions)
       throws IOException {
+    readWithStandIns(
+        body,
+        maxRevision,
+        mention -> {
+          if (!PartyId.isEmptyList(mention)) {
+            mentions.accept(mention);
+          }
+        });
+  }
+
+  private static void readWithStandIns(
+      InputStream body, long maxRevision, Consumer<Mention> mentions) throws IOException {
     Consumer<Mention> checked = mention -> mentions.accept(Revisions.check(mention, maxRevision));
     readLines(body, line -> line.streamMentions(checked));
   }
