@@ -22,6 +22,9 @@ A common name in a list without dates looks the same, so its words have to be ra
 | 100 companies "Name Not On File" | 1 | 100 |
 | one "Zorvana Stores Ltd" at 60 addresses | 1 | 1 |
 
-**Given up.** A chain without a legal form, a number or a common phone is the same bytes as a role, and stays apart. "John Doe" has a common word, so it needs very many addresses. Three filings of a role at one address stay three entities, as those of "Unknown" do.
+**Companies.** The first rule treated both types alike, and 80 "Starbucks" or 14 "Deutsche Bahn" at their branches' addresses fell into single mentions. We found nothing in the addresses that tells a chain from a role, and among companies the chain is the usual kind.
+So a company's name needs 200 contacts in the fit's sample, and the watch does not count it by its contacts, unless it has a word for a role or for absence (`RoleWords`). That list can be loose, since the data have to agree. The 200 is a judgement, and was not tuned.
+
+**Given up.** A larger chain without a legal form, a number or a common phone is the same bytes as a role, and stays apart. A rarer role among companies, in words that the list lacks, joins strangers. "John Doe" has a common word, so it needs very many addresses. Three filings of a role at one address stay three entities, as those of "Unknown" do.
 
 **The cost,** together with the other new readings of names, numbers and dates, on 100,000 generated mentions and a busy machine, in three alternating runs: `resolve` took 38.2 to 39.3 CPU-seconds before and 38.6 to 40.3 after. A load into `serve` took 72.4 to 77.7 before and 74.5 to 77.8 after.

@@ -5,6 +5,7 @@ import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.model.comparison.WeightedValue;
 import coref.model.features.Features;
+import coref.model.text.RoleWords;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
@@ -120,14 +121,16 @@ public final class CommonValues {
    */
   boolean mayNameNobody(Features features, boolean person) {
     return !entityCounts.isEmpty()
-        && isBare(features)
+        && mayBeRole(features, person)
         && entityCounts.containsKey(nameOf(features, person))
         && SafeEvidence.hasContact(features);
   }
 
-  /** Whether it has no birth date, identifier, generation or legal form. */
-  static boolean isBare(Features features) {
-    return !features.hasDateOrIdentifier() && features.name().qualifier() == null;
+  /** Whether it has no birth date, identifier, generation or legal form, and is no chain's name. */
+  static boolean mayBeRole(Features features, boolean person) {
+    return !features.hasDateOrIdentifier()
+        && features.name().qualifier() == null
+        && (person || RoleWords.anyIn(features.name().words()));
   }
 
   boolean ignoresIdentifier(Features features, boolean person) {

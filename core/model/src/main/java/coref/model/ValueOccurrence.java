@@ -67,7 +67,7 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
     long hint =
         code != null
             ? Hashes.of(code)
-            : CommonValues.isBare(features) && !features.name().isMissing()
+            : CommonValues.mayBeRole(features, person) && !features.name().isMissing()
                 ? ContactPoint.of(mention)
                 : ContactPoint.NONE;
     if (hint != ContactPoint.NONE) {

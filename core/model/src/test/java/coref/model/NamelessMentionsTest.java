@@ -24,6 +24,7 @@ final class NamelessMentionsTest {
       mentions.add(person("CURRENT OWNER", "address", address));
       mentions.add(person("Eigentümer", "address", address));
       mentions.add(company("Not On Record", "address", address));
+      mentions.add(company("Brenzo Bahn", "address", address));
       mentions.add(company("Zenith Stores Ltd", "address", address));
       mentions.add(company("Dunkelbrot", "address", address, "website", "dunkelbrot.example"));
       mentions.add(person("Ivo Kranzler", "address", address, "phone", "0113 496 0123"));
@@ -41,6 +42,7 @@ final class NamelessMentionsTest {
     "PERSON, Eigentümer, true",
     "COMPANY, Not On Record, true",
     "COMPANY, Zenith Stores Ltd, false",
+    "COMPANY, Brenzo Bahn, false",
     "COMPANY, Dunkelbrot, false",
     "PERSON, Ivo Kranzler, false",
     "PERSON, Boris Quill, false",
@@ -61,6 +63,13 @@ final class NamelessMentionsTest {
   void namelessNeighboursStayApart() {
     assertThat(gainOfNeighbours(MODEL, "Unknown")).isNegative();
     assertThat(gainOfNeighbours(MODEL, "Current Owner")).isNegative();
+  }
+
+  @Test
+  void aChainIsNotCountedByTheAddressesOfItsBranches() {
+    assertThat(ValueOccurrence.of(company("Brenzo", "address", "1 Vexley Lane"), MODEL)).isEmpty();
+    assertThat(ValueOccurrence.of(company("Cash Customer", "address", "1 Vexley Lane"), MODEL))
+        .hasSize(1);
   }
 
   @Test

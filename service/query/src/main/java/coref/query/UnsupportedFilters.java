@@ -32,6 +32,11 @@ public final class UnsupportedFilters {
       Pattern.compile("(?<!\\d)(?:1[89]|20)\\d\\d(?!\\d).*(?<!\\d)(?:1[89]|20)\\d\\d(?!\\d)");
 
   private static final Pattern RANGE = Pattern.compile("\\d ?\\.\\.|\\.\\. ?\\d|^[<>≤≥]=? ?\\d");
+
+  /** With a dash the bounds have to be round, since a reference such as 2019-4821 has one too. */
+  private static final Pattern TWO_BOUNDS =
+      Pattern.compile("(?:[1-9][\\d,.]*)?0 ?[-–] ?[1-9][\\d,.]*[09]|\\d[\\d,.]* to \\d[\\d,.]*");
+
   private static final Pattern WILDCARD = Pattern.compile("\\*(?![* -]*\\d)|^%|\\p{L}%$");
 
   /** A period or a guess, of which the parser of dates has sought only one year. */
@@ -115,7 +120,13 @@ public final class UnsupportedFilters {
     if (EXPRESSION.matcher(value).find()) {
       return "a filter has no alternatives, negations or wildcards; search once for each value";
     }
-    return RANGE.matcher(value).find() || WILDCARD.matcher(value).find()
+    boolean mayBeAmount =
+        !AttributeKeys.isWellKnown(identity)
+            && !AttributeKeys.namesAnyIdentifier(identity)
+            && !holdsDates(key);
+    return (mayBeAmount && TWO_BOUNDS.matcher(value.strip()).matches())
+            || RANGE.matcher(value).find()
+            || WILDCARD.matcher(value).find()
         ? "a filter has no ranges or wildcards; give the whole value"
         : null;
   }

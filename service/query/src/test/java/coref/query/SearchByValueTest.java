@@ -65,6 +65,26 @@ final class SearchByValueTest {
   }
 
   @Test
+  void aNumberWithItsIssuerFindsNoHolderOfAnotherIssuer() {
+    try (ScriptedCorpus corpus = new ScriptedCorpus(4)) {
+      for (int i = 0; i < HOLDERS; i++) {
+        String number = (48151623 + i / 3) + List.of(" [DK]", " [CZ]", "").get(i % 3);
+        corpus.put(
+            new Mention("m" + i, null, PERSON, "Ann Lee", Map.of("identifier", number), null),
+            entity(i));
+      }
+      SnapshotReader reader = corpus.publish();
+      for (String name : new String[] {null, "Ann Lee"}) {
+        SearchRequest search =
+            new SearchRequest(name, null, Map.of("identifier", "48151623 [CZ]"), 10);
+        assertThat(reader.search(search, null).join().results())
+            .extracting(result -> result.hit().entity().id())
+            .containsExactlyInAnyOrder(EntityIds.format(entity(1)), EntityIds.format(entity(2)));
+      }
+    }
+  }
+
+  @Test
   void aDateOfAFeedWhoseOrderIsNotKnownIsFoundByBothReadings() {
     try (ScriptedCorpus corpus = new ScriptedCorpus(4)) {
       Map<String, String> attrs = Map.of("birth_date", "04/09/1971");

@@ -50,6 +50,8 @@ final class UnsupportedFiltersTest {
     "city, Lee?s, wildcards",
     "birth_date, yesterday, no date",
     "shares, 10..50, ranges",
+    "salary, 40000-50000, ranges",
+    "shares, 12 to 48, ranges",
     "shares, >50, ranges",
     "city, Lee*, wildcards"
   })
@@ -73,6 +75,9 @@ final class UnsupportedFiltersTest {
     "filing_date, Q2 2019",
     "identifier, ***-**-6789",
     "share, 25%",
+    "postcode, 40210-5000",
+    "identifier, 40000-50000",
+    "docket, 2019-4821",
     "email, Ann <a@x.org>"
   })
   void anOrdinaryFilterMayFindNobody(String key, String value) {

@@ -9,6 +9,6 @@ public final class AmbiguousQuoteException extends IOException {
   AmbiguousQuoteException() {
     super(
         "a value ends in a double quote that may close an earlier value of the row, so its columns are in doubt;"
-            + " write a quote inside a quoted value twice, and put a value that ends in one in quotes");
+            + " write a quote inside a quoted value twice, and put a value that ends in one in straight quotes");
   }
 }

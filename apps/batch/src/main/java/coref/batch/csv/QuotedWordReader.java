@@ -35,6 +35,10 @@ public final class QuotedWordReader extends Reader {
   private boolean inQuotedWord;
   private boolean endsInUnpairedQuote;
 
+  // Of a plain value that begins with a curly quote, which is text to the parser.
+  private char closingCurlyQuote;
+  private boolean separatorInCurlyQuotes;
+
   /** Is thrown only after the text before it was read, so that the parser is at its row. */
   private boolean ambiguous;
 
@@ -65,6 +69,10 @@ public final class QuotedWordReader extends Reader {
     given = 0;
     for (int at = 0; at < lines.length(); ) {
       char c = lines.charAt(at);
+      if (place != Place.IN_QUOTES && closesCurlyQuotesAroundSeparator(c)) {
+        ambiguous = true;
+        break;
+      }
       // A quote after a value's leading spaces is text to the parser, but may be meant to open it.
       rowHasQuotedValue |= c == '"' && place == Place.IN_PLAIN_VALUE && blankSoFar;
       blankSoFar = c == ' ' && (blankSoFar || place == Place.BEFORE_VALUE);
@@ -89,6 +97,23 @@ public final class QuotedWordReader extends Reader {
       }
     }
     return !ready.isEmpty();
+  }
+
+  private boolean closesCurlyQuotesAroundSeparator(char c) {
+    if (closingCurlyQuote != 0 && c == closingCurlyQuote) {
+      closingCurlyQuote = 0;
+      return separatorInCurlyQuotes;
+    }
+    if (c == '“' || c == '„') {
+      boolean beginsValue = place == Place.BEFORE_VALUE || blankSoFar;
+      closingCurlyQuote = !beginsValue ? '\0' : c == '“' ? '”' : '“';
+      separatorInCurlyQuotes = false;
+    } else if (c == separator) {
+      separatorInCurlyQuotes = true;
+    } else if (endsValue(c)) {
+      closingCurlyQuote = 0;
+    }
+    return false;
   }
 
   /** A quote that follows a word, as an inch mark does, opens none. Excel reads ="007" as text. */

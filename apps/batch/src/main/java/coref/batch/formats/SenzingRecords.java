@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.common.BadInputException;
+import coref.model.features.ParsedName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -74,8 +75,6 @@ final class SenzingRecords {
           "DATE_OF_BIRTH",
           "PLACE_OF_BIRTH",
           "GENDER",
-          "NATIONALITY",
-          "CITIZENSHIP",
           "PASSPORT_NUMBER",
           "SSN_NUMBER",
           "DRIVERS_LICENSE_NUMBER",
@@ -153,6 +152,13 @@ final class SenzingRecords {
   /** Empty if nothing tells. Senzing's specification has NAME_FULL for a record of unknown type. */
   private String impliedType() {
     boolean personal = OF_PERSONS.stream().anyMatch(it -> first(it).isPresent());
+    if (!personal && first("NATIONALITY").or(() -> first("CITIZENSHIP")).isPresent()) {
+      // Sanctions lists give companies a nationality too.
+      if (first("NAME_FULL").map(name -> ParsedName.ofCompany(name).qualifier()).isPresent()) {
+        return "company";
+      }
+      personal = true;
+    }
     if (first("NAME_ORG").isEmpty()) {
       return personal ? "person" : "";
     }

@@ -216,6 +216,8 @@ final class OrdinaryFilesTest {
         "'Pipes (12'), Fittings Ltd',Leeds\n",
         "'Pipes 12', Fittings Ltd' ,Leeds\n",
         "'Pipes 12' wide, 6' Fittings',Leeds\n",
+        "“Pipes, Fittings”,Leeds\n",
+        " „Pipes, Fittings“,Leeds\n",
         " 'Pipes, Fittings',Leeds\n",
         "'Al 'Bud,Ray,Jr'"
       })
@@ -223,6 +225,14 @@ final class OrdinaryFilesTest {
     String table = "id,name,city,phone\n" + "1,Ann Quill,Hull,5\n".repeat(500) + "2," + row;
     assertThatThrownBy(() -> read("t.csv", table.replace('\'', '"')))
         .hasMessageContainingAll(":502:", "double quote");
+  }
+
+  @Test
+  void curlyQuotesWithinOneValueAreText() throws IOException {
+    String table = "id,name,note\n1,“Bud” Ray,6”\n2,“Al Day,“x”\n3,\"“Day, Bo”\",y\n";
+    assertThat(read("t.csv", table))
+        .extracting(it -> it.attrs().get("note"))
+        .containsExactly("6”", "“x”", "y");
   }
 
   @Test

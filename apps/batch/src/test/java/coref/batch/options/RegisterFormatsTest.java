@@ -50,6 +50,19 @@ class RegisterFormatsTest {
   }
 
   @Test
+  void aNationalityMakesNoPersonOfANameWithALegalForm() throws IOException {
+    String records =
+        """
+        {"RECORD_ID":"1","NAME_FULL":"Nib Ltd","NATIONALITY":"CY"}
+        {"RECORD_ID":"2","NAME_FULL":"Ann Quill","NATIONALITY":"CY"}
+        {"RECORD_ID":"3","NAME_FULL":"Ana Sa","NATIONALITY":"PT","GENDER":"F"}
+        """;
+    assertThat(read(records, "senzing"))
+        .extracting(it -> it.type() + " " + it.name())
+        .containsExactly("COMPANY Nib Ltd", "PERSON Ann Quill", "PERSON Ana Sa");
+  }
+
+  @Test
   void aSenzingNumberKeepsItsIssuerAndType() throws IOException {
     String records =
         """

@@ -75,7 +75,7 @@ public final class AttributeKeys {
   }
 
   /** The same for either type. The key has to be an {@link #identity}. */
-  static boolean namesAnyIdentifier(String key) {
+  public static boolean namesAnyIdentifier(String key) {
     return ANY_IDENTIFIER.contains(key);
   }
 

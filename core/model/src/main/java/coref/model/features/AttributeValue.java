@@ -39,6 +39,9 @@ public final class AttributeValue {
   private static final String ENDING = "ENDING";
   private static final String IF_DATE = "IFDATE";
   private static final String SOUND = "SOUND";
+  private static final String ISSUED_BY = "BY";
+  private static final String ISSUED_WITHIN = "WITHIN";
+  private static final String ANY_ISSUER = "ISSUED";
 
   /** In "Co-op" it is no legal form. */
   private static final Pattern CO_AS_PREFIX =
@@ -62,6 +65,9 @@ public final class AttributeValue {
   private final String text;
   private final boolean identifier;
 
+  /** Of an identifier that names its issuer: see {@link IdentifierScope#nestedIssuers}. */
+  private final List<String> issuers;
+
   // Null unless it is one.
   private final PhoneNumber phone;
   private final DateValue date;
@@ -81,6 +87,7 @@ public final class AttributeValue {
     identifier = AttributeKeys.namesAnyIdentifier(key);
     String text = identifier ? withoutScope(written) : written;
     this.text = text;
+    issuers = text.length() < written.length() ? IdentifierScope.nestedIssuers(written) : List.of();
     List<PhoneNumber> numbers = key.equals("phone") ? PhoneNumber.allIn(text) : List.of();
     phone = numbers.isEmpty() ? null : numbers.get(0);
     date = identifier ? null : DateValue.of(key, text);
@@ -113,7 +120,7 @@ public final class AttributeValue {
     return items;
   }
 
-  /** A number is found whoever has issued it. */
+  /** A bare number finds its holders, whoever has issued it. */
   private static String withoutScope(String text) {
     String number = IdentifierScope.writtenNumber(text);
     return number.length() < text.length() && WordNormalizer.hasDigit(number) ? number : text;
@@ -130,9 +137,14 @@ public final class AttributeValue {
               StreetAddresses.normalForm(
                   syllabic ? SyllabicNames.withSyllablesJoined(text, reading) : text);
           case "org" -> String.join("", organization(read).words());
-          default -> identifier && mayBePadded(all) ? IdentifierParser.code(read) : null;
+          default -> identifier && mayBePadded(all) ? unpadded(read) : null;
         };
     return all.isEmpty() ? text.strip() : form == null ? all : form;
+  }
+
+  private static String unpadded(String identifier) {
+    String code = IdentifierParser.code(identifier);
+    return code == null ? null : IdentifierScope.strip(code);
   }
 
   private static ParsedName organization(String name) {
@@ -270,6 +282,11 @@ public final class AttributeValue {
     if (date == null || !DateValue.isDateKey(key) || normalForm().equals(letters)) {
       forms.add(letters);
     }
+    if (!issuers.isEmpty()) {
+      forms.add(ANY_ISSUER + letters);
+      forms.add(withIssuer(ISSUED_BY, issuers.get(issuers.size() - 1)));
+      issuers.forEach(issuer -> forms.add(withIssuer(ISSUED_WITHIN, issuer)));
+    }
     String number = withoutScope(text);
     if (number.length() < text.length() && !AttributeKeys.isWellKnown(key)) {
       // Any key may hold numbers with their issuers.
@@ -299,9 +316,18 @@ public final class AttributeValue {
     return forms;
   }
 
-  /** The forms of the stored values that have a sought form only in an order that is not theirs. */
-  public static List<String> misreadings(String soughtForm, Set<String> dateLayouts) {
-    return DateValue.misreadings(soughtForm, dateLayouts);
+  /**
+   * The forms of the stored values that do not count for one of its sought forms: dates that have
+   * it only in an order that is not theirs, and numbers that have to be found by their issuer.
+   */
+  public List<String> misreadings(String soughtForm, Set<String> dateLayouts) {
+    return !issuers.isEmpty() && soughtForm.equals(letters)
+        ? List.of(ANY_ISSUER + letters)
+        : DateValue.misreadings(soughtForm, dateLayouts);
+  }
+
+  private String withIssuer(String relation, String issuer) {
+    return relation + issuer + " " + letters;
   }
 
   /** Takes the {@linkplain DateLayout#learned layouts} in which the corpus writes its dates. */
@@ -325,6 +351,10 @@ public final class AttributeValue {
               forms.add(syllabic ? latin : soundOf(latin)); // The same in the other script.
             });
     forms.addAll(syllabic ? romanizations : List.of());
+    // "US" finds "US-CA", and "US-CA" finds "US" but not "US-NY".
+    for (int i = 0; i < issuers.size(); i++) {
+      forms.add(withIssuer(i == issuers.size() - 1 ? ISSUED_WITHIN : ISSUED_BY, issuers.get(i)));
+    }
     if (phone != null) {
       forms.add(ENDING + letters);
       forms.addAll(phone.endings());

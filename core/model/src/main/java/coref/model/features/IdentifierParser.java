@@ -50,6 +50,12 @@ public final class IdentifierParser {
 
   /** The same for a source whose identifiers need no digit, such as banks' codes. */
   public static String codeOrWord(String text) {
+    String code = withScope(text);
+    boolean doubted = code != null && text.indexOf('?') >= 0 && !isMasked(code);
+    return doubted ? IdentifierScope.asUnconfirmed(code) : code;
+  }
+
+  private static String withScope(String text) {
     String number = IdentifierScope.writtenNumber(text);
     if (number.length() == text.length() || !WordNormalizer.hasDigit(number)) {
       // In "CVR [12345678]" the brackets hold the number, and in "N/A [DK]" there is none.

@@ -233,7 +233,7 @@ public record ParsedName(
     return false;
   }
 
-  static ParsedName ofCompany(String text) {
+  public static ParsedName ofCompany(String text) {
     return CompanyNameParser.parse(text);
   }
 

@@ -4,6 +4,7 @@ import coref.model.features.AttributeKeys;
 import coref.model.features.ContactPoint;
 import coref.model.features.ParsedName;
 import coref.model.mentions.Mention;
+import coref.model.text.RoleWords;
 import coref.model.text.WordNormalizer;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ import java.util.Set;
  */
 final class PlaceholderNameEstimator {
   private static final int MIN_CONTACTS = 12;
+
+  /** For a company without any of the {@link RoleWords}, which is far more often a chain. */
+  private static final int MIN_CONTACTS_OF_A_BRAND = 200;
 
   /** The share of its mentions that may have one contact, or a code, or a legal form. */
   private static final double MAX_TIED_SHARE = 0.2;
@@ -58,7 +62,7 @@ final class PlaceholderNameEstimator {
   }
 
   /** After the survey: their {@link ParsedName#hash}es. */
-  Set<Long> placeholders(Set<String> identifierKeys) {
+  Set<Long> placeholders(boolean person, Set<String> identifierKeys) {
     Map<String, Integer> namesByWord = new HashMap<>();
     names
         .values()
@@ -66,9 +70,10 @@ final class PlaceholderNameEstimator {
     Set<Long> placeholders = new HashSet<>();
     names.forEach(
         (hash, name) -> {
-          int contacts =
-              name.uses.size() < MIN_CONTACTS ? 0 : scatteredContacts(name, identifierKeys);
-          if (contacts >= MIN_CONTACTS
+          int needed =
+              person || RoleWords.anyIn(name.words) ? MIN_CONTACTS : MIN_CONTACTS_OF_A_BRAND;
+          int contacts = name.uses.size() < needed ? 0 : scatteredContacts(name, identifierKeys);
+          if (contacts >= needed
               && contacts
                   >= MIN_EXCESS
                       * name.words.stream()

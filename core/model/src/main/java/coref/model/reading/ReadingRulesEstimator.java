@@ -67,7 +67,7 @@ public final class ReadingRulesEstimator {
     NameEndings endings = nameEndings(sources);
     List<ReadingRules> rules = new ArrayList<>();
     for (Map<String, Integer> kinds : keys.kindsBySource()) {
-      rules.add(estimators.get(rules.size()).rules(kinds, endings));
+      rules.add(estimators.get(rules.size()).rules(person, kinds, endings));
     }
     return rules;
   }
@@ -111,7 +111,8 @@ public final class ReadingRulesEstimator {
             });
   }
 
-  private ReadingRules rules(Map<String, Integer> identifierKinds, NameEndings endings) {
+  private ReadingRules rules(
+      boolean person, Map<String, Integer> identifierKinds, NameEndings endings) {
     DateLayout layout =
         DateLayout.infer(birthDates.stream().flatMap(it -> it.dates().stream()).toList());
     long words = codes.stream().filter(code -> code.chars().noneMatch(Character::isDigit)).count();
@@ -122,6 +123,6 @@ public final class ReadingRulesEstimator {
         words > MAX_FILLER_WORDS && 4 * words > codes.size(),
         endings,
         FeedDateOrders.infer(layout, datesByFeed),
-        names.placeholders(identifierKinds.keySet()));
+        names.placeholders(person, identifierKinds.keySet()));
   }
 }

@@ -64,12 +64,13 @@ final class Homoglyphs {
     }
   }
 
-  /** Words of one script stay as they are, whatever their neighbours are written in. */
+  /** A text in which no word mixes scripts stays as it is, as "HP Россия" does. */
   static String fold(String text) {
     char[] folded = null;
     int latin = 0;
     int other = 0;
     char sample = 0;
+    Alphabets alphabets = null;
     for (int i = 0; i <= text.length(); i++) {
       char c = i < text.length() ? text.charAt(i) : ' ';
       if (isLatin(c)) {
@@ -80,15 +81,35 @@ final class Homoglyphs {
       } else {
         if (latin > 0 && other > 0) {
           folded = folded == null ? text.toCharArray() : folded;
-          Alphabets alphabets =
-              UScript.getScript(sample) == UScript.GREEK ? Tables.GREEK : Tables.CYRILLIC;
+          alphabets = UScript.getScript(sample) == UScript.GREEK ? Tables.GREEK : Tables.CYRILLIC;
           foldWord(folded, i - latin - other, i, latin - other, alphabets);
         }
         latin = 0;
         other = 0;
       }
     }
-    return folded == null ? text : new String(folded);
+    if (folded == null) {
+      return text;
+    }
+    foldNeighbours(folded, alphabets);
+    return new String(folded);
+  }
+
+  /**
+   * Beside a mixed word, one that is wholly of lookalikes was typed the same way. It takes the
+   * other script, if all unmistakable letters of the text are of that one.
+   */
+  private static void foldNeighbours(char[] text, Alphabets alphabets) {
+    boolean latin = false;
+    boolean other = false;
+    for (int i = 0; i < text.length; i++) {
+      int lead = alphabets.latinLead(text, i, i + 1);
+      latin |= lead > 0;
+      other |= lead < 0;
+    }
+    if (latin != other) {
+      foldWord(text, 0, text.length, 0, alphabets);
+    }
   }
 
   /** The word's unmistakable letters decide, or else those around it, or else its majority. */

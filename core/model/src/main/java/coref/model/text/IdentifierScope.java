@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -70,6 +71,21 @@ public final class IdentifierScope {
   public static String strip(String code) {
     int end = code.indexOf(ISSUER);
     return end < 0 ? code : code.substring(0, end);
+  }
+
+  /** The code with a type that says that its writer doubts it. It agrees with the bare number. */
+  public static String asUnconfirmed(String code) {
+    String untyped = hasType(code) ? code.substring(0, code.indexOf(TYPE)) : code;
+    return (untyped.indexOf(ISSUER) < 0 ? untyped + ISSUER : untyped) + TYPE + "unconfirmed";
+  }
+
+  /** The issuer of a value with brackets at its end, last, after those that hold it: us, us_ca. */
+  public static List<String> nestedIssuers(String text) {
+    String scope = encode(text);
+    List<String> parts = scope.isEmpty() ? List.of() : issuerParts(scope);
+    return IntStream.rangeClosed(1, parts.size())
+        .mapToObj(count -> String.join(BETWEEN_PARTS, parts.subList(0, count)))
+        .toList();
   }
 
   public static boolean hasType(String code) {

@@ -200,6 +200,7 @@ class NameReadingTest {
     "Окcана Cоpокіна, Оксана Сорокіна",
     "Tapаc Kpaвчyк, Тарас Кравчук",
     "HИHA BЛACOBA, НИНА ВЛАСОВА",
+    "BEPA COKOЛOBA, ВЕРА СОКОЛОВА",
     "Рeter Соllins, Peter Collins",
     "ΓIΩPΓOΣ ΠAΠΠAΣ, ΓΙΩΡΓΟΣ ΠΑΠΠΑΣ"
   })

@@ -93,7 +93,7 @@ public final class AttributeTerms {
           Set<String> forms = value.soughtForms(dateLayouts);
           long[][] exceptions =
               forms.stream()
-                  .map(form -> hashes(key, value, AttributeValue.misreadings(form, dateLayouts)))
+                  .map(form -> hashes(key, value, value.misreadings(form, dateLayouts)))
                   .toArray(long[][]::new);
           conditions.add(
               new Condition(hashes(key, value, forms), exceptions, value.formsOverlap()));

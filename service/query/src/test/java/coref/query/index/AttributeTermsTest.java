@@ -115,6 +115,11 @@ final class AttributeTermsTest {
           region       | 경상북도 백암              | Gyeongsangbuk-do Baegam | Gyeongsangnam-do Baegam
           city         | Mokpo Gangneung Sillim     | 목포 강릉 신림       | 목포 강릉 신촌
           national_id  | 048151623 [DK/CVR]         | 48151623             | 48151624
+          identifier   | 48151623 [DK/CVR]          | 48151623 [Denmark]   | 48151623 [CZ]
+          identifier   | 48151623                   | 48151623 [CZ]        | 48151624 [CZ]
+          identifier   | D1234567 [US-CA]           | D1234567 [US]        | D1234567 [US-NY]
+          identifier   | D1234567 [US]              | D1234567 [US-CA]     | D1234567 [MX]
+          identifier   | 048219?                    | 48219                | 48218
           licence      | D1234567 [US-CA]           | d 1234567            | D1234568
           associates   | 王伟; 李娜                 | Li Na                | 王威
           """)
