@@ -37,7 +37,7 @@ The first version kept only those 16 bits. It served an erased party again after
 
 Eight bits of the attributes and context tell the erased party from a namesake. The revision tells an older line, whose unknown parties are not stored while an erased one is unaccounted for: they would only have been withdrawn.
 
-Since an erasure bears on the numbers of later lines, a replay gives its tombstones to the numbering too. Without that, one of 400 random filings had other ids after a restore to a time.
+Since an erasure bears on the numbers of later lines, a replay gives its tombstones to the numbering too. Without that, one of 400 random filings had other ids after a restore to a time. A salvage does the same, or it could swap the ids of two later parties (`salvage-renumbers-a-filing`).
 
 Earlier erasures have no hash. A new party between the same neighbours is taken for the erased one, whose fingerprint is then noted, but not from a lower revision: those versions numbered each revision anew, so the number may have been another party's. That can drop a true newcomer in that very place, as the earlier versions did.
 

@@ -247,8 +247,8 @@ final class RecordSalvager {
   }
 
   /**
-   * Stores the damaged shards' mentions, and returns parts of the list. Erasures are left out,
-   * since the orders have them.
+   * Stores the damaged shards' mentions, and returns parts of the list. The orders have the
+   * erasures, so a tombstone is replayed only for the numbering of a filing's parties.
    */
   private Counters admit(
       Cut saved, Sharding sharding, ResumeAdmissionStage admission, RebuildPassExecutor passes) {
@@ -257,9 +257,10 @@ final class RecordSalvager {
         new ReplayedMentions(
             saved,
             it ->
-                !it.isTombstone()
-                    && (PartyId.ofUnnumbered(it).isPresent()
-                        || damaged.contains(sharding.shardOf(MentionInput.keyOf(it)))));
+                it.isTombstone()
+                    ? PartyId.parse(it.id()).isPresent()
+                    : PartyId.ofUnnumbered(it).isPresent()
+                        || damaged.contains(sharding.shardOf(MentionInput.keyOf(it))));
     int shares = settings.passes(saved.mentionsSince(Cut.EMPTY), sharding.shards());
     Counters listParts = new Counters();
     for (int share = 0; share < shares; share++) {

@@ -3,6 +3,7 @@ package coref.inference.stages.admission;
 import coref.dataflow.Counters;
 import coref.dataflow.Shard;
 import coref.dataflow.Table;
+import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
@@ -54,9 +55,11 @@ public record ResumedAdmission(
    */
   public record Baseline(long upTo, BiFunction<Table, Long, byte[]> rows, boolean mayBeReplaced) {}
 
-  /** Takes all bodies whose ids have this key. */
+  /** Takes all bodies whose ids have this key. A tombstone has only served the numbering. */
   public void admit(long key, List<SentBody> sent) {
-    LoggedBody.byId(sent).forEach((id, log) -> admit(key, id, log));
+    List<SentBody> bodies =
+        sent.stream().filter(it -> !Mention.isTombstone(new ByteReader(it.body()))).toList();
+    LoggedBody.byId(bodies).forEach((id, log) -> admit(key, id, log));
   }
 
   /** The bodies are ranked as if none were withdrawn. The order of withdrawals does not matter. */
