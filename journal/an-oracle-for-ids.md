@@ -70,7 +70,7 @@ None was a wrong 200. All three are mended.
 
 After the first and third fix, `random-histories` held on seeds 21 to 40, with 30 steps and at least one restore each. So did two histories of entities with hundreds of mentions, and the checker across an upgrade from 0.2.0.
 
-One oddity remains. If 0.2.0 retired an id and erased all of its mentions, the id goes on leading to its successor, and offers the parts if that splits. A 404 would be right, but nothing says any more whom it named.
+If 0.2.0 retired an id and erased all of its mentions, the id went on leading to its successor. We took it that nothing said whom it had named, but the log of changes keeps an erased mention's moves. The upgrade now counts each id that such a mention has left, so it gets a 404 (`upgrade-leads-an-erased-id-to-a-stranger`). For an id that was retired before the log's 30 days, the fact is indeed gone.
 
 ## What we got wrong
 

@@ -43,7 +43,7 @@ public final class FormerIdUpgrade {
     if (!hasMergeSides) {
       inferFromMerges(workers, generation);
     }
-    IdHistoryRecount.run(workers, generation);
+    IdHistoryRecount.run(workers, generation, loggedSince.orElse(IdHistoryRecount.NO_LOG));
   }
 
   /**

@@ -4,12 +4,14 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.KeyRange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
+import coref.inference.schema.BucketLog;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
 import coref.inference.schema.FormerIds;
@@ -18,6 +20,7 @@ import coref.inference.schema.IdHistory.Role;
 import coref.inference.schema.IdHistory.Share;
 import coref.inference.schema.IdHistory.View;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionLog;
 import coref.inference.schema.Redirect;
 import coref.inference.schema.ShardLookup;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -33,6 +36,9 @@ import java.util.TreeMap;
 public final class IdHistoryRecount {
   /** The ids that some mention has left. */
   private static final Channel<Void> LEFT_IDS = Channel.ofKeys("left_ids");
+
+  /** In place of the epoch after which the log of mentions is whole. */
+  static final long NO_LOG = BucketLog.WITHIN_BUCKET;
 
   private IdHistoryRecount() {}
 
@@ -53,7 +59,12 @@ public final class IdHistoryRecount {
    * that never had a history keeps its redirect.
    */
   public static void run(Workers workers, int generation) {
-    workers.run(new SendPeriodsStage(generation));
+    run(workers, generation, NO_LOG);
+  }
+
+  /** Also counts the ids that erased mentions have left after that epoch, as the log tells. */
+  static void run(Workers workers, int generation, long loggedSince) {
+    workers.run(new SendPeriodsStage(generation, loggedSince));
     workers.run(new CountPeriodsStage());
     workers.run(new StoreAliasesStage());
   }
@@ -98,7 +109,7 @@ public final class IdHistoryRecount {
     }
   }
 
-  private record SendPeriodsStage(int generation) implements Stage {
+  private record SendPeriodsStage(int generation, long loggedSince) implements Stage {
     @Override
     public Channels channels() {
       return new Channels().sends(Counted.CHANNEL);
@@ -111,9 +122,19 @@ public final class IdHistoryRecount {
       shard.scan(
           InferenceTables.ID_HISTORIES,
           (id, row) -> {
-            // This has the id counted even if no mention is left to report it.
-            send(new Period(id, 0, 0, Role.GONE, EntityIds.NONE), 0, exchange);
+            requestCount(id, exchange);
             return true;
+          });
+      MentionLog.scan(
+          shard,
+          new KeyRange(
+              shard.sharding().firstKey(shard.index()), shard.sharding().lastKey(shard.index())),
+          loggedSince,
+          BucketLog.WITHIN_BUCKET,
+          entry -> {
+            if (entry.was() != EntityIds.NONE && lookup.isErased(entry.handle())) {
+              requestCount(entry.was(), exchange);
+            }
           });
       shard.scan(
           lookup.tables().assignments(),
@@ -130,6 +151,11 @@ public final class IdHistoryRecount {
           InferenceTables.FORMER_IDS,
           (handle, row) -> lookup.assignment(handle) != null || orphans.add(handle));
       orphans.forEach(handle -> shard.delete(InferenceTables.FORMER_IDS, handle));
+    }
+
+    /** Has the id counted even if no mention is left to report it. */
+    private static void requestCount(long id, Exchange exchange) {
+      send(new Period(id, 0, 0, Role.GONE, EntityIds.NONE), 0, exchange);
     }
 
     private static void add(FormerIds ids, long entity, Map<Period, Long> sums) {
