@@ -11,4 +11,6 @@
 
 The log has a decision's entities by their ids, and not their mentions. The bindings, and the moves from which they could be made again, are in the lost file. But a snapshot of the decision's own epoch says exactly what the entities had, and a backup or the retention often has it. `RebindFromSnapshotsStage` now binds the mentions from there, and the decision stays in force (`salvage-gives-up-a-backed-up-merge`).
 
-It uses only the snapshots that fill the lost file's holes, which are the last ones before the loss. So a decision is still given up and listed if it was made on an earlier snapshot than that, or on one that is gone. The second has no fix: replaying the log does not give the same entities and ids, since epochs search within time limits. The first takes an epoch between the analyst's view and the decision. It could be mended from that snapshot's log of moves, which was not built (`salvage-gives-up-a-late-merge`).
+It uses only the snapshots that fill the lost file's holes, which are the last ones before the loss. A decision on an earlier epoch takes its members from such a snapshot's log of moves (`salvage-gives-up-a-late-merge`). The snapshot's assignments alone would also bind the mentions that joined after the analyst looked. The log's rows lie at the start of each bucket, so the snapshot's segments are taken for whole buckets, and a bucket whose log is damaged binds nothing from it. The salvaged record's own log was not used, since its rows may come from another, older snapshot than the assignments.
+
+A decision is still given up and listed if it was made on a later snapshot, which is gone. That has no fix: replaying the log does not give the same entities and ids, since epochs search within time limits.

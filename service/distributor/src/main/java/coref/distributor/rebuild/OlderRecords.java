@@ -1,9 +1,8 @@
 package coref.distributor.rebuild;
 
-import static java.util.stream.Collectors.partitioningBy;
-
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -49,11 +48,25 @@ final class OlderRecords {
     boolean isIntact(Segment segment) throws IOException;
   }
 
-  /** A snapshot's segments for the keys of a lost one, oldest first. */
-  record OlderSnapshot(long epoch, int generation, List<Segment> intact, List<Segment> damaged)
+  /**
+   * A snapshot's segments for the keys of a lost one, oldest first.
+   *
+   * @param loggedSince its log of mentions has every move after this epoch
+   */
+  record OlderSnapshot(
+      long epoch, long loggedSince, int generation, List<Segment> intact, List<Segment> damaged)
       implements Serializable {
+    /** Whether it says which mentions each entity had in that epoch. */
+    boolean knowsEntitiesOf(long earlier) {
+      return earlier == epoch || (loggedSince <= earlier && earlier < epoch);
+    }
+
     boolean isIntactAt(long key) {
-      return damaged.stream().noneMatch(it -> keysOf(it).contains(key));
+      return isIntactIn(key, key);
+    }
+
+    boolean isIntactIn(long first, long last) {
+      return damaged.stream().noneMatch(it -> it.firstKey() <= last && first <= it.lastKey());
     }
   }
 
@@ -88,10 +101,7 @@ final class OlderRecords {
       }
       List<Segment> both = stack == null ? record : withOlder(stack, record, open);
       if (!damaged.enclosesAll(open)) {
-        var parts = record.stream().collect(partitioningBy(it -> intact.get(it.blob())));
-        snapshots.add(
-            new OlderSnapshot(
-                older.epoch(), older.resolution().generation(), parts.get(true), parts.get(false)));
+        snapshots.add(snapshotOf(older, open));
       }
       open.removeAll(damaged.complement());
       boolean addsRows =
@@ -174,6 +184,24 @@ final class OlderRecords {
         oldestTaken = older.epoch();
       }
     }
+  }
+
+  /** It has whole buckets, since a mention's moves are logged at the start of its bucket. */
+  private OlderSnapshot snapshotOf(Manifest older, RangeSet<Long> keys) throws IOException {
+    ContiguousSet<Long> span = ContiguousSet.create(keys.span(), DiscreteDomain.longs());
+    Range<Long> buckets =
+        Range.closed(
+            Sharding.colocatedKey(span.first(), 0), Sharding.colocatedKey(span.last(), -1));
+    List<Segment> whole = new ArrayList<>();
+    List<Segment> damaged = new ArrayList<>();
+    for (Segment segment : recordOf(older, ImmutableRangeSet.of(buckets))) {
+      (isIntact(segment) ? whole : damaged).add(segment);
+    }
+    var restore = older.provenance().restore();
+    // A restore may have formed other entities than the decisions from before it name.
+    long loggedSince = Math.max(older.changeLog().since(), restore == null ? 0 : restore.epoch());
+    return new OlderSnapshot(
+        older.epoch(), loggedSince, older.resolution().generation(), whole, damaged);
   }
 
   private List<Search> unfinished() {

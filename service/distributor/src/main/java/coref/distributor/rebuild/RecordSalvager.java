@@ -228,7 +228,11 @@ final class RecordSalvager {
       for (OlderSnapshot it : lost.getValue()) {
         copies.add(
             new OlderSnapshot(
-                it.epoch(), it.generation(), fromBackups.withCopies(it.intact()), it.damaged()));
+                it.epoch(),
+                it.loggedSince(),
+                it.generation(),
+                fromBackups.withCopies(it.intact()),
+                it.damaged()));
       }
       all.put(lost.getKey(), copies);
     }

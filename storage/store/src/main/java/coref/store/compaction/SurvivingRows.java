@@ -149,6 +149,15 @@ public final class SurvivingRows implements AutoCloseable {
     }
   }
 
+  /** Reads intact segments of an older snapshot, until this is closed. */
+  public RowReader rowsIn(List<Segment> older) throws IOException {
+    List<Layer> layers = new ArrayList<>();
+    for (Segment segment : older) {
+      layers.add(open(segment, null));
+    }
+    return new LayerStack(layers);
+  }
+
   /** Whether it has the key's row, or has the key listed itself. */
   private static boolean decides(Layer layer, int table, long key) {
     return isInDoubt(layer, table, key) || rowOf(layer, table, key) != null;
