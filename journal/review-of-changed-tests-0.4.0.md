@@ -57,3 +57,8 @@ P37 promised that every undone merge gives both ids back, which several cases co
 | P48 | A plain request that gets a 409 does not hold | A late try has the same bytes. P187 gains what this loses |
 | P252 | Older backups outlast an automatic purge | Otherwise one erasure ends all kept backups. A requested purge and the deadline hold as before |
 | P262 | Over 1,000 revisions now make a 409 too | A side effect of telling watchlists of revisions. It refuses, and loses nothing |
+
+## Changes after the review
+
+Two rules of the checker now allow a right answer across an upgrade: another `export_format` for an old epoch, and a 404 for a retired id whose streamed mentions were all renamed. Somebody who wrote neither read both. Each applies only across an upgrade, and to nothing else in the answer.
+`emptied-filing-keeps-its-parties` and `salvage-gives-up-a-late-merge` gained assertions with their fixes, and had no second reader.
