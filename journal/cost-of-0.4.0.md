@@ -46,4 +46,25 @@ In the order in which they ran. "New" is `037bf6ff4`.
 - **The feed and the load's CPU time are open.** The new medians lie inside the old ranges, and in the second pair of runs the new commit was the better one.
   The feed has only 150 requests over a few epochs, so its p99 is nearly its maximum. A feed of several minutes would settle it. The stages of the load and of the feed were not recorded.
 
-Later commits of 0.4.0 change the model's reading of names and numbers, and the index's terms. They were not timed at this size.
+## A small round on the final code
+
+Later commits change the model's reading of names and numbers, and the index's terms. The final code, `0bbbf3a27`, was timed only at a smaller size, in the same way, on another VM:
+
+    ./coref bench --nodes 8 --first-cpu 0 --mentions 300000 --day-mentions 60000 --days 2 --queries 80 --seed 73020 \
+        --warm-up 3 --pace 400 --pace-seconds 15 --set idle-search=off --json
+
+The first run of 0.3.0 was cut off at a time limit of 165 s, and left no figures. That limit was too tight: the other five took 135 to 161 s, and passed every check with no failed query.
+
+| | new | 0.3.0 | new | 0.3.0 | new |
+| --- | --- | --- | --- | --- | --- |
+| the load, seconds | 44.1 | 49.6 | 41.6 | 41.6 | 44.0 |
+| its CPU seconds | 256 | 290 | 245 | 248 | 260 |
+| both days, seconds | 13.02 | 13.51 | 12.02 | 12.32 | 13.87 |
+| their CPU for each mention, µs | 811 | 803 | 707 | 744 | 843 |
+| queries during the days, p50 and p99 in ms | 8.4, 40.8 | 8.2, 44.7 | 7.2, 35.4 | 8.3, 41.3 | 8.4, 33.5 |
+| the feed, p50 and p99 in seconds | 2.69, 3.81 | 3.04, 4.26 | 2.50, 3.73 | 2.96, 4.31 | 4.65, 6.98 |
+| B-cubed F1 | .9719 | .9714 | .9719 | .9714 | .9719 |
+| the VM's CPUs waiting for the host, seconds | 13 | 25 | 1 | 12 | 2 |
+
+This shows no large cost, and is too small and noisy to show one of a few percent. The old runs also waited longer for the host.
+The feed was faster in two new runs, and much slower in the third, for a reason that is not known.
