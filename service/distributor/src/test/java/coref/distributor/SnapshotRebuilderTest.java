@@ -65,6 +65,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -171,6 +172,39 @@ final class SnapshotRebuilderTest {
     Manifest next = next(upgraded, LogEntry.of(List.of(mention("new", 50))));
     assertThat(entityOf("new", next)).isEqualTo(entityOf("m150", upgraded));
     assertThat(next.resolution().settled()).isTrue();
+  }
+
+  @Test
+  void aServiceWhoseMentionsAreAllWithdrawnIsUpgradedToo() throws IOException {
+    List<String> ids =
+        IntStream.range(0, 300 + LARGE)
+            .mapToObj(i -> i < 300 ? "m" + i : "large" + (i - 300))
+            .toList();
+    Manifest emptied =
+        next(
+            original,
+            LogEntry.of(
+                ids.stream().map(id -> Mention.withdrawal(id, 0, Mention.LAST_TICKET)).toList()));
+    FormatVersions now = FormatVersions.CURRENT;
+    FormatVersions earlier = new FormatVersions(now.record() - 1, now.tables() - 1, 1, now.words());
+    Manifest old = emptied.with(emptied.provenance().withEverWithdrawn(true).withFormat(earlier));
+    assertThat(old.resolution().mentions()).isZero();
+    assertThat(old.needsRebuild()).isTrue();
+
+    Manifest upgraded = builder.rebuilder().jobFor(old, false).orElseThrow().run();
+
+    assertThat(upgraded.needsUpgrade()).isFalse();
+    assertThat(upgraded.resolution().epoch()).isEqualTo(emptied.resolution().epoch());
+    List<Mention> returning =
+        Stream.of(mention("m3", 1), mention("m6", 2))
+            .map(
+                it ->
+                    new Mention(
+                        it.id(), it.doc(), it.type(), it.name(), it.attrs(), null, 1, Map.of()))
+            .toList();
+    Manifest next = next(upgraded, LogEntry.of(returning));
+    assertThat(next.resolution().mentions()).isEqualTo(2);
+    assertThat(entityOf("m3", next)).as("as decided").isEqualTo(entityOf("m6", next));
   }
 
   @Test

@@ -165,14 +165,14 @@ public record Manifest(
         provenance);
   }
 
-  /** Whether any family is of another format. */
+  /** Whether any family is of another format. Withdrawn and erased mentions have rows too. */
   public boolean needsUpgrade() {
-    return resolution.mentions() > 0 && !provenance.format().equals(FormatVersions.CURRENT);
+    return !isEmpty() && !provenance.format().equals(FormatVersions.CURRENT);
   }
 
   /** Whether derived tables are of another format, and so have to be rebuilt to be read. */
   public boolean needsRebuild() {
-    return resolution.mentions() > 0 && provenance.format().needsRebuild();
+    return !isEmpty() && provenance.format().needsRebuild();
   }
 
   /** The epoch that this one replaces as the newest. Only a restore skips numbers. */
