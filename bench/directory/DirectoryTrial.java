@@ -2,7 +2,7 @@ package coref.distributor;
 
 import com.sun.management.OperatingSystemMXBean;
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
+import coref.dataflow.plan.Pipeline;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Table;
@@ -104,9 +104,9 @@ public final class DirectoryTrial {
           (shard, exchange, counters) -> planted.forEach(mention -> assign(shard, mention)));
       planted.clear();
       long start = cpuNanos();
-      FusingWorkers pipeline = new FusingWorkers(workers);
+      Pipeline pipeline = new Pipeline(workers);
       QueryIndex.update(pipeline, ResolutionState.EMPTY, 1, PassPosition.ONLY);
-      pipeline.flush();
+      pipeline.await();
       totals.add("stages", cpuNanos() - start);
       workers.reports().forEach(stage -> totals.add("mail", stage.bytesSent()));
       if (day == DAYS) {

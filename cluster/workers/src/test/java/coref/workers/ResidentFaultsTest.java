@@ -152,7 +152,7 @@ class ResidentFaultsTest {
     // The first node's loss is noticed first, so that the other is simply told the next view.
     node(0).exit(KILLED);
     node(2).start();
-    assertThat(attempt.run(new Scatter.ListRows()).payloads())
+    assertThat(attempt.run(new Scatter.ListRows()).reports(Scatter.ListRows.ROW))
         .hasSize(cluster.shards)
         .allMatch(row -> row.length > 0);
   }

@@ -174,7 +174,7 @@ class ResidentSimulationTest {
     Counters counters = workers.run(stage);
     return counters.sums().entrySet().stream().filter(sum -> sum.getValue() != 0).toList()
         + " "
-        + counters.payloads().stream().map(HexFormat.of()::formatHex).toList();
+        + counters.encodedReports().stream().map(HexFormat.of()::formatHex).toList();
   }
 
   private static int oneOf(Random random, int... choices) {

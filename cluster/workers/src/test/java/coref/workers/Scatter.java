@@ -4,6 +4,7 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Table;
@@ -74,6 +75,8 @@ record Scatter(int number, int messages, int bytes, boolean remembers, boolean n
 
   /** Reports each shard's rows as a payload. */
   record ListRows() implements Stage {
+    static final Report<byte[]> ROW = Report.ofBytes("scattered_row");
+
     @Override
     public Channels channels() {
       return new Channels().discards(NUMBERS);
@@ -82,7 +85,7 @@ record Scatter(int number, int messages, int bytes, boolean remembers, boolean n
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       byte[] row = shard.get(STATE, shard.sharding().firstKey(shard.index()));
-      counters.addPayload(row == null ? new byte[0] : row);
+      counters.report(ROW, row == null ? new byte[0] : row);
     }
 
     /** As an epoch's last stage does. */

@@ -1,5 +1,7 @@
 package coref.dataflow;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,12 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** All that a stage reports to the distributor: sums by name, and a few small payloads. */
+/** All that a stage returns to the distributor: sums by name, and typed {@link Report}s. */
 public final class Counters implements Serializable {
-  private static final long serialVersionUID = 1L;
+  private static final long serialVersionUID = 2L;
 
   private final TreeMap<String, Long> sums = new TreeMap<>();
-  private final ArrayList<byte[]> payloads = new ArrayList<>();
+
+  /** Each begins with the name of its kind. */
+  private final ArrayList<byte[]> reports = new ArrayList<>();
 
   public void add(String name, long amount) {
     sums.merge(name, amount, Long::sum);
@@ -21,12 +25,7 @@ public final class Counters implements Serializable {
   /** Adds another shard's counters. Shards are added in their order, and each exactly once. */
   public void add(Counters other) {
     other.sums.forEach(this::add);
-    payloads.addAll(other.payloads);
-  }
-
-  /** Adds a payload, whose size must not grow with the corpus or the day. */
-  public void addPayload(byte[] note) {
-    payloads.add(note);
+    reports.addAll(other.reports);
   }
 
   public long get(String name) {
@@ -37,7 +36,31 @@ public final class Counters implements Serializable {
     return Collections.unmodifiableMap(sums);
   }
 
-  public List<byte[]> payloads() {
-    return Collections.unmodifiableList(payloads);
+  public <T> void report(Report<T> kind, T value) {
+    ByteWriter out = new ByteWriter().string(kind.name);
+    kind.encoder.accept(value, out);
+    reports.add(out.toBytes());
+  }
+
+  /** Those of this kind, by shard and then in the order in which the task made them. */
+  public <T> List<T> reports(Report<T> kind) {
+    List<T> values = new ArrayList<>();
+    for (byte[] report : reports) {
+      ByteReader in = new ByteReader(report);
+      if (in.string().equals(kind.name)) {
+        values.add(kind.decoder.apply(in));
+      }
+    }
+    return values;
+  }
+
+  /** The reports of all kinds, for a runtime that only passes them on. */
+  public List<byte[]> encodedReports() {
+    return Collections.unmodifiableList(reports);
+  }
+
+  /** Adds one of another's {@link #encodedReports}. */
+  public void addEncodedReport(byte[] report) {
+    reports.add(report);
   }
 }

@@ -2,6 +2,7 @@ package coref.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.dataflow.plan.Pipeline;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -12,7 +13,7 @@ class StageOrderTest {
   private static final Stage SENDER = Stage.of(new Channels().sends(REQUESTS), NOTHING);
 
   private final InMemoryWorkers local = new InMemoryWorkers(2, 1);
-  private final FusingWorkers workers = new FusingWorkers(local);
+  private final Pipeline workers = new Pipeline(local);
 
   private record ReaderStage() implements Stage.MailDriven {
     @Override

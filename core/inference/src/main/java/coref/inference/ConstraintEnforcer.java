@@ -1,7 +1,7 @@
 package coref.inference;
 
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.stages.bindings.BindingStages;
@@ -24,12 +24,12 @@ final class ConstraintEnforcer {
   /** Likewise, verdicts on a full chain cannot alternate for ever. */
   private static final int MAX_JUDGED_AGAIN = 64;
 
-  private final FusingWorkers workers;
+  private final Pipeline workers;
   private final RoundContext context;
   private final Counters totals;
   private final List<Counters> rounds = new ArrayList<>();
 
-  private ConstraintEnforcer(FusingWorkers workers, RoundContext context, Counters totals) {
+  private ConstraintEnforcer(Pipeline workers, RoundContext context, Counters totals) {
     this.workers = workers;
     this.context = context;
     this.totals = totals;
@@ -42,7 +42,7 @@ final class ConstraintEnforcer {
    * @param totals of the epoch's reading and dispatching; the decision store's counts are added
    */
   static List<Counters> enforce(
-      FusingWorkers workers, RoundContext context, RoundContext rescoring, Counters totals) {
+      Pipeline workers, RoundContext context, RoundContext rescoring, Counters totals) {
     ConstraintEnforcer enforcer = new ConstraintEnforcer(workers, context, totals);
     enforcer.store(rescoring);
     Counters last =
@@ -65,7 +65,9 @@ final class ConstraintEnforcer {
       Counters stored = DecisionStages.storeDecisions(workers);
       stored.sums().forEach(totals::add);
       if (stored.get(DecisionStages.REBOUND) > 0) {
-        totals.add(BindingStages.rebind(workers, context, rescoring, stored.payloads(), rounds));
+        totals.add(
+            BindingStages.rebind(
+                workers, context, rescoring, stored.reports(DecisionStages.REBINDINGS), rounds));
       }
     }
   }

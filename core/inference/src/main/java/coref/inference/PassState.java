@@ -1,7 +1,7 @@
 package coref.inference;
 
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -21,7 +21,7 @@ import java.util.List;
 
 /** What the distributor knows of the pass under way. The steps of the pass add to it in turn. */
 final class PassState {
-  final FusingWorkers workers;
+  final Pipeline workers;
   final ResolutionState previous;
   final PassSpec spec;
   final InferenceSettings settings;
@@ -33,7 +33,7 @@ final class PassState {
   ModelState model;
 
   PassState(
-      FusingWorkers workers,
+      Pipeline workers,
       ResolutionState previous,
       PassSpec spec,
       InferenceSettings settings,

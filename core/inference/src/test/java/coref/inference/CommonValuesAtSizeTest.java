@@ -9,13 +9,13 @@ import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.pass.PassKind;
 import coref.inference.pass.PassSpec;
+import coref.inference.stages.admission.DetectCommonValuesStage;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -88,7 +88,7 @@ final class CommonValuesAtSizeTest {
         counters -> {
           for (int other = 0; other < 100_000; other++) {
             long[] value = {Hashes.of(other, 7) >>> 1, 64};
-            counters.addPayload(new ByteWriter().longs(value).toBytes());
+            counters.report(DetectCommonValuesStage.COMMON, value);
           }
         });
     resolver.advance(source(List.of(company("GB1234598"))), false);

@@ -3,9 +3,9 @@ package coref.inference;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.KeyRange;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InMemoryModelStore;
@@ -484,12 +484,12 @@ final class EntityLimitTest {
     ResolutionState resolution = ResolutionState.EMPTY;
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
       for (List<Mention> mentions : epochs) {
-        FusingWorkers pipeline = new FusingWorkers(workers);
+        Pipeline pipeline = new Pipeline(workers);
         resolution =
             resolver
                 .runEpoch(pipeline, resolution, PassSpec.of(TestPopulation.source(mentions)))
                 .resolution();
-        pipeline.flush();
+        pipeline.await();
         workers.endEpoch();
       }
     }

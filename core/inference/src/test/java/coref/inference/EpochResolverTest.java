@@ -7,12 +7,12 @@ import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.Hashes;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InMemoryModelStore;
@@ -222,7 +222,7 @@ final class EpochResolverTest {
       ResolutionState from,
       List<Mention> sent,
       boolean refit) {
-    FusingWorkers pipeline = new FusingWorkers(workers);
+    Pipeline pipeline = new Pipeline(workers);
     ResolutionState next =
         resolver
             .runEpoch(
@@ -230,7 +230,7 @@ final class EpochResolverTest {
                 from,
                 PassSpec.of(send(sent)).withRefitRequested(refit).with(refitAllowance))
             .resolution();
-    pipeline.flush();
+    pipeline.await();
     workers.endEpoch();
     return next;
   }
@@ -341,7 +341,7 @@ final class EpochResolverTest {
           new InferenceSettings(seed, SamplerSettings.STANDARD, placement, 4, 1, Integer.MAX_VALUE);
       new EpochResolver(new InMemoryModelStore(), settings, MODEL)
           .runEpoch(
-              new FusingWorkers(watched),
+              new Pipeline(watched),
               ResolutionState.EMPTY,
               PassSpec.of(source(people.mentions("m", 3000, 500))));
     }

@@ -1,7 +1,7 @@
 package coref.distributor;
 
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.Workers;
+import coref.dataflow.plan.Pipeline;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.FreeSpaceMeasuringWorkers;
 import coref.distributor.disk.MergeTiming;
@@ -35,9 +35,9 @@ final class AttemptDiskSpace {
   }
 
   /** The workers of a new pass, which measure the free space along with their stages. */
-  FusingWorkers beginPass(Workers workers) {
+  Pipeline beginPass(Workers workers) {
     FreeSpaceMeasuringWorkers measuring = diskBudget.measuring(workers);
-    FusingWorkers pipeline = new FusingWorkers(measuring);
+    Pipeline pipeline = new Pipeline(measuring);
     freeBytes = () -> measuring.forEachShard(pipeline);
     allowance = null;
     return pipeline;

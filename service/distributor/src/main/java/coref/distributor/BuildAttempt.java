@@ -2,11 +2,11 @@ package coref.distributor;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.KeyRange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
+import coref.dataflow.plan.Pipeline;
 import coref.distributor.EpochBuilder.EpochStages;
 import coref.distributor.PreemptibleWorkers.PreemptionSignal;
 import coref.distributor.disk.DiskBudget;
@@ -141,11 +141,10 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   }
 
   /** Passes that resolve nothing, for as long as work is left. The counter says if any is. */
-  private void runFurtherPasses(String counter, ToLongFunction<FusingWorkers> pass)
-      throws IOException {
+  private void runFurtherPasses(String counter, ToLongFunction<Pipeline> pass) throws IOException {
     for (long left = draft.totals().get(counter); left > 0; ) {
       try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
-        FusingWorkers pipeline = beginPass(workers);
+        Pipeline pipeline = beginPass(workers);
         left = pass.applyAsLong(pipeline);
         draft.addSegments(write(pipeline, disk.limits()));
       }
@@ -156,7 +155,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   Manifest buildMerges(PreemptionSignal signal) throws IOException {
     long start = System.nanoTime();
     try (EpochWorkers workers = factory.begin(draft.manifest(), 0)) {
-      FusingWorkers pipeline = beginPass(new PreemptibleWorkers(workers, signal));
+      Pipeline pipeline = beginPass(new PreemptibleWorkers(workers, signal));
       Compactor.CompactionLimits limits = disk.limits();
       PassResult same =
           new PassResult(base.resolution().afterMoves(0, 0), new Counters(), List.of());
@@ -187,7 +186,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
       AtomicBoolean writing = new AtomicBoolean();
       Workers yielding =
           new PreemptibleWorkers(workers, () -> !writing.get() && signal.isWorkWaiting());
-      FusingWorkers pipeline = beginPass(new MemoryBoundedWorkers(yielding, search.taskBytes()));
+      Pipeline pipeline = beginPass(new MemoryBoundedWorkers(yielding, search.taskBytes()));
       if (disk.allowance().freeRatio() < Compactor.LOW_SPACE_RATIO
           || disk.allowance().mergedBytes() < sliceBytes) {
         throw new IdleSearchScheduler.NoDiskSpaceException();
@@ -264,7 +263,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         limited ? search.taskBytes() + indivisibleBytes : MemoryBoundedWorkers.NO_LIMIT;
     boolean refit = last && refitRequests > base.refitRequests();
     try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
-      FusingWorkers pipeline =
+      Pipeline pipeline =
           beginPass(
               new MemoryBoundedWorkers(
                   workers, taskBytes, peak -> indivisibleBytes = Math.max(indivisibleBytes, peak)));
@@ -287,7 +286,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
 
   /** Writes the segments of a pass, on which the next builds. */
   private void commit(
-      PassResult outcome, FusingWorkers pipeline, EpochWorkers workers, boolean unhurried) {
+      PassResult outcome, Pipeline pipeline, EpochWorkers workers, boolean unhurried) {
     Compactor.CompactionLimits limits = disk.limits();
     commit(
         outcome,
@@ -298,10 +297,10 @@ final class BuildAttempt implements PassPlanner.PassRunner {
 
   private void commit(
       PassResult outcome,
-      FusingWorkers pipeline,
+      Pipeline pipeline,
       EpochWorkers workers,
       Compactor.CompactionLimits limits) {
-    pipeline.defer(TrimChangeLogStage.after(base, publication));
+    pipeline.add(TrimChangeLogStage.after(base, publication));
     Counters written = write(pipeline, limits);
     draft.addPass(outcome, written, pipeline, workers.reports());
   }
@@ -311,9 +310,9 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     RecoveryPass nothing = new RecoveryPass(RecoveryAction.RESOLVE, KeyRange.NONE, null);
     try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
       new CountInputStage(input.plan().cut(), KeyRange.NONE, 0).runOn(workers);
-      FusingWorkers pipeline = beginPass(workers);
+      Pipeline pipeline = beginPass(workers);
       resolve(pipeline, PassPosition.EARLIER, PassSpec.of(MentionInput.NOTHING, nothing));
-      pipeline.defer(new WriteOneRowStage());
+      pipeline.add(new WriteOneRowStage());
       discard(write(pipeline, disk.limits(0)));
     }
   }
@@ -339,7 +338,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     disk.failed(failure);
   }
 
-  private FusingWorkers beginPass(Workers workers) {
+  private Pipeline beginPass(Workers workers) {
     if (tentative != null) {
       workers = tentative.confirmingAfterFirstStage(workers);
       tentative = null;
@@ -347,7 +346,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     return disk.beginPass(workers);
   }
 
-  private PassResult resolve(FusingWorkers pipeline, PassPosition pass, PassSpec asked) {
+  private PassResult resolve(Pipeline pipeline, PassPosition pass, PassSpec asked) {
     // Recovery ends with a refit in slices, since it may have begun with one that was not.
     boolean refitsAtOnce =
         (draft.isAtFirstPass() && !input.isClosing()) || base.resolution().mentions() == 0;
@@ -362,7 +361,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         () -> epochStages.resolve(pipeline, base.epoch() + 1, pass, previous, spec));
   }
 
-  private Counters write(FusingWorkers pipeline, Compactor.CompactionLimits limits) {
+  private Counters write(Pipeline pipeline, Compactor.CompactionLimits limits) {
     return pipeline.run(new WriteSegmentsStage(base.epoch() + 1, limits));
   }
 

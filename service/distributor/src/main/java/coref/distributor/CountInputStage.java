@@ -3,11 +3,10 @@ package coref.distributor;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.KeyRange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.stages.admission.MentionInput;
 import java.util.LongSummaryStatistics;
@@ -17,15 +16,18 @@ import java.util.LongSummaryStatistics;
  * key. It looks at nothing but ids, so no mention's text can make it fail.
  */
 record CountInputStage(MentionInput input, KeyRange pending, long retryRequests) implements Stage {
+  private static final Report<LongSummaryStatistics> KEYS =
+      Report.of(
+          "input_keys",
+          (keys, out) -> out.varint(keys.getCount()).fixed64(keys.getMin()).fixed64(keys.getMax()),
+          in -> new LongSummaryStatistics(in.varint(), in.fixed64(), in.fixed64(), 0));
+
   /** How many items there are, and the narrowest range that holds them all. */
   record Result(long items, KeyRange keys) {}
 
   Result runOn(Workers workers) {
     LongSummaryStatistics all = new LongSummaryStatistics();
-    for (byte[] note : workers.run(this).payloads()) {
-      ByteReader in = new ByteReader(note);
-      all.combine(new LongSummaryStatistics(in.varint(), in.fixed64(), in.fixed64(), 0));
-    }
+    workers.run(this).reports(KEYS).forEach(all::combine);
     return new Result(
         all.getCount(),
         all.getCount() == 0 ? KeyRange.NONE : KeyRange.around(all.getMin(), all.getMax()));
@@ -42,11 +44,6 @@ record CountInputStage(MentionInput input, KeyRange pending, long retryRequests)
     if (!pending.equals(KeyRange.NONE)) {
       QuarantineEntry.forEachPending(shard, pending, retryRequests, keys);
     }
-    counters.addPayload(
-        new ByteWriter()
-            .varint(keys.getCount())
-            .fixed64(keys.getMin())
-            .fixed64(keys.getMax())
-            .toBytes());
+    counters.report(KEYS, keys);
   }
 }

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toCollection;
 
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.pass.PassResult;
 import coref.inference.schema.ResolutionState;
 import coref.model.tuning.Tuning;
@@ -57,8 +57,7 @@ final class DraftSnapshot {
     return totals;
   }
 
-  void addPass(
-      PassResult outcome, Counters written, FusingWorkers pipeline, List<StageReport> stages) {
+  void addPass(PassResult outcome, Counters written, Pipeline pipeline, List<StageReport> stages) {
     built = assemble(outcome, written, pipeline, stages);
     first = false;
     totals.add(outcome.totals());
@@ -78,7 +77,7 @@ final class DraftSnapshot {
 
   /** The same epoch and cut as the base, with what the pass has resolved and written. */
   private Manifest assemble(
-      PassResult outcome, Counters written, FusingWorkers pipeline, List<StageReport> stages) {
+      PassResult outcome, Counters written, Pipeline pipeline, List<StageReport> stages) {
     List<List<Segment>> stacks = WriteSegmentsStage.stacks(written, built.segments());
     List<Map<String, Long>> rounds =
         outcome.rounds().stream()

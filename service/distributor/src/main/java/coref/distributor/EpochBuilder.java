@@ -1,6 +1,6 @@
 package coref.distributor;
 
-import coref.dataflow.FusingWorkers;
+import coref.dataflow.plan.Pipeline;
 import coref.distributor.PreemptibleWorkers.PreemptionSignal;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.MergeTiming;
@@ -39,11 +39,7 @@ final class EpochBuilder {
   /** The stages of an epoch, but for the last. */
   interface EpochStages {
     PassResult resolve(
-        FusingWorkers workers,
-        long epoch,
-        PassPosition pass,
-        ResolutionState previous,
-        PassSpec spec);
+        Pipeline workers, long epoch, PassPosition pass, ResolutionState previous, PassSpec spec);
   }
 
   private final TaskEnvironment environment;
@@ -99,7 +95,7 @@ final class EpochBuilder {
   }
 
   static void index(
-      FusingWorkers workers,
+      Pipeline workers,
       PassResult outcome,
       long epoch,
       PassPosition pass,

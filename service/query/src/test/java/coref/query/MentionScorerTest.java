@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.RowReader;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ChunkReader;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.EpochResolver;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
@@ -94,13 +94,13 @@ final class MentionScorerTest {
           }
         };
     ModelStore models = new InMemoryModelStore();
-    FusingWorkers pipeline = new FusingWorkers(workers);
+    Pipeline pipeline = new Pipeline(workers);
     ResolutionState resolution =
         new EpochResolver(models, InferenceSettings.STANDARD, null)
             .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input))
             .resolution();
     QueryIndex.update(pipeline, resolution, 1, PassPosition.ONLY);
-    pipeline.flush();
+    pipeline.await();
     workers.endEpoch();
     model = models.load(resolution.model().address());
     Manifest manifest =

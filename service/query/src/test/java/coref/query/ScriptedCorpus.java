@@ -1,12 +1,12 @@
 package coref.query;
 
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
@@ -157,9 +157,9 @@ public final class ScriptedCorpus implements AutoCloseable {
             null,
             0,
             null);
-    FusingWorkers pipeline = new FusingWorkers(workers);
+    Pipeline pipeline = new Pipeline(workers);
     QueryIndex.update(pipeline, resolution, manifest.epoch() + 1, pass);
-    pipeline.flush();
+    pipeline.await();
     workers.endEpoch();
     manifest =
         new Manifest(

@@ -80,14 +80,14 @@ public final class Outcome {
 
   public void count(int shard, Counters counters) {
     sums.putAll(counters.sums());
-    counters.payloads().forEach(bytes -> payloads.add(new Payload(shard, bytes)));
+    counters.encodedReports().forEach(bytes -> payloads.add(new Payload(shard, bytes)));
   }
 
   public Counters counters() {
     Counters counters = new Counters();
     sums.forEach(counters::add);
     payloads.sort(Comparator.comparingInt(Payload::shard));
-    payloads.forEach(payload -> counters.addPayload(payload.bytes));
+    payloads.forEach(payload -> counters.addEncodedReport(payload.bytes));
     return counters;
   }
 

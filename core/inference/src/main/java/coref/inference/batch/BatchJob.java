@@ -2,10 +2,10 @@ package coref.inference.batch;
 
 import coref.dataflow.BatchWorkers;
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.EpochResolver;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -144,7 +144,7 @@ public class BatchJob {
     return resolution;
   }
 
-  private ResolutionState epoch(Function<FusingWorkers, PassResult> stages) {
+  private ResolutionState epoch(Function<Pipeline, PassResult> stages) {
     Workers observed =
         new Workers() {
           @Override
@@ -157,9 +157,9 @@ public class BatchJob {
             return workers.run(interceptor.apply(stage));
           }
         };
-    FusingWorkers pipeline = new FusingWorkers(observed);
+    Pipeline pipeline = new Pipeline(observed);
     PassResult outcome = stages.apply(pipeline);
-    totals.add(pipeline.flush());
+    totals.add(pipeline.await());
     workers.endEpoch();
     totals.add(outcome.totals());
     rounds.addAll(outcome.rounds());

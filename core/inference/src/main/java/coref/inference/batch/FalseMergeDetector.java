@@ -65,7 +65,7 @@ final class FalseMergeDetector {
     Counters found =
         workers.run(
             new CompareMentionsStage(generation, models, resolution.model().address(), limit));
-    return worst(found.payloads().stream().map(SuspectedFalseMerge::fromBytes).toList(), limit);
+    return worst(found.reports(SuspectedFalseMerge.REPORT), limit);
   }
 
   private static List<SuspectedFalseMerge> worst(List<SuspectedFalseMerge> suspects, int limit) {
@@ -190,7 +190,8 @@ final class FalseMergeDetector {
                   new SuspectedFalseMerge(entity, lookup.members(entity).size(), discord, names));
             }
           });
-      worst(suspects, limit).forEach(suspect -> counters.addPayload(suspect.toBytes()));
+      worst(suspects, limit)
+          .forEach(suspect -> counters.report(SuspectedFalseMerge.REPORT, suspect));
     }
 
     private static double contradictionRate(List<Summary> mentions) {

@@ -1,5 +1,6 @@
 package coref.inference.batch;
 
+import coref.dataflow.Report;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import java.util.ArrayList;
@@ -17,21 +18,22 @@ import java.util.List;
  */
 public record SuspectedFalseMerge(
     long entity, long size, double contradictionRate, List<String> names) {
+  static final Report<SuspectedFalseMerge> REPORT =
+      Report.of("suspected_false_merges", SuspectedFalseMerge::writeTo, SuspectedFalseMerge::read);
+
   /** By the estimated number of mentions that belong to someone else. */
   static final Comparator<SuspectedFalseMerge> WORST_FIRST =
       Comparator.comparingDouble(
               (SuspectedFalseMerge suspect) -> -suspect.size * suspect.contradictionRate)
           .thenComparingLong(SuspectedFalseMerge::entity);
 
-  byte[] toBytes() {
-    ByteWriter out = new ByteWriter().fixed64(entity).varint(size);
+  private void writeTo(ByteWriter out) {
+    out.fixed64(entity).varint(size);
     out.fixed64(Double.doubleToLongBits(contradictionRate));
     names.forEach(out::string);
-    return out.toBytes();
   }
 
-  static SuspectedFalseMerge fromBytes(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
+  private static SuspectedFalseMerge read(ByteReader in) {
     long entity = in.fixed64();
     long size = in.varint();
     double discord = Double.longBitsToDouble(in.fixed64());

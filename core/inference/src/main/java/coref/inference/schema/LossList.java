@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import coref.dataflow.Counters;
+import coref.dataflow.Report;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,6 +17,8 @@ import java.util.zip.GZIPOutputStream;
  * joined by writing one after the other. docs/backup.md describes the lines.
  */
 public final class LossList {
+  public static final Report<byte[]> PARTS = Report.ofBytes("loss_list_parts");
+
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private OutputStream gzip;
 
@@ -32,10 +35,10 @@ public final class LossList {
     }
   }
 
-  /** Ends the part, and leaves it as a note. That grows with what was lost, not with the corpus. */
+  /** Ends the part, and reports it. That grows with what was lost, not with the corpus. */
   public void addTo(Counters counters) {
     if (gzip != null) {
-      counters.addPayload(toBytes());
+      counters.report(PARTS, toBytes());
     }
   }
 

@@ -3,6 +3,7 @@ package coref.distributor.backup;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
@@ -43,6 +44,9 @@ import java.util.function.Consumer;
  * corrections from strangers by another rule.
  */
 record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, RestorePlan plan) {
+  /** A stream with its position, and then an id whose verdict is unknown, if there is one. */
+  private static final Report<byte[]> STAMPED = Report.ofBytes("stamped_streams");
+
   private static final String GUARDED = "guarded";
 
   /** The streams that the restore replays on this snapshot. */
@@ -71,7 +75,8 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
             later.base().substitutedIn(saved.segments().stream().map(Segment::recordOf).toList()));
 
     SortedMap<Long, Cut.StreamPosition> streams = new TreeMap<>();
-    for (byte[] note : later.read(witness, workers -> stampAll(log, stamp, workers)).payloads()) {
+    for (byte[] note :
+        later.read(witness, workers -> stampAll(log, stamp, workers)).reports(STAMPED)) {
       ByteReader in = new ByteReader(note);
       streams.put(in.fixed64(), new Cut.StreamPosition(in.varint(), in.varint()));
       if (in.hasMore()) {
@@ -192,7 +197,7 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
         ByteWriter note = new ByteWriter().fixed64(stream.getKey());
         note.varint(stream.getValue().entries()).varint(stream.getValue().mentions());
         unknown.forEach(note::string);
-        counters.addPayload(note.toBytes());
+        counters.report(STAMPED, note.toBytes());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

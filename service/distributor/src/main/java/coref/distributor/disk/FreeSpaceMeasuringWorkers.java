@@ -56,7 +56,7 @@ public final class FreeSpaceMeasuringWorkers implements Workers {
                 own.add(name, sum);
               }
             });
-    counters.payloads().forEach(own::addPayload);
+    counters.encodedReports().forEach(own::addEncodedReport);
     forEachShard = usableBytes(rooms, replicationFactor) / sharding().shards();
     return own;
   }

@@ -2,6 +2,7 @@ package coref.distributor.rebuild;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
@@ -33,6 +34,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public record OrderKeeper(
     Storage storage, EpochWorkers.Factory workers, InferenceSettings settings) {
+  private static final Report<byte[]> PARTS = Report.ofBytes("order_parts");
+  private static final Report<byte[]> ORPHANED = Report.ofBytes("orphaned_decisions");
+
   /**
    * Copies those that the next snapshot adds. After a salvage, a restore or an upgrade that is all
    * of its record's.
@@ -86,7 +90,7 @@ public record OrderKeeper(
 
   private List<DecisionEvent> ownRevocations(Manifest next) throws IOException {
     try (EpochWorkers running = workers.begin(next, settings.sliceMentions())) {
-      return running.run(new ListOrphanedStage()).payloads().stream()
+      return running.run(new ListOrphanedStage()).reports(ORPHANED).stream()
           .map(DecisionState::fromRow)
           .map(state -> new DecisionEvent(state.decision(), true, state.revoked()))
           .toList();
@@ -99,7 +103,7 @@ public record OrderKeeper(
 
   private List<LogEntry> copy(Manifest next, Stage listing, long salt) throws IOException {
     try (EpochWorkers running = workers.begin(next, settings.sliceMentions())) {
-      List<byte[]> parts = running.run(listing).payloads();
+      List<byte[]> parts = running.run(listing).reports(PARTS);
       for (byte[] record : Orders.recordsOf(parts, salt)) {
         storage.access().appendAudit(record);
       }
@@ -124,7 +128,7 @@ public record OrderKeeper(
             DecisionState.fromRow(row).events().forEach(event -> entries.add(LogEntry.of(event)));
             return true;
           });
-      Orders.partsOf(entries).forEach(counters::addPayload);
+      Orders.partsOf(entries).forEach(part -> counters.report(PARTS, part));
     }
   }
 
@@ -135,7 +139,7 @@ public record OrderKeeper(
           InferenceTables.DECISION_STATES,
           (key, row) -> {
             if (DecisionState.fromRow(row).isOrphaned()) {
-              counters.addPayload(row);
+              counters.report(ORPHANED, row);
             }
             return true;
           });
@@ -155,7 +159,7 @@ public record OrderKeeper(
             }
           },
           event -> entries.add(LogEntry.of(event.withoutText())));
-      Orders.partsOf(entries).forEach(counters::addPayload);
+      Orders.partsOf(entries).forEach(part -> counters.report(PARTS, part));
     }
   }
 }

@@ -2,7 +2,7 @@ package coref.distributor.rebuild;
 
 import static java.util.stream.Collectors.toSet;
 
-import coref.dataflow.FusingWorkers;
+import coref.dataflow.plan.Pipeline;
 import coref.distributor.disk.DiskBudget;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -113,12 +113,12 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
   }
 
   @Override
-  public <T> T run(boolean bounded, Function<FusingWorkers, T> stages) {
+  public <T> T run(boolean bounded, Function<Pipeline, T> stages) {
     Manifest begun = result(base.resolution(), base.provenance());
 
     try (EpochWorkers workers = factory.begin(begun, passMentions)) {
-      FusingWorkers pipeline =
-          new FusingWorkers(bounded ? new MemoryBoundedWorkers(workers, taskBytes) : workers);
+      Pipeline pipeline =
+          new Pipeline(bounded ? new MemoryBoundedWorkers(workers, taskBytes) : workers);
       T result = environment.host(() -> stages.apply(pipeline));
       deleteReplaced(
           WriteSegmentsStage.stacks(
@@ -134,7 +134,7 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
 
   @Override
   public void finishPass(
-      FusingWorkers workers, ResolutionState resolution, ResolutionState.Slice slice) {
+      Pipeline workers, ResolutionState resolution, ResolutionState.Slice slice) {
     LOG.info(
         "epoch {}: rebuilding slice {} of {}", base.epoch() + 1, slice.index() + 1, slice.of());
     QueryIndex.update(workers, resolution, base.epoch() + 1, PassPosition.REBUILD);

@@ -13,6 +13,7 @@ import coref.distributor.rebuild.OlderRecords.OlderSnapshot;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LossList;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.inference.stages.decisions.DecisionEvent;
@@ -65,8 +66,7 @@ final class RecordSalvager {
 
   /**
    * @param cut of the log as it is now
-   * @param listParts takes the parts of the {@link coref.inference.schema.LossList}, and the
-   *     repair's counts
+   * @param listParts takes the parts of the {@link LossList}, and the repair's counts
    */
   Manifest run(Manifest published, DataLoss dataLoss, Orders orders, Cut cut, Counters listParts)
       throws IOException {
@@ -246,7 +246,7 @@ final class RecordSalvager {
     try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
       notes = running.run(stage);
     }
-    notes.payloads().forEach(note -> listParts.addPayload(RewriteRecordStage.listIn(note)));
+    notes.reports(LossList.PARTS).forEach(part -> listParts.report(LossList.PARTS, part));
     return WriteSegmentsStage.rewrittenStacks(notes);
   }
 

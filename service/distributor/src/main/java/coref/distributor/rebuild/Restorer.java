@@ -4,8 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import coref.common.BadInputException;
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
-import coref.dataflow.codec.ByteReader;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ShardOverflowException;
@@ -119,8 +118,10 @@ final class Restorer {
       load(kind);
     }
     orders.dropRevocationsOf(
-        passes.run(workers -> workers.run(new RowImporter.ListRevokedStage())).payloads().stream()
-            .map(id -> new ByteReader(id).string())
+        passes
+            .run(workers -> workers.run(new RowImporter.ListRevokedStage()))
+            .reports(RowImporter.REVOKED)
+            .stream()
             .collect(toSet()));
     if (slices.stream().allMatch(it -> it.chunksOf(ExportFile.ID_HISTORIES.label()).isEmpty())) {
       passes.addIdHistories(ResolutionState.EMPTY, hasMergeSides);
@@ -244,7 +245,7 @@ final class Restorer {
     return groups;
   }
 
-  private Counters load(FusingWorkers workers, ExportFile kind, List<StagedChunk> chunks) {
+  private Counters load(Pipeline workers, ExportFile kind, List<StagedChunk> chunks) {
     BodyImporter bodies = new BodyImporter(workers, settings);
     StagedChunkInput staged = new StagedChunkInput(chunks);
     switch (kind) {
@@ -277,8 +278,8 @@ final class Restorer {
     }
     hasMergeSides |= stored.get(RowImporter.MERGE_SIDES) > 0;
     erased += stored.get(CounterNames.ERASED);
-    for (byte[] ticket : stored.payloads()) {
-      lastTicket = Math.max(lastTicket, new ByteReader(ticket).varint());
+    for (long ticket : stored.reports(RowImporter.HIGHEST_TICKET)) {
+      lastTicket = Math.max(lastTicket, ticket);
     }
   }
 }

@@ -6,8 +6,6 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
@@ -28,8 +26,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Writes the record of some shards anew. Each leaves its segments as a note, and after them a part
- * of a {@link LossList}.
+ * Writes the record of some shards anew. Each reports its segments, and a part of a {@link
+ * LossList}.
  *
  * @param records the segments of each shard that is rewritten, oldest first
  * @param lost the blobs among those that cannot be read
@@ -53,18 +51,17 @@ record RewriteRecordStage(
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
-    ByteWriter payload = new ByteWriter();
+
     SegmentCache folder = TaskEnvironment.current().segments();
     try (SurvivingRows rows = open(shard.index())) {
-      Segment.write(
+      counters.report(
+          WriteSegmentsStage.REWRITTEN,
           SurvivingRowRewriter.rewrite(
-              rows, TableFamily.RECORD, folder, epoch, shard.sharding(), shard.index()),
-          payload);
-      payload.bytes(listInDoubt(rows, shard.index()));
+              rows, TableFamily.RECORD, folder, epoch, shard.sharding(), shard.index()));
+      counters.report(LossList.PARTS, listInDoubt(rows, shard.index()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    counters.addPayload(payload.toBytes());
   }
 
   /** It has to be called in a task. */
@@ -109,12 +106,5 @@ record RewriteRecordStage(
       list.add("changes", shard);
     }
     return list.toBytes();
-  }
-
-  /** The part of the list in a shard's note. */
-  static byte[] listIn(byte[] note) {
-    ByteReader in = new ByteReader(note);
-    var unusedSegments = Segment.read(in);
-    return in.bytes();
   }
 }

@@ -6,7 +6,6 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteWriter;
 import coref.store.compaction.SurvivingRowRewriter;
 import coref.store.compaction.SurvivingRows;
 import coref.store.lsm.SegmentCache;
@@ -40,9 +39,7 @@ record RewriteShardsStage(long epoch, Map<Integer, List<Segment>> stacks, Set<Ta
         written.addAll(rewrite(shard, family));
       }
     }
-    ByteWriter payload = new ByteWriter();
-    Segment.write(written, payload);
-    counters.addPayload(payload.toBytes());
+    counters.report(WriteSegmentsStage.REWRITTEN, written);
   }
 
   private List<Segment> rewrite(Shard shard, TableFamily family) {

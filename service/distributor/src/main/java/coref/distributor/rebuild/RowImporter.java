@@ -4,6 +4,7 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
@@ -28,6 +29,9 @@ import java.util.List;
  * after its mentions.
  */
 final class RowImporter {
+  static final Report<String> REVOKED = Report.ofString("revoked_decision_ids");
+  static final Report<Long> HIGHEST_TICKET = Report.ofLong("highest_ticket");
+
   static final String BAD_ASSIGNMENTS = "bad_assignments";
 
   /** How many sides of merges an export from before the histories of ids has. */
@@ -197,7 +201,7 @@ final class RowImporter {
     }
   }
 
-  /** Each note is the id of a decision that is revoked. */
+  /** Reports the id of a decision that is revoked. */
   record ListRevokedStage() implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -206,14 +210,14 @@ final class RowImporter {
           (key, row) -> {
             DecisionState state = DecisionState.fromRow(row);
             if (!state.isActive()) {
-              counters.addPayload(new ByteWriter().string(state.decision().id()).toBytes());
+              counters.report(REVOKED, state.decision().id());
             }
             return true;
           });
     }
   }
 
-  /** Each note is the highest ticket of a shard's decision states. */
+  /** Reports the highest ticket of a shard's decision states. */
   record StoreRowsStage() implements Stage {
 
     @Override
@@ -257,7 +261,7 @@ final class RowImporter {
           (key, line) -> bind(lookup.handleOf(line.mention), line.ends, shard));
       List<DecisionState> states = new ArrayList<>();
       exchange.forEach(DECISION_STATES, (storeKey, row) -> states.add(DecisionState.fromRow(row)));
-      counters.addPayload(new ByteWriter().varint(DecisionStages.restore(states, shard)).toBytes());
+      counters.report(HIGHEST_TICKET, DecisionStages.restore(states, shard));
     }
 
     private static void bind(long handle, long[] ends, Shard shard) {

@@ -107,7 +107,7 @@ public final class Salvager {
     Set<String> ids =
         waiting.stream().filter(it -> !it.revokes()).map(it -> it.decision().id()).collect(toSet());
     Counters list = new Counters();
-    list.addPayload(environment.storage().blobs().read(salvage.listBlob()));
+    list.report(LossList.PARTS, environment.storage().blobs().read(salvage.listBlob()));
     try (EpochWorkers running = workers.begin(next, 0)) {
       list.add(running.run(new ListWaitingDecisionsStage(ids, salvage.mentions() > 0)));
       list.add(running.run(new ListMovesStage(next.resolution().generation(), next.epoch())));
@@ -117,7 +117,7 @@ public final class Salvager {
             .after(
                 new Provenance.SalvageInfo(
                     salvage.epoch(),
-                    store(list.payloads(), salvage.epoch()),
+                    store(list.reports(LossList.PARTS), salvage.epoch()),
                     salvage.unpublishedMentions(),
                     salvage.mentions(),
                     salvage.decisions() + list.get(ListWaitingDecisionsStage.ENDED),
@@ -226,7 +226,7 @@ public final class Salvager {
     Provenance.SalvageInfo salvage =
         new Provenance.SalvageInfo(
             published.epoch() + 1,
-            store(list.payloads(), published.epoch() + 1),
+            store(list.reports(LossList.PARTS), published.epoch() + 1),
             unpublished,
             lostMentions,
             Math.max(0, before.decisions() - resolution.decisions()),

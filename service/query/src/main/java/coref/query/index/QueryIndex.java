@@ -1,11 +1,11 @@
 package coref.query.index;
 
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.RowReader;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.ids.IdHistoryUpdates;
@@ -36,7 +36,7 @@ public final class QueryIndex {
    * search, with the resolution that it gave. The last stage is left deferred.
    */
   public static void update(
-      FusingWorkers workers, ResolutionState resolution, long epoch, PassPosition pass) {
+      Pipeline workers, ResolutionState resolution, long epoch, PassPosition pass) {
     var unused = update(workers, resolution, epoch, pass, Long.MAX_VALUE, true, new Counters());
   }
 
@@ -49,7 +49,7 @@ public final class QueryIndex {
    * @param totals takes the counters that {@link ChangeLogState} reads
    */
   public static long update(
-      FusingWorkers workers,
+      Pipeline workers,
       ResolutionState resolution,
       long epoch,
       PassPosition pass,
@@ -88,7 +88,7 @@ public final class QueryIndex {
     }
     if (position == PassPosition.EARLIER || position == PassPosition.REBUILD) {
       Counters updated = run(workers, update, totals);
-      workers.defer(last);
+      workers.add(last);
       storeSizes(workers, updated);
       return behind;
     }
@@ -108,23 +108,22 @@ public final class QueryIndex {
       afterHistory = afterHistory.then(new ChangeDirectory.WriteDirectoryStage(epoch));
     }
     Counters counted = run(workers, history, totals);
-    workers.defer(afterHistory);
+    workers.add(afterHistory);
     storeSizes(workers, counted);
     if (position == PassPosition.LAST) {
-      workers.defer(new MultiPassChanges.ForgetOriginsStage());
+      workers.add(new MultiPassChanges.ForgetOriginsStage());
     }
     return behind;
   }
 
   /** Follows a deferred {@link IndexSharedTermsStage}, if that has any sizes to send. */
-  private static void storeSizes(FusingWorkers workers, Counters ofUpdate) {
+  private static void storeSizes(Pipeline workers, Counters ofUpdate) {
     if (ofUpdate.get(SizeIndex.OUTDATED) > 0) {
-      workers.flush();
-      workers.defer(new SizeIndex.StoreSizesStage());
+      workers.add(new SizeIndex.StoreSizesStage());
     }
   }
 
-  private static Counters run(FusingWorkers workers, Stage stage, Counters totals) {
+  private static Counters run(Pipeline workers, Stage stage, Counters totals) {
     Counters counted = workers.run(stage);
     counted.sums().keySet().stream()
         .filter(ChangeLogState::reads)

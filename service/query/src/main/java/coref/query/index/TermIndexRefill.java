@@ -4,9 +4,9 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.schema.IndexTables;
 
 /**
@@ -20,10 +20,10 @@ public final class TermIndexRefill {
   private TermIndexRefill() {}
 
   /** For the shards from {@code first} up to {@code end}, whose table has been dropped. */
-  public static void run(FusingWorkers workers, int first, int end) {
+  public static void run(Pipeline workers, int first, int end) {
     workers.run(new RequestTermsStage(first, end));
     workers.run(new SendTermsStage());
-    workers.defer(new IndexSharedTermsStage());
+    workers.add(new IndexSharedTermsStage());
   }
 
   private record RequestTermsStage(int first, int end) implements Stage {

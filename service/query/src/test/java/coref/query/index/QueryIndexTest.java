@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multimap;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.EpochResolver;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
@@ -57,7 +57,7 @@ class QueryIndexTest {
     try (InMemoryWorkers workers = new InMemoryWorkers(SHARDS, 2)) {
       for (int epoch = 1; epoch <= 8 || !resolution.settled(); epoch++) {
         MentionInput input = epoch <= 8 ? batch(random, epoch) : (part, parts, consumer) -> {};
-        FusingWorkers pipeline = new FusingWorkers(workers);
+        Pipeline pipeline = new Pipeline(workers);
         resolution =
             resolver
                 .runEpoch(
@@ -68,7 +68,7 @@ class QueryIndexTest {
                         .withPublished(QueryIndex::publishedSize))
                 .resolution();
         QueryIndex.update(pipeline, resolution, epoch, PassPosition.ONLY);
-        pipeline.flush();
+        pipeline.await();
         workers.endEpoch();
         check(reader(workers, resolution));
       }

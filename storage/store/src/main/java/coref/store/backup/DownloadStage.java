@@ -2,11 +2,10 @@ package coref.store.backup;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
@@ -32,10 +31,8 @@ import java.util.stream.IntStream;
  */
 public record DownloadStage(String address, long epoch, List<Segment> segments, List<LogPiece> log)
     implements Stage {
-  private static final int REFUSAL = 0;
-  private static final int SEGMENT = 1;
-  private static final int PIECE = 2;
-  private static final int DECISION = 3;
+  private static final Report<String> REFUSALS = Report.ofString("download_refusals");
+  private static final Report<byte[]> DECISIONS = Report.ofBytes("downloaded_decisions");
   private static final int MAX_TRIES = 4;
 
   /** A stage is sent to every worker, so it names no more files than this. */
@@ -66,6 +63,22 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
     }
   }
 
+  private record Copy(long original, Segment stored) {
+    static final Report<Copy> REPORT =
+        Report.of(
+            "downloaded_segments",
+            (it, out) -> Segment.write(List.of(it.stored), out.fixed64(it.original)),
+            in -> new Copy(in.fixed64(), Segment.read(in).get(0)));
+  }
+
+  private record Piece(long stream, Cut.StreamPosition end) {
+    static final Report<Piece> REPORT =
+        Report.of(
+            "downloaded_log_pieces",
+            (it, out) -> out.fixed64(it.stream).varint(it.end.entries()).varint(it.end.mentions()),
+            in -> new Piece(in.fixed64(), new Cut.StreamPosition(in.varint(), in.varint())));
+  }
+
   /** A file that several of the segments share is fetched once. */
   public Downloads runOn(Workers workers) throws BackupRefusedException {
     Set<Long> seen = new HashSet<>();
@@ -76,15 +89,15 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
       DownloadStage some =
           new DownloadStage(
               address, epoch, shareOf(files, stage, stages), shareOf(log, stage, stages));
-      for (byte[] note : workers.run(some).payloads()) {
-        ByteReader in = new ByteReader(note);
-        switch (in.count()) {
-          case SEGMENT -> done.copies.put(in.fixed64(), Segment.read(in).get(0));
-          case PIECE ->
-              done.log.put(in.fixed64(), new Cut.StreamPosition(in.varint(), in.varint()));
-          case DECISION -> new LogEntry(1, in.bytes()).forEach(mention -> {}, done.decisions::add);
-          default -> throw new BackupRefusedException(in.string());
-        }
+      Counters fetched = workers.run(some);
+      List<String> refusals = fetched.reports(REFUSALS);
+      if (!refusals.isEmpty()) {
+        throw new BackupRefusedException(refusals.get(0));
+      }
+      fetched.reports(Copy.REPORT).forEach(copy -> done.copies.put(copy.original, copy.stored));
+      fetched.reports(Piece.REPORT).forEach(piece -> done.log.put(piece.stream, piece.end));
+      for (byte[] decision : fetched.reports(DECISIONS)) {
+        new LogEntry(1, decision).forEach(mention -> {}, done.decisions::add);
       }
     }
     return done;
@@ -130,15 +143,10 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
                   () ->
                       cache.storeCopy(
                           segment, epoch, shard.index(), out -> backup.copy(segment, out)));
-          ByteWriter note = new ByteWriter().varint(SEGMENT).fixed64(segment.blob());
-          Segment.write(List.of(copy), note);
-          counters.addPayload(note.toBytes());
+          counters.report(Copy.REPORT, new Copy(segment.blob(), copy));
         }
       }
-      Consumer<LogEntry> report =
-          decision ->
-              counters.addPayload(
-                  new ByteWriter().varint(DECISION).bytes(decision.bytes()).toBytes());
+      Consumer<LogEntry> report = decision -> counters.report(DECISIONS, decision.bytes());
       BackupPoint point = null;
       for (LogPiece piece : shareOf(log, shard.index(), shard.sharding().shards())) {
         if (point == null || point.name().number() != piece.point()) {
@@ -146,14 +154,10 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
         }
         BackupPoint own = point;
         var stream = withRetries(() -> ReplayedLog.store(piece, own, backup, epoch, report));
-        ByteWriter note = new ByteWriter().varint(PIECE).fixed64(stream.getKey());
-        counters.addPayload(
-            note.varint(stream.getValue().entries())
-                .varint(stream.getValue().mentions())
-                .toBytes());
+        counters.report(Piece.REPORT, new Piece(stream.getKey(), stream.getValue()));
       }
     } catch (BackupRefusedException e) {
-      counters.addPayload(new ByteWriter().varint(REFUSAL).string(e.getMessage()).toBytes());
+      counters.report(REFUSALS, e.getMessage());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -53,7 +53,7 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes, LongConsumer
         own.add(sum.getKey(), sum.getValue());
       }
     }
-    counters.payloads().forEach(own::addPayload);
+    counters.encodedReports().forEach(own::addEncodedReport);
     return own;
   }
 

@@ -4,6 +4,7 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
@@ -53,6 +54,8 @@ import java.util.stream.Stream;
  */
 public record DetectCommonValuesStage(
     ModelToCheck modelToCheck, long before, long mentions, double growth) implements Stage {
+  /** A value, and how many entities have it. */
+  public static final Report<long[]> COMMON = Report.ofLongs("common_values");
 
   /** One mention in this many is sampled. A value is found at about 64 mentions. */
   private static final int SAMPLING_INTERVAL = 4;
@@ -292,7 +295,7 @@ public record DetectCommonValuesStage(
     common.stream()
         .sorted(Comparator.comparingLong(found -> -found[1]))
         .limit(1 + MAX_REPORTED / shard.sharding().shards())
-        .forEach(found -> counters.addPayload(new ByteWriter().longs(found).toBytes()));
+        .forEach(found -> counters.report(COMMON, found));
   }
 
   /** A value's mentions, less those that the background rate gives in a corpus of this size. */
@@ -332,8 +335,7 @@ public record DetectCommonValuesStage(
   /** The values that the stage reported, each with a high estimate of how many entities have it. */
   public static Map<Long, Long> reported(Counters counters) {
     Map<Long, Long> bearers = new HashMap<>();
-    for (byte[] note : counters.payloads()) {
-      long[] found = new ByteReader(note).longs();
+    for (long[] found : counters.reports(COMMON)) {
       bearers.put(found[0], found[1]);
     }
     return bearers;

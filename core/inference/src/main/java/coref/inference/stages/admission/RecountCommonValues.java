@@ -6,7 +6,6 @@ import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.context.ModelStore;
 import coref.inference.schema.InferenceTables;
@@ -102,7 +101,7 @@ public final class RecountCommonValues {
                       ? (long) DetectCommonValuesStage.uses(sample)
                       : listed.count(value);
               kept.add(value);
-              counters.addPayload(new ByteWriter().longs(new long[] {value, count}).toBytes());
+              counters.report(DetectCommonValuesStage.COMMON, new long[] {value, count});
             }
           });
       for (long value : listed.values()) {

@@ -69,8 +69,7 @@ final class BindMentions {
    */
   record Change(long number, boolean revokes, long epoch, List<Long> entities)
       implements Serializable {
-    static Change of(byte[] bytes) {
-      DecisionEvent event = DecisionEvent.readFrom(new ByteReader(bytes));
+    static Change of(DecisionEvent event) {
       Decision decision = event.decision();
       return new Change(
           decision.number(),

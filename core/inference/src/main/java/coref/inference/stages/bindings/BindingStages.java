@@ -1,9 +1,10 @@
 package coref.inference.stages.bindings;
 
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.Workers;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.context.RoundContext;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.rounds.Rounds;
 import java.util.List;
@@ -32,14 +33,14 @@ public final class BindingStages {
    * Binds the mentions of new decisions, and frees those of revoked ones.
    *
    * @param rescoring of the generation that a refit is filling, or null
-   * @param events the payloads of {@link DecisionStages#storeDecisions}, which has just run
+   * @param events the reports of {@link DecisionStages#storeDecisions}, which has just run
    * @param rounds takes the counters of any sampling
    */
   public static Counters rebind(
-      FusingWorkers workers,
+      Pipeline workers,
       RoundContext context,
       RoundContext rescoring,
-      List<byte[]> events,
+      List<DecisionEvent> events,
       List<Counters> rounds) {
     List<BindMentions.Change> changes = events.stream().map(BindMentions.Change::of).toList();
     Counters counters = workers.run(new BindMentions.ListMembersStage(context, changes));
@@ -54,8 +55,8 @@ public final class BindingStages {
   }
 
   /**
-   * Makes the bindings of a damaged record agree with its decisions. The payloads are parts of a
-   * list of losses. A rebuild must follow.
+   * Makes the bindings of a damaged record agree with its decisions. It reports parts of a list of
+   * losses. A rebuild must follow.
    */
   public static Counters repair(Workers workers, int generation) {
     workers.run(new BindingRepair.CountSurvivorsStage());

@@ -3,6 +3,7 @@ package coref.inference.stages.bindings;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
@@ -33,13 +34,14 @@ final class FreedHolders {
 
   /** An entity in which so many mentions have lost the end, with the length of its row. */
   private record Holder(long entity, long end, long mentions, long bytes, boolean movable) {
-    byte[] toBytes() {
-      ByteWriter out = new ByteWriter().fixed64(entity).fixed64(end);
-      return out.varint(mentions).varint(bytes).varint(movable ? 1 : 0).toBytes();
+    static final Report<Holder> REPORT =
+        Report.of("freed_holder_sizes", Holder::writeTo, Holder::read);
+
+    private void writeTo(ByteWriter out) {
+      out.fixed64(entity).fixed64(end).varint(mentions).varint(bytes).varint(movable ? 1 : 0);
     }
 
-    static Holder of(byte[] bytes) {
-      ByteReader in = new ByteReader(bytes);
+    private static Holder read(ByteReader in) {
       return new Holder(in.fixed64(), in.fixed64(), in.varint(), in.varint(), in.varint() == 1);
     }
   }
@@ -50,8 +52,7 @@ final class FreedHolders {
   /** Runs after {@link RebindEntitiesStage}, and passes its messages on. */
   static void bringTogether(Workers workers, RoundContext context) {
     List<Holder> holders =
-        workers.run(new ListFreedStage(context)).payloads().stream()
-            .map(Holder::of)
+        workers.run(new ListFreedStage(context)).reports(Holder.REPORT).stream()
             .sorted(Comparator.comparingLong(Holder::mentions).thenComparingLong(Holder::entity))
             .toList();
     workers.run(new SendFreedStage(context, pairs(holders, context.settings().entityBytes())));
@@ -104,8 +105,8 @@ final class FreedHolders {
             boolean movable = entity.bytes() <= limit && entity.indexedBytes() <= limit;
             byEnd.forEach(
                 (end, mentions) ->
-                    counters.addPayload(
-                        new Holder(id, end, mentions, entity.bytes(), movable).toBytes()));
+                    counters.report(
+                        Holder.REPORT, new Holder(id, end, mentions, entity.bytes(), movable)));
           });
     }
   }

@@ -1,10 +1,9 @@
 package coref.inference.stages.constraints;
 
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteReader;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
 import coref.inference.stages.decisions.DecisionStages;
@@ -38,7 +37,7 @@ public final class ConstraintStages {
    * @param rounds takes the counters of any sampling
    */
   public static Counters enforceBatch(
-      FusingWorkers workers,
+      Pipeline workers,
       RoundContext context,
       Counters taken,
       boolean samplesGathered,
@@ -52,7 +51,8 @@ public final class ConstraintStages {
       workers.run(new ExtractConstrainedStage(context));
       moves = new RegroupConstrainedStage(context);
     } else if (resolved.get(GATHERS) > 0) {
-      counters.add(workers.run(new SendHoldersStage(context, List.copyOf(resolved.payloads()))));
+      counters.add(
+          workers.run(new SendHoldersStage(context, resolved.reports(SendHoldersStage.CLASSES))));
       counters.add(DecisionStages.UNFINISHED, Long.signum(counters.get(MOVES_LEFT)));
       moves =
           new GatherBoundStage(
@@ -66,28 +66,25 @@ public final class ConstraintStages {
         counters.get(DecisionStages.UNFINISHED) > 0 ? context.withoutRounds() : context;
     List<Counters> sampled = Rounds.resample(workers, search, moves);
     rounds.addAll(sampled);
-    long[] broken = numbersIn(sampled.get(0));
+    long[] broken = numbersIn(sampled.get(0).reports(GatherBoundStage.BROKEN));
     if (broken.length > 0) {
-      workers.defer(new QueueBrokenStage(broken));
+      workers.add(new QueueBrokenStage(broken));
     }
     return counters;
   }
 
-  /** The numbers of decisions that a stage has reported as its payloads. */
-  private static long[] numbersIn(Counters counters) {
-    return counters.payloads().stream()
-        .flatMapToLong(some -> Arrays.stream(new ByteReader(some).longs()))
-        .toArray();
+  private static long[] numbersIn(List<long[]> reports) {
+    return reports.stream().flatMapToLong(Arrays::stream).toArray();
   }
 
-  /** The payloads are those of the last stage. */
+  /** The reports are those of the last stage. */
   private static Counters resolveConstraints(
       Workers workers, RoundContext context, Counters taken, boolean mayJudgeAgain) {
     InferenceSettings settings = context.settings();
     Counters counters = new Counters();
     Counters last = taken;
     for (int widenings = 0; ; widenings++) {
-      long[] onEntities = numbersIn(last);
+      long[] onEntities = numbersIn(last.reports(DecisionStages.ON_ENTITIES));
       workers.run(new FindBoundStage(context.generation(), onEntities));
       workers.run(new LocateMentionsStage(context.generation())).sums().forEach(counters::add);
       last =

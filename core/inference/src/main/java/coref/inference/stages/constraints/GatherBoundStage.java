@@ -3,9 +3,9 @@ package coref.inference.stages.constraints;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.sampler.Sampler;
@@ -29,12 +29,13 @@ import java.util.function.IntFunction;
  * Puts the entities together as the {@link GatherPlan} has them. The sampling that follows lets the
  * mentions that no decision binds follow or leave.
  *
- * <p>An entity that moves whole brings mentions that the plan does not know. The payloads have the
+ * <p>An entity that moves whole brings mentions that the plan does not know. The reports have the
  * number of each "different" that this breaks, for {@link QueueBrokenStage}.
  *
  * @param samples false while moves are left, since sampling might undo a step
  */
 record GatherBoundStage(RoundContext context, boolean samples) implements Stage.MailDriven {
+  static final Report<long[]> BROKEN = Report.ofLongs("broken_decisions");
 
   @Override
   public Channels channels() {
@@ -95,7 +96,7 @@ record GatherBoundStage(RoundContext context, boolean samples) implements Stage.
   private static void reportBroken(UnpackedEntity entity, Counters counters) {
     long[] broken = entity.summary().constraints().broken().toArray();
     if (broken.length > 0) {
-      counters.addPayload(new ByteWriter().longs(broken).toBytes());
+      counters.report(BROKEN, broken);
     }
   }
 }

@@ -4,6 +4,7 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
@@ -31,9 +32,11 @@ import java.util.Map;
  * mentions that leave them. It reads a limited amount of text, and leaves the rest to further
  * steps.
  *
- * @param classes the payloads that {@link #requestClass} has added
+ * @param classes what {@link #requestClass} has reported
  */
 record SendHoldersStage(RoundContext context, List<byte[]> classes) implements Stage {
+  static final Report<byte[]> CLASSES = Report.ofBytes("requested_classes");
+
   static final Channel<Target> ENTITY_TARGETS =
       Channel.of("entity_targets", Target::writeTo, Target::read);
   static final Channel<Target> MENTION_TARGETS =
@@ -94,7 +97,8 @@ record SendHoldersStage(RoundContext context, List<byte[]> classes) implements S
 
   /** For the entity's mentions with just these bindings. Any shard may have some. */
   static void requestClass(LongList bindings, long entity, Target target, Counters counters) {
-    counters.addPayload(
+    counters.report(
+        CLASSES,
         target.writeTo(new ByteWriter().longs(bindings.toLongArray()).fixed64(entity)).toBytes());
   }
 

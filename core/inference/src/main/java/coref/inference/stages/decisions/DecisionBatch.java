@@ -2,7 +2,6 @@ package coref.inference.stages.decisions;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
-import coref.dataflow.codec.ByteWriter;
 import coref.model.Decision;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -73,12 +72,12 @@ public final class DecisionBatch {
   }
 
   /**
-   * Hands the mentions to the stage that locates them, and returns how many they are. A payload has
+   * Hands the mentions to the stage that locates them, and returns how many they are. A report has
    * the numbers of the decisions on entities, if there are any.
    */
   public int sendToLocate(Exchange exchange, Counters counters) {
     if (!onEntities.isEmpty()) {
-      counters.addPayload(new ByteWriter().longs(onEntities.toLongArray()).toBytes());
+      counters.report(DecisionStages.ON_ENTITIES, onEntities.toLongArray());
       bystanders.addAll(store.overruledMentions());
     }
     mentions.forEach((id, role) -> MentionRole.ask(id, role, exchange));

@@ -1,6 +1,7 @@
 package coref.inference.stages.decisions;
 
 import coref.dataflow.Counters;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteWriter;
@@ -14,6 +15,13 @@ import java.util.TreeMap;
 
 /** Runs the stages that bring the {@link DecisionStore} up to date, and names their counters. */
 public final class DecisionStages {
+  /** The decisions on entities that begin or cease to stand. */
+  public static final Report<DecisionEvent> REBINDINGS =
+      Report.of("rebindings", DecisionEvent::writeTo, DecisionEvent::readFrom);
+
+  /** The numbers of a batch's decisions on entities. */
+  public static final Report<long[]> ON_ENTITIES = Report.ofLongs("decisions_on_entities");
+
   /** Decision events that the epoch read. */
   public static final String DECISION_EVENTS = "rulings";
 

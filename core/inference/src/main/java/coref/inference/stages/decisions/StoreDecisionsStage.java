@@ -5,7 +5,6 @@ import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.CounterNames;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
@@ -22,7 +21,7 @@ import java.util.Set;
  * What does not fit into one batch is marked as {@linkplain InferenceTables#STALE_DECISIONS stale},
  * for further ones.
  *
- * <p>Its payloads are the decisions on entities that begin or cease to stand, as events.
+ * <p>It reports {@link DecisionStages#REBINDINGS}.
  */
 record StoreDecisionsStage() implements Stage {
   @Override
@@ -119,12 +118,11 @@ record StoreDecisionsStage() implements Stage {
     if (after.isActive() == before.isActive()) {
       return;
     }
-    ByteWriter change = new ByteWriter();
+
     DecisionEvent bare =
         new DecisionEvent(decision, before.isActive(), DecisionEvent.Attribution.NONE);
     boolean listed = events.stream().anyMatch(DecisionEvent::listsMentions);
-    (listed ? bare.binding(List.of(), List.of()) : bare).writeTo(change);
-    counters.addPayload(change.toBytes());
+    counters.report(DecisionStages.REBINDINGS, listed ? bare.binding(List.of(), List.of()) : bare);
     counters.add(DecisionStages.REBOUND, 1);
     if (after.isActive()) {
       for (DecisionEvent event : events) {

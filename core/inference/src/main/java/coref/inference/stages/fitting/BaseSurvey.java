@@ -62,7 +62,10 @@ public record BaseSurvey(int parts, Parts arrived) {
     List<TrainingSample> sparse = ModelFitter.sparseIn(sample);
     if (!sparse.isEmpty()) {
       WordCounts words = new WordCounts();
-      workers.run(new SendWordsStage(arrived)).payloads().forEach(words::merge);
+      workers
+          .run(new SendWordsStage(arrived))
+          .reports(SumWordCountsStage.COUNTS)
+          .forEach(words::merge);
       SumWordCountsStage.addTo(words, workers);
       sparse.forEach(own -> own.setWords(words));
     }
@@ -121,7 +124,7 @@ public record BaseSurvey(int parts, Parts arrived) {
       for (int i = shard.index(); i < parts.count(); i += shard.sharding().shards()) {
         counter.merge(parts.words(i));
       }
-      counters.addPayload(SumWordCountsStage.send(counter, exchange));
+      counters.report(SumWordCountsStage.COUNTS, SumWordCountsStage.send(counter, exchange));
     }
   }
 }

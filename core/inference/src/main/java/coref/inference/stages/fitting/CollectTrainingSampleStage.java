@@ -3,6 +3,7 @@ package coref.inference.stages.fitting;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
@@ -21,6 +22,8 @@ import coref.model.sampling.WordCounts.WordCounter;
  * can count the words of the names, for the {@link SumWordCountsStage}.
  */
 public final class CollectTrainingSampleStage implements Stage {
+  private static final Report<byte[]> SAMPLES = Report.ofBytes("training_samples");
+
   private static final long serialVersionUID = 1;
 
   /** The size of all mentions. */
@@ -69,21 +72,15 @@ public final class CollectTrainingSampleStage implements Stage {
           return true;
         });
     counters.add(BYTES, bytes[0]);
-    counters.addPayload(
-        new ByteWriter()
-            .bytes(sample.toBytes())
-            .bytes(SumWordCountsStage.send(words, exchange))
-            .toBytes());
+    counters.report(SAMPLES, sample.toBytes());
+    counters.report(SumWordCountsStage.COUNTS, SumWordCountsStage.send(words, exchange));
   }
 
   /** Adds what the shards have found to the sample and to the counts. */
   Counters runOn(Workers workers, TrainingSampleBySource sample, WordCounts words) {
     Counters counters = workers.run(this);
-    for (byte[] payload : counters.payloads()) {
-      ByteReader in = new ByteReader(payload);
-      sample.merge(in.bytes());
-      words.merge(in.bytes());
-    }
+    counters.reports(SAMPLES).forEach(sample::merge);
+    counters.reports(SumWordCountsStage.COUNTS).forEach(words::merge);
     if (countsWords) {
       SumWordCountsStage.addTo(words, workers);
     }

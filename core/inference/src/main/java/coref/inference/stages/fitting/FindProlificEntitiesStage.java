@@ -8,6 +8,7 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
@@ -52,6 +53,8 @@ import java.util.function.Function;
 public record FindProlificEntitiesStage(
     long interval, int generation, long[] placeholders, byte[] reader, long[] suspects)
     implements Stage {
+  private static final Report<Long> FOUND = Report.ofLong("prolific_entries");
+
   /** An entity is prolific once so many of its values are sampled. */
   private static final int SAMPLED = 128;
 
@@ -108,8 +111,8 @@ public record FindProlificEntitiesStage(
 
   private long[] count(Workers workers) {
     workers.run(this);
-    return workers.run(new CountSampledValuesStage(suspects == null)).payloads().stream()
-        .mapToLong(payload -> new ByteReader(payload).fixed64())
+    return workers.run(new CountSampledValuesStage(suspects == null)).reports(FOUND).stream()
+        .mapToLong(Long::longValue)
         .sorted()
         .toArray();
   }
@@ -193,8 +196,7 @@ public record FindProlificEntitiesStage(
             samples.removeIf(sample -> !values.add(sample.value));
             if (samples.size() >= (findsSuspects ? SAMPLED_OF_SUSPECT : SAMPLED)) {
               List<Long> found = findsSuspects ? List.of(entity) : entriesFor(samples);
-              found.forEach(
-                  entry -> counters.addPayload(new ByteWriter().fixed64(entry).toBytes()));
+              found.forEach(entry -> counters.report(FOUND, entry));
             }
           });
     }

@@ -4,6 +4,7 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
@@ -16,6 +17,9 @@ import coref.model.sampling.WordCounts.WordCounter;
  * distributor.
  */
 record SumWordCountsStage() implements Stage {
+  /** For {@link WordCounts#merge}. */
+  static final Report<byte[]> COUNTS = Report.ofBytes("word_counts");
+
   /** A shard's count of a word. The message's key is the rest of the word's hash. */
   record WordCount(long topBit, long count) {
     static final Channel<WordCount> CHANNEL =
@@ -27,7 +31,7 @@ record SumWordCountsStage() implements Stage {
 
   /** Runs it, just after a stage that {@linkplain #send sends} counts. */
   static void addTo(WordCounts all, Workers workers) {
-    workers.run(new SumWordCountsStage()).payloads().forEach(all::merge);
+    workers.run(new SumWordCountsStage()).reports(COUNTS).forEach(all::merge);
   }
 
   /** Returns the counter's totals, for {@link WordCounts#merge}. */
@@ -52,6 +56,6 @@ record SumWordCountsStage() implements Stage {
     WordCounter counter = new WordCounter();
     exchange.forEach(
         WordCount.CHANNEL, (key, word) -> counter.add(key | word.topBit << 63, word.count));
-    counters.addPayload(counter.commonest(shard.sharding().shards()));
+    counters.report(COUNTS, counter.commonest(shard.sharding().shards()));
   }
 }

@@ -1,9 +1,9 @@
 package coref.inference.stages.idle;
 
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.Hashes;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -32,7 +32,7 @@ public final class IdleSearch {
    * @param pass each number draws other random choices
    */
   public static PassResult run(
-      FusingWorkers workers,
+      Pipeline workers,
       ModelStore models,
       InferenceSettings settings,
       ResolutionState previous,

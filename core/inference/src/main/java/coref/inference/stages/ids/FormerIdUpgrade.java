@@ -2,11 +2,11 @@ package coref.inference.stages.ids;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
@@ -31,6 +31,10 @@ import java.util.Set;
  * snapshots of the epochs that it covers. Before format 8, the analysts' merges give the rest.
  */
 public final class FormerIdUpgrade {
+  private static final Report<Decision> MERGES =
+      Report.of("standing_merges", Decision::writeTo, Decision::readFrom);
+  private static final Report<String> MOVED = Report.ofString("moved_mention_ids");
+
   /** The inferred snapshots of pairs are numbered from here, above those of entities. */
   private static final long FIRST_PAIR = 1L << 32;
 
@@ -54,8 +58,7 @@ public final class FormerIdUpgrade {
   private static void inferFromMerges(Workers workers, int generation) {
     Map<Long, FormerId> sides = new HashMap<>();
     List<List<String>> pairs = new ArrayList<>();
-    for (byte[] payload : workers.run(new ListMergesStage()).payloads()) {
-      Decision merge = Decision.readFrom(new ByteReader(payload));
+    for (Decision merge : workers.run(new ListMergesStage()).reports(MERGES)) {
       if (!merge.isOnEntities()) {
         pairs.add(merge.mentions());
       } else if (merge.entities().size() == 2) {
@@ -68,11 +71,11 @@ public final class FormerIdUpgrade {
     }
     Map<String, Long> paired = new HashMap<>();
     pairs.forEach(pair -> pair.forEach(id -> paired.putIfAbsent(id, FIRST_PAIR + paired.size())));
-    Set<String> moved = new HashSet<>();
-    for (byte[] payload :
-        workers.run(new FindMovedStage(generation, new HashSet<>(paired.keySet()))).payloads()) {
-      moved.add(new ByteReader(payload).string());
-    }
+    Set<String> moved =
+        new HashSet<>(
+            workers
+                .run(new FindMovedStage(generation, new HashSet<>(paired.keySet())))
+                .reports(MOVED));
     Set<String> doubtful = new HashSet<>();
     pairs.stream().filter(pair -> Collections.disjoint(pair, moved)).forEach(doubtful::addAll);
     paired.keySet().retainAll(doubtful);
@@ -87,7 +90,7 @@ public final class FormerIdUpgrade {
     return shard.sharding().shardOf(ShardLookup.keyOf(mention)) == shard.index();
   }
 
-  /** Its payloads are each "same" that stands. */
+  /** Reports each "same" that stands. */
   private record ListMergesStage() implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -97,16 +100,14 @@ public final class FormerIdUpgrade {
           (key, row) -> {
             DecisionState state = DecisionState.fromRow(row);
             if (state.isActive() && state.decision().kind() == Decision.Kind.SAME) {
-              ByteWriter payload = new ByteWriter();
-              state.decision().writeTo(payload);
-              counters.addPayload(payload.toBytes());
+              counters.report(MERGES, state.decision());
             }
             return true;
           });
     }
   }
 
-  /** Its payloads are those of the mentions that the log has seen leave an id. */
+  /** Reports those of the mentions that the log has seen leave an id. */
   private record FindMovedStage(int generation, Set<String> mentions) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -115,7 +116,7 @@ public final class FormerIdUpgrade {
         if (isHere(id, shard)
             && FormerIds.of(shard, lookup.handleOf(id)).periods().stream()
                 .anyMatch(period -> period.until() > 1)) {
-          counters.addPayload(new ByteWriter().string(id).toBytes());
+          counters.report(MOVED, id);
         }
       }
     }

@@ -4,9 +4,9 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
 import coref.inference.schema.FormerIds;
@@ -129,7 +129,7 @@ public final class IdHistoryUpdates {
   }
 
   /** After a {@link ReportMovesStage} in a pass that is not the last, which reports again. */
-  public static void discardReports(FusingWorkers workers) {
+  public static void discardReports(Pipeline workers) {
     workers.discard(ShareMove.CHANNEL, MoveReports.ArrivalCounts.CHANNEL);
   }
 

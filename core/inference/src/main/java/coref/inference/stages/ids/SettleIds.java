@@ -4,12 +4,12 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.blocking.BlockingKeyUpdates;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
@@ -93,7 +93,7 @@ public final class SettleIds {
   }
 
   /** Runs once no mention moves any more. A last stage may be left deferred. */
-  public static long run(FusingWorkers workers, RoundContext context, PublishedSizes sizes) {
+  public static long run(Pipeline workers, RoundContext context, PublishedSizes sizes) {
     if (workers.run(new SendMovesStage(context)).get(SENT) == 0) {
       return 0;
     }
@@ -104,10 +104,9 @@ public final class SettleIds {
     Counters chosen = workers.run(new ChooseIdsStage(context, sizes));
     if (chosen.get(RENAMED) > 0) {
       Stage apply = new BlockingStage(context, false);
-      workers.defer(apply.then(new StoreRenamedStage(context)));
+      workers.add(apply.then(new StoreRenamedStage(context)));
       if (chosen.get(CounterNames.PAGES_MOVED) > 0) {
-        workers.flush();
-        workers.defer(apply);
+        workers.add(apply);
       }
     }
     return chosen.get(RENAMED);

@@ -3,11 +3,10 @@ package coref.inference.stages.rebuild;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
@@ -22,6 +21,8 @@ import coref.inference.stages.admission.UnresolvedBodies;
  * conflicts and superseded revisions.
  */
 public record BodyImporter(Workers workers, InferenceSettings settings) {
+  private static final Report<Long> HIGHEST_REVISION = Report.ofLong("highest_revision");
+
   /** Also takes the tombstones of erased ids, which have to come first. */
   public Counters mentions(MentionInput input) {
     send(input);
@@ -40,8 +41,8 @@ public record BodyImporter(Workers workers, InferenceSettings settings) {
 
   /** Of all mentions that are stored, or 0 if none has a higher one. */
   public long highestRevision() {
-    return workers.run(new FindHighestRevisionStage()).payloads().stream()
-        .mapToLong(note -> new ByteReader(note).fixed64())
+    return workers.run(new FindHighestRevisionStage()).reports(HIGHEST_REVISION).stream()
+        .mapToLong(Long::longValue)
         .reduce(0, Math::max);
   }
 
@@ -55,7 +56,7 @@ public record BodyImporter(Workers workers, InferenceSettings settings) {
             highest[0] = Math.max(highest[0], ShardLookup.mentionOf(body).revision());
             return true;
           });
-      counters.addPayload(new ByteWriter().fixed64(highest[0]).toBytes());
+      counters.report(HIGHEST_REVISION, highest[0]);
     }
   }
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
@@ -25,6 +26,8 @@ import java.util.Set;
  * replay of the log needs those, since it forms other entities than the log names.
  */
 public final class BoundMentionLists {
+  private static final Report<byte[]> LISTS = Report.ofBytes("bound_mention_lists");
+
   private static final int BOUND_MENTION = 0;
   private static final int STATE = 1;
 
@@ -37,7 +40,7 @@ public final class BoundMentionLists {
   /** It reads only the record of the workers' snapshot. */
   public BoundMentionLists(Workers workers, List<DecisionEvent> events) {
     Set<Long> numbers = events.stream().map(it -> it.decision().number()).collect(toSet());
-    for (byte[] note : workers.run(new ListBoundStage(numbers)).payloads()) {
+    for (byte[] note : workers.run(new ListBoundStage(numbers)).reports(LISTS)) {
       for (ByteReader in = new ByteReader(note); in.hasMore(); ) {
         if (in.count() == STATE) {
           states.put(in.fixed64(), DecisionState.fromRow(in.bytes()));
@@ -98,7 +101,7 @@ public final class BoundMentionLists {
             }
             return true;
           });
-      counters.addPayload(out.toBytes());
+      counters.report(LISTS, out.toBytes());
     }
   }
 }

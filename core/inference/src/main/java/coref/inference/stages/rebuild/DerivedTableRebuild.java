@@ -1,11 +1,9 @@
 package coref.inference.stages.rebuild;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -70,7 +68,7 @@ public final class DerivedTableRebuild {
   /** Runs stages on shards whose entities, pages and blocking index have been dropped. */
   public interface PassExecutor {
     /** Runs the stages, and stores what they wrote for the passes that follow. */
-    default <T> T run(Function<FusingWorkers, T> stages) {
+    default <T> T run(Function<Pipeline, T> stages) {
       return run(/* bounded= */ false, stages);
     }
 
@@ -78,13 +76,13 @@ public final class DerivedTableRebuild {
      * The same. If bounded, it throws {@link ShardOverflowException} and stores nothing when a task
      * needs more than {@link InferenceSettings#taskBytes}.
      */
-    <T> T run(boolean bounded, Function<FusingWorkers, T> stages);
+    <T> T run(boolean bounded, Function<Pipeline, T> stages);
 
     /**
      * Ends a pass that has built entities in this generation's tables. Its mentions are listed as
      * new in {@link coref.inference.schema.InferenceTables#CHANGES}.
      */
-    void finishPass(FusingWorkers workers, ResolutionState resolution, Slice slice);
+    void finishPass(Pipeline workers, ResolutionState resolution, Slice slice);
 
     MentionCheck mentionCheck();
 
@@ -142,7 +140,7 @@ public final class DerivedTableRebuild {
         if (unreadable > Math.max(MAX_UNREADABLE, MAX_UNREADABLE_SHARE * mentions)) {
           throw new IllegalStateException(
               "%d mentions cannot be read, too many to quarantine. One is %s"
-                  .formatted(unreadable, new String(found.payloads().get(0), UTF_8)),
+                  .formatted(unreadable, found.reports(QuarantineUnreadableStage.EXAMPLES).get(0)),
               e);
         }
       }
@@ -303,10 +301,10 @@ public final class DerivedTableRebuild {
   }
 
   private Counters build(
-      FusingWorkers workers, SummarizeForRebuildStage step, ResolutionState resolution) {
+      Pipeline workers, SummarizeForRebuildStage step, ResolutionState resolution) {
     Counters counters = workers.run(step);
     counters.add(workers.run(new RescoreEntitiesStage(step.context())));
-    workers.defer(new BlockingStage(step.context(), false));
+    workers.add(new BlockingStage(step.context(), false));
     passes.finishPass(workers, resolution, step.slice());
     return counters;
   }

@@ -1,9 +1,8 @@
 package coref.inference.stages.rebuild;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.inference.context.ModelStore;
@@ -25,6 +24,9 @@ import coref.model.mentions.Mention;
 record QuarantineUnreadableStage(
     ModelStore models, String modelAddress, DerivedTableRebuild.MentionCheck mentionCheck)
     implements Stage {
+  /** The first of each shard, with its error. */
+  static final Report<String> EXAMPLES = Report.ofString("unreadable_mentions");
+
   static final String FOUND = "unreadable";
 
   @Override
@@ -53,7 +55,7 @@ record QuarantineUnreadableStage(
         handle,
         new QuarantineEntry(QuarantineEntry.NOT_ALONE, error).toRow());
     if (counters.get(FOUND) == 0) {
-      counters.addPayload("\"%s\": %s".formatted(id, error).getBytes(UTF_8));
+      counters.report(EXAMPLES, "\"%s\": %s".formatted(id, error));
     }
     counters.add(FOUND, 1);
   }

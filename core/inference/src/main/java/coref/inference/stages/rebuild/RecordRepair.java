@@ -82,7 +82,7 @@ public record RecordRepair(
   private static final Channel<Void> NOT_ALONE = Channel.ofKeys("not_alone");
 
   /**
-   * Returns counters whose notes are the parts of a {@link LossList}.
+   * Returns counters whose reports are the parts of a {@link LossList}.
    *
    * @param decisions events that were acknowledged, and that the record may have lost
    * @param requested as {@link DecisionStages#repeat} takes it

@@ -3,11 +3,10 @@ package coref.inference.stages.rebuild;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.context.RoundContext;
@@ -35,6 +34,8 @@ import java.util.Arrays;
  */
 record SummarizeForRebuildStage(RoundContext context, Slice slice, long[] from, int halvings)
     implements Stage {
+  private static final Report<Long> NEXT_HANDLE = Report.ofLong("next_handle");
+
   static final String SUMMARIZED = "summarized";
 
   /** Slices differ in size by chance, and that alone should not cost another pass. */
@@ -50,7 +51,7 @@ record SummarizeForRebuildStage(RoundContext context, Slice slice, long[] from, 
     long start = from[shard.index()];
     long next =
         start == EntityIds.NONE ? EntityIds.NONE : summarize(start, shard, exchange, counters);
-    counters.addPayload(new ByteWriter().fixed64(next).toBytes());
+    counters.report(NEXT_HANDLE, next);
   }
 
   /** Returns the first handle that was left for another pass, or {@link EntityIds#NONE}. */
@@ -103,8 +104,7 @@ record SummarizeForRebuildStage(RoundContext context, Slice slice, long[] from, 
    * The stage that processes what this one has left of the slice, or null if it has left nothing.
    */
   SummarizeForRebuildStage remainder(Counters counters) {
-    long[] next =
-        counters.payloads().stream().mapToLong(n -> new ByteReader(n).fixed64()).toArray();
+    long[] next = counters.reports(NEXT_HANDLE).stream().mapToLong(Long::longValue).toArray();
     return Arrays.stream(next).allMatch(handle -> handle == EntityIds.NONE)
         ? null
         : new SummarizeForRebuildStage(context, slice, next, halvings);

@@ -3,11 +3,10 @@ package coref.inference.stages.refit;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
@@ -40,13 +39,15 @@ import java.util.function.BiConsumer;
  * room. Nothing is moved, and the next epoch searches from them.
  */
 final class InPlaceRescoring {
+  private static final Report<Long> CHANGED = Report.ofLong("entities_to_rescore");
+
   private InPlaceRescoring() {}
 
   /** Both contexts are for rescoring, and of the generation in use. Returns the gain of score. */
   static long run(Workers workers, RoundContext before, RoundContext after, Counters totals) {
     long[] entities =
-        workers.run(new FindChangedStage(before, after)).payloads().stream()
-            .mapToLong(payload -> new ByteReader(payload).fixed64())
+        workers.run(new FindChangedStage(before, after)).reports(CHANGED).stream()
+            .mapToLong(Long::longValue)
             .distinct()
             .sorted()
             .toArray();
@@ -105,7 +106,7 @@ final class InPlaceRescoring {
             if (!found.contains(entity)
                 && differs(lookup.effectiveMention(handle), former, model)) {
               found.add(entity);
-              counters.addPayload(new ByteWriter().fixed64(entity).toBytes());
+              counters.report(CHANGED, entity);
             }
             return true;
           });

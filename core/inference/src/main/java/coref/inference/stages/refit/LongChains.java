@@ -4,11 +4,10 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
 import coref.inference.context.RoundContext;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
@@ -27,6 +26,14 @@ import java.util.TreeMap;
  * all that the heap can hold.
  */
 final class LongChains {
+  private record LongRow(long entity, long bytes) {
+    static final Report<LongRow> REPORT =
+        Report.of(
+            "long_rows",
+            (it, out) -> out.fixed64(it.entity).varint(it.bytes),
+            in -> new LongRow(in.fixed64(), in.varint()));
+  }
+
   private static final String ASKED = "decided_entities";
 
   private static final Channel<Void> ROWS_TO_MEASURE = Channel.ofKeys("rows_to_measure");
@@ -44,10 +51,10 @@ final class LongChains {
       return Set.of();
     }
     Map<Long, Long> rowBytes = new TreeMap<>();
-    for (byte[] payload : workers.run(new MeasureRowsStage(live)).payloads()) {
-      ByteReader in = new ByteReader(payload);
-      rowBytes.put(in.fixed64(), in.varint());
-    }
+    workers
+        .run(new MeasureRowsStage(live))
+        .reports(LongRow.REPORT)
+        .forEach(row -> rowBytes.put(row.entity, row.bytes));
     Set<Long> waiting = new HashSet<>();
     long taken = 0;
     for (Map.Entry<Long, Long> row : rowBytes.entrySet()) {
@@ -105,7 +112,7 @@ final class LongChains {
           (entity, none) -> {
             byte[] row = measured.add(entity) ? shard.get(live.tables().entities(), entity) : null;
             if (row != null && row.length > live.settings().movableBytes()) {
-              counters.addPayload(new ByteWriter().fixed64(entity).varint(row.length).toBytes());
+              counters.report(LongRow.REPORT, new LongRow(entity, row.length));
             }
           });
     }

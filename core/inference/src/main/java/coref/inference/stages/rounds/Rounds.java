@@ -1,8 +1,8 @@
 package coref.inference.stages.rounds;
 
 import coref.dataflow.Counters;
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.Stage;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.blocking.CandidatePairs;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
@@ -20,18 +20,18 @@ import java.util.List;
 public final class Rounds {
   private static final int FUTILE_ROUNDS = 2;
 
-  private final FusingWorkers workers;
+  private final Pipeline workers;
   private final List<Counters> rounds = new ArrayList<>();
   private RoundContext context;
 
-  private Rounds(FusingWorkers workers, RoundContext context) {
+  private Rounds(Pipeline workers, RoundContext context) {
     this.workers = workers;
     this.context = context;
   }
 
   /** Returns the counters of the first sampling, and of each round after it. */
   public static List<Counters> search(
-      FusingWorkers workers, RoundContext context, Stage revisions, SearchPlan plan) {
+      Pipeline workers, RoundContext context, Stage revisions, SearchPlan plan) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Counters());
     if (context.attaching()) {
@@ -54,7 +54,7 @@ public final class Rounds {
   /**
    * Runs a stage that samples some entities again, and then one round for the resulting entities.
    */
-  public static List<Counters> resample(FusingWorkers workers, RoundContext context, Stage first) {
+  public static List<Counters> resample(Pipeline workers, RoundContext context, Stage first) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Counters());
     search.run(first);
@@ -67,7 +67,7 @@ public final class Rounds {
    * first may sample entities too.
    */
   public static List<Counters> runOneRound(
-      FusingWorkers workers, RoundContext context, Stage first, Stage second) {
+      Pipeline workers, RoundContext context, Stage first, Stage second) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Counters());
     search.run(first);
@@ -140,7 +140,7 @@ public final class Rounds {
         if (paired) {
           run(new ApplyEntityUpdatesStage(context, true));
         } else if (current().get(CounterNames.PAGES_MOVED) > 0) {
-          workers.defer(new ApplyEntityUpdatesStage(context, false));
+          workers.add(new ApplyEntityUpdatesStage(context, false));
         }
         return;
       }
@@ -178,9 +178,9 @@ public final class Rounds {
   private void end() {
     if (current().get(CounterNames.PAGES_MOVED) > 0) {
       run(new BlockingStage(context, false));
-      workers.defer(new ApplyEntityUpdatesStage(context, false));
+      workers.add(new ApplyEntityUpdatesStage(context, false));
     } else {
-      workers.defer(new BlockingStage(context, false));
+      workers.add(new BlockingStage(context, false));
     }
   }
 
@@ -209,6 +209,7 @@ public final class Rounds {
   }
 
   private Counters run(Stage stage) {
-    return workers.run(stage, current());
+    workers.add(stage);
+    return workers.await(current());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.dataflow.Counters;
 import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.Report;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteWriter;
@@ -22,6 +23,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 final class AdmitMentionsStageTest {
+  private static final Report<byte[]> BODY = Report.ofBytes("stored_body");
+
   private static final int LONG = 100_000;
 
   @Test
@@ -318,8 +321,8 @@ final class AdmitMentionsStageTest {
     Counters found =
         workers.run(
             (shard, exchange, sums) ->
-                sums.addPayload(shard.get(InferenceTables.MENTIONS, ShardLookup.keyOf("x"))));
-    return ShardLookup.mentionOf(found.payloads().get(0)).name();
+                sums.report(BODY, shard.get(InferenceTables.MENTIONS, ShardLookup.keyOf("x"))));
+    return ShardLookup.mentionOf(found.reports(BODY).get(0)).name();
   }
 
   private static Counters admit(Mention mention, InMemoryWorkers workers) {

@@ -2,8 +2,8 @@ package coref.inference.stages.rebuild;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
@@ -68,16 +68,16 @@ final class DerivedTableRebuildTest {
 
   private record Passes(InMemoryWorkers workers) implements DerivedTableRebuild.PassExecutor {
     @Override
-    public <T> T run(boolean bounded, Function<FusingWorkers, T> stages) {
-      FusingWorkers pipeline = new FusingWorkers(workers);
+    public <T> T run(boolean bounded, Function<Pipeline, T> stages) {
+      Pipeline pipeline = new Pipeline(workers);
       T result = stages.apply(pipeline);
-      pipeline.flush();
+      pipeline.await();
       workers.endEpoch();
       return result;
     }
 
     @Override
-    public void finishPass(FusingWorkers pipeline, ResolutionState resolution, Slice slice) {}
+    public void finishPass(Pipeline pipeline, ResolutionState resolution, Slice slice) {}
 
     @Override
     public DerivedTableRebuild.MentionCheck mentionCheck() {

@@ -13,6 +13,7 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LossList;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
@@ -117,7 +118,7 @@ final class RecordRepairTest {
           new RecordRepair(ResolutionState.EMPTY, Set.of(0), Map.of())
               .run(workers, NO_ERASURES, List.of(), Map.of());
       List<String> list = new ArrayList<>();
-      for (byte[] part : lost.payloads()) {
+      for (byte[] part : lost.reports(LossList.PARTS)) {
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(part))) {
           new String(in.readAllBytes(), UTF_8).lines().forEach(list::add);
         }

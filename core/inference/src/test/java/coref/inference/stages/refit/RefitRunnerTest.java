@@ -2,10 +2,10 @@ package coref.inference.stages.refit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.dataflow.FusingWorkers;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.KeyRange;
 import coref.dataflow.Workers;
+import coref.dataflow.plan.Pipeline;
 import coref.inference.EpochResolver;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
@@ -72,13 +72,13 @@ class RefitRunnerTest {
               return RefitTrial.of(old, sample);
             });
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
-      FusingWorkers pipeline = new FusingWorkers(workers);
+      Pipeline pipeline = new Pipeline(workers);
       MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 5000, 1200));
       ResolutionState stored =
           new EpochResolver(models, settings, TestPopulation.MODEL)
               .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input))
               .resolution();
-      pipeline.flush();
+      pipeline.await();
       workers.endEpoch();
 
       ModelState state = new ModelState(stored.model(), 0, stored.score(), RefitProgress.FOR_PURGE);
@@ -104,14 +104,14 @@ class RefitRunnerTest {
               return RefitTrial.of(old, sample);
             });
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
-      FusingWorkers pipeline = new FusingWorkers(workers);
+      Pipeline pipeline = new Pipeline(workers);
       EpochResolver resolver =
           new EpochResolver(models, InferenceSettings.STANDARD, TestPopulation.MODEL);
       MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 500, 120));
       ResolutionState stored =
           resolver.runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input)).resolution();
       ResolutionState later = resolver.runEpoch(pipeline, stored, PassSpec.of(input)).resolution();
-      pipeline.flush();
+      pipeline.await();
       workers.endEpoch();
 
       ModelState fitting =
@@ -136,13 +136,13 @@ class RefitRunnerTest {
     InMemoryModelStore models = new InMemoryModelStore();
     Refits refits = new Refits(models, InferenceSettings.STANDARD, RefitTrial::of);
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
-      FusingWorkers pipeline = new FusingWorkers(workers);
+      Pipeline pipeline = new Pipeline(workers);
       MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 500, 120));
       ResolutionState stored =
           new EpochResolver(models, InferenceSettings.STANDARD, TestPopulation.MODEL)
               .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input))
               .resolution();
-      pipeline.flush();
+      pipeline.await();
       workers.endEpoch();
 
       var earlier = new CorpusSize(fittedTo, 0).save(TestPopulation.MODEL, models);
@@ -183,13 +183,13 @@ class RefitRunnerTest {
             InferenceSettings.STANDARD,
             (old, sample) -> new RefitTrial(ModelFitter.fit(sample), regret.join()));
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
-      FusingWorkers pipeline = new FusingWorkers(workers);
+      Pipeline pipeline = new Pipeline(workers);
       MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 500, 120));
       ResolutionState stored =
           new EpochResolver(models, InferenceSettings.STANDARD, TestPopulation.MODEL)
               .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input))
               .resolution();
-      pipeline.flush();
+      pipeline.await();
       workers.endEpoch();
       ModelRef old = new ModelRef(stored.model().version(), stored.model().address(), 500, 0, 500);
       RefitProgress trying = new RefitProgress(RefitPhase.TRYING, null, null, 0);
@@ -225,12 +225,12 @@ class RefitRunnerTest {
       corpus.add(new Mention(m.id(), null, m.type(), m.name() + "escu", attrs, null));
     }
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
-      FusingWorkers pipeline = new FusingWorkers(workers);
+      Pipeline pipeline = new Pipeline(workers);
       ResolutionState stored =
           new EpochResolver(models, InferenceSettings.STANDARD, null)
               .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(TestPopulation.source(corpus)))
               .resolution();
-      pipeline.flush();
+      pipeline.await();
       workers.endEpoch();
       int kind = models.load(stored.model().address()).kindOf(corpus.get(2000));
       assertThat(kind).isGreaterThan(Model.UNFAMILIAR);
@@ -264,13 +264,13 @@ class RefitRunnerTest {
       ResolutionState state = ResolutionState.EMPTY;
       int epochsOnTheOldTables = 0;
       for (int epoch = 0; epoch < 20 && state.generation() == 0; epoch++) {
-        FusingWorkers pipeline = new FusingWorkers(workers);
+        Pipeline pipeline = new Pipeline(workers);
         MentionInput input = TestPopulation.source(corpus.subList(0, epoch == 0 ? 199 : 200));
         state =
             resolver
                 .runEpoch(pipeline, state, PassSpec.of(input).withRefitRequested(epoch == 1))
                 .resolution();
-        pipeline.flush();
+        pipeline.await();
         workers.endEpoch();
         epochsOnTheOldTables += 1 - state.generation();
       }
