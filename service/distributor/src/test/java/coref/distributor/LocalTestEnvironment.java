@@ -43,6 +43,7 @@ final class LocalTestEnvironment implements AutoCloseable {
   @Override
   public void close() {
     workers.close();
+    environment.segments().preparedMerges().whenIdle().join(); // They fetch into the folder.
     environment.segments().close();
     storage.close();
   }
