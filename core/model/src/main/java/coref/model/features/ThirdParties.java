@@ -20,7 +20,8 @@ final class ThirdParties {
     ALWAYS,
     PHRASE,
     FIDUCIARY,
-    BETWEEN
+    BETWEEN,
+    AGENT
   }
 
   private record Marker(String text, Kind kind) {}
@@ -28,7 +29,8 @@ final class ThirdParties {
   /** Clerks often leave out the space after these. */
   private static final Set<String> NEED_NO_SPACE = Set.of("c/o", "%");
 
-  private static final Set<String> LIKE_INITIALS = Set.of("c.o", "f.a.o", "t.a.v", "z.h", "z. h");
+  private static final Set<String> LIKE_INITIALS =
+      Set.of("c.o", "c o", "f.a.o", "t.a.v", "z.h", "z. h");
 
   private static final int BUCKETS = 1024;
 
@@ -53,20 +55,22 @@ final class ThirdParties {
     boolean person = type == Mention.Type.PERSON;
     int words = 0;
     for (int at = 0; at + 2 < text.length(); at++) {
-      if (isSeparator(text.charAt(at)) || (at > 0 && !isSeparator(text.charAt(at - 1)))) {
+      char previous = at == 0 ? ' ' : text.charAt(at - 1);
+      if (isSeparator(text.charAt(at)) || !(isSeparator(previous) || previous == '/')) {
         continue;
       }
       List<Marker> markers = MARKERS.get(bucket(text, at));
       for (int i = 0; i < markers.size(); i++) {
         Marker marker = markers.get(i);
-        if (standsAt(text, at, marker.text)
+        if ((previous != '/' || marker.kind == Kind.ALWAYS)
+            && standsAt(text, at, marker.text)
             && (person
                 ? endsPerson(text, at, marker, words)
                 : endsCompany(text, at, marker, words))) {
           return before(text, at);
         }
       }
-      words++;
+      words += previous == '/' ? 0 : 1;
     }
     return text;
   }
@@ -75,7 +79,7 @@ final class ThirdParties {
     int end = at + marker.text.length();
     boolean mayBeInitials =
         LIKE_INITIALS.contains(marker.text) && Transliteration.isUpperCase(text.charAt(at));
-    if (marker.kind != Kind.BETWEEN && !mayBeInitials) {
+    if (marker.kind != Kind.BETWEEN && marker.kind != Kind.AGENT && !mayBeInitials) {
       return marker.kind == Kind.ALWAYS || wordsBefore > 1;
     }
     boolean capitalized =
@@ -88,8 +92,16 @@ final class ThirdParties {
 
   private static boolean endsCompany(String text, int at, Marker marker, int wordsBefore) {
     return wordsBefore > 0
-        && (marker.kind == Kind.ALWAYS
-            || (marker.kind == Kind.PHRASE && isSetOff(text, at, marker.text)));
+        && switch (marker.kind) {
+          case ALWAYS -> true;
+          case PHRASE -> isSetOff(text, at, marker.text);
+          case AGENT -> endsInLegalForm(WordNormalizer.of(before(text, at), ParsedName.MAX_WORDS));
+          case FIDUCIARY, BETWEEN -> false;
+        };
+  }
+
+  private static boolean endsInLegalForm(List<String> words) {
+    return words.size() > 1 && LegalForms.FORMS.containsKey(words.get(words.size() - 1));
   }
 
   private static int bucket(String text, int at) {
@@ -107,7 +119,7 @@ final class ThirdParties {
     return end + 2 < text.length()
         && text.regionMatches(true, at, marker, 0, marker.length())
         && (isSeparator(text.charAt(end))
-            || ".:".indexOf(text.charAt(end)) >= 0
+            || ".:/".indexOf(text.charAt(end)) >= 0
             || (NEED_NO_SPACE.contains(marker) && Transliteration.isUpperCase(text.charAt(end))))
         && text.charAt(end) != '-';
   }
@@ -130,7 +142,7 @@ final class ThirdParties {
 
   private static String before(String text, int at) {
     int end = at;
-    while (end > 0 && isSeparator(text.charAt(end - 1))) {
+    while (end > 0 && (isSeparator(text.charAt(end - 1)) || text.charAt(end - 1) == '/')) {
       end--;
     }
     return text.substring(0, end);

@@ -15,6 +15,11 @@ public final class RoleWords {
           withheld redacted confidential missing pending various miscellaneous misc sundry vacant
           owner owners occupant occupier resident tenant landlord proprietor taxpayer holder bearer
           customer client vendor supplier payee employer employed applicant
+          customers clients vendors suppliers tenants occupants residents creditor creditors debtor
+          debtors buyer purchaser seller lessee lessor licensee consignee consignor recipient payer
+          beneficiary claimant defendant respondent shareholder subscriber subcontractor bidder
+          unassigned unallocated unavailable undefined undetermined unregistered deleted dummy
+          placeholder tba tbc tbd
           nicht ohne keine unbekannt diverse eigentumer eigentuemer inhaber mieter kunde lieferant
           non inconnu divers proprietaire locataire fournisseur
           desconocido varios propietario titular cliente proveedor desconhecido proprietario sconosciuto

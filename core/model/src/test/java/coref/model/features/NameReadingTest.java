@@ -160,6 +160,13 @@ class NameReadingTest {
           PERSON  | Al Bo c/o Rose Vale aka Rose Quill  | Al Bo
           PERSON  | c/o Rose Vale                       | Unknown
           PERSON  | Unknown c/o Rose Vale               | Unknown
+          PERSON  | Patrick Noon per Rose Vale          | Patrick Noon
+          PERSON  | PATRICK NOON C O ROSE VALE          | PATRICK NOON
+          PERSON  | Patrick Noon/c/o Rose Vale          | Patrick Noon
+          PERSON  | Patrick Noon / c/o/Rose Vale        | Patrick Noon
+          COMPANY | Apex Ltd per Nadir Ltd              | Apex Ltd
+          COMPANY | APEX LTD C O NADIR LTD              | APEX LTD
+          COMPANY | Apex/c/o Nadir Ltd                  | Apex
           COMPANY | Apex c/o Nadir Ltd                  | Apex
           PERSON  | Patrick Noon ATF Vale Family Trust  | Patrick Noon
           COMPANY | Apex Trading care of Nadir Ltd      | Apex Trading
@@ -182,6 +189,12 @@ class NameReadingTest {
     "COMPANY, Apex Ltd as trustee for Aurora Income Trust",
     "COMPANY, Child-Care of Ohio",
     "COMPANY, Nordisk Kabel A/S Holding Nord",
+    "COMPANY, Pay per View Ltd",
+    "COMPANY, Homes by Design Ltd",
+    "COMPANY, Heating/A/C Repair Ltd",
+    "PERSON, Karl Johan Per Erik Olsen",
+    "PERSON, KARL JOHAN PER OLSEN",
+    "PERSON, ANA PAULA C O SILVA",
     "PERSON, Maria Fao Lima",
     "PERSON, Ana Paula C.O. Silva",
     "PERSON, T.A.V. Jansen",
