@@ -12,7 +12,7 @@ import java.util.Map;
  * for "r", and would be transliterated as another sound. Which letters look alike is ICU's table of
  * confusables (UTS 39).
  */
-final class Homoglyphs {
+public final class Homoglyphs {
   private static final int FIRST_GREEK = 0x370;
   private static final int END_OF_CYRILLIC = 0x460;
 
@@ -64,6 +64,31 @@ final class Homoglyphs {
     }
   }
 
+  /**
+   * The text as it looks, if it has words wholly of lookalikes beside unmistakable letters of only
+   * the other script. Otherwise it is returned as it is. That is only a second reading, since the
+   * first word may be meant in "HP Россия".
+   */
+  public static String inOneScript(String text) {
+    boolean latin = false;
+    char sample = 0;
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      sample = isOther(c) ? c : sample;
+      latin = latin || isLatin(c);
+    }
+    if (!latin || sample == 0) {
+      return text;
+    }
+    char[] folded = text.toCharArray();
+    foldNeighbours(folded, alphabetsOf(sample));
+    return new String(folded);
+  }
+
+  private static Alphabets alphabetsOf(char other) {
+    return UScript.getScript(other) == UScript.GREEK ? Tables.GREEK : Tables.CYRILLIC;
+  }
+
   /** A text in which no word mixes scripts stays as it is, as "HP Россия" does. */
   static String fold(String text) {
     char[] folded = null;
@@ -81,7 +106,7 @@ final class Homoglyphs {
       } else {
         if (latin > 0 && other > 0) {
           folded = folded == null ? text.toCharArray() : folded;
-          alphabets = UScript.getScript(sample) == UScript.GREEK ? Tables.GREEK : Tables.CYRILLIC;
+          alphabets = alphabetsOf(sample);
           foldWord(folded, i - latin - other, i, latin - other, alphabets);
         }
         latin = 0;

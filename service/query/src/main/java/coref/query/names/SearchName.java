@@ -5,9 +5,11 @@ import coref.model.comparison.WordComparison;
 import coref.model.features.NameWords;
 import coref.model.mentions.Mention;
 import coref.model.text.EditDistance;
+import coref.model.text.Homoglyphs;
 import coref.model.text.Romanization;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A name as search sees it. Spellings that differ in case, accents, script, punctuation or the
@@ -52,7 +54,17 @@ public final class SearchName {
   /** A spelling is indexed and sought under each of these. Nearly all have one. */
   public static List<SearchName> readings(NameSpelling spelling) {
     List<SearchName> names = new ArrayList<>(1);
-    for (List<String> words : NameWords.readings(spelling.text(), spelling.type(), MAX_WORDS)) {
+    List<List<String>> readings = NameWords.readings(spelling.text(), spelling.type(), MAX_WORDS);
+    String asItLooks = Homoglyphs.inOneScript(spelling.text());
+    if (!asItLooks.equals(spelling.text())) {
+      readings =
+          Stream.concat(
+                  readings.stream(),
+                  NameWords.readings(asItLooks, spelling.type(), MAX_WORDS).stream())
+              .distinct()
+              .toList();
+    }
+    for (List<String> words : readings) {
       // A name without a letter or a digit is still found by itself.
       names.add(
           new SearchName(words.isEmpty() ? List.of(spelling.text().replaceAll("\\s", "")) : words));
