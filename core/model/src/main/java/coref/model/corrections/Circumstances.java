@@ -111,7 +111,7 @@ final class Circumstances {
         : (int) Stream.of("address", "phone", "email").filter(sameContacts::contains).count();
   }
 
-  /** Whether a value is the same that is not likely to be so for any two rows. */
+  /** Whether a value is the same that is not likely to be so for any two rows. A town is. */
   boolean keepTellingValue() {
     return shareAnyContact()
         || one.sharedKeys(other)
@@ -119,7 +119,9 @@ final class Circumstances {
             .map(AttributeKeys::identity)
             .anyMatch(
                 key ->
-                    !INCIDENTAL_KEY.matcher(key).find() && !COMMON_VALUE_KEY.matcher(key).find());
+                    !key.equals("city")
+                        && Stream.of(INCIDENTAL_KEY, COMMON_VALUE_KEY, PLACE_KEY)
+                            .noneMatch(kind -> kind.matcher(key).find()));
   }
 
   private boolean isCompared(String key) {

@@ -93,9 +93,12 @@ final class PartyComparisonTest {
       delimiter = '|',
       textBlock =
           """
-          false | PERSON  | Ann Lee/city=York                | Ann Marsh/city=York
+          false | PERSON  | Ann Lee/trade=Baker              | Ann Marsh/trade=Baker
+          true  | PERSON  | Ann Lee/city=York                | Ann Marsh/city=York
           false | PERSON  | Ann Lee/dob=1971-04-09/city=York | Ann Lee/dob=1984-11-23/city=Hull
-          false | COMPANY | Quill Ltd/city=York              | Nib plc/city=York
+          false | COMPANY | Quill Ltd/trade=Ink              | Nib plc/trade=Ink
+          true  | COMPANY | Quill Ltd/city=York              | Nib plc/city=York
+          true  | COMPANY | Quill Ltd/county=Kent            | Nib plc/county=Kent
           true  | COMPANY | Quill Ltd                        | Nib plc
           true  | COMPANY | Quill Ltd/city=York              | Nib plc/sector=Ink
           true  | COMPANY | Quill Ltd/country=GB/status=live | Nib plc/country=GB/status=live

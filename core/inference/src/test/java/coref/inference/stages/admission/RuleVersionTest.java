@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** A replay trusts today's rule for a log of today's model format, so the two change together. */
 final class RuleVersionTest {
-  private static final long CHECKSUM = 627314171L;
+  private static final long CHECKSUM = 3713304611L;
 
   @Test
   void theRuleForStrangersIsThatOfTheModelsFormat() throws IOException {
