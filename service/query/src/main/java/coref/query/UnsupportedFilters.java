@@ -33,9 +33,11 @@ public final class UnsupportedFilters {
 
   private static final Pattern RANGE = Pattern.compile("\\d ?\\.\\.|\\.\\. ?\\d|^[<>≤≥]=? ?\\d");
 
-  /** With a dash the bounds have to be round, since a reference such as 2019-4821 has one too. */
+  /** With a dash, bounds are round or short, since a reference such as 2019-4821 has one too. */
   private static final Pattern TWO_BOUNDS =
-      Pattern.compile("(?:[1-9][\\d,.]*)?0 ?[-–] ?[1-9][\\d,.]*[09]|\\d[\\d,.]* to \\d[\\d,.]*");
+      Pattern.compile(
+          "(?:[1-9][\\d,.]*)?0 ?[-–] ?[1-9][\\d,.]*[09]|(?:0|[1-9]\\d{0,2}) ?[-–] ?[1-9]\\d{0,2}"
+              + "|\\d[\\d,.]*(?: to \\d[\\d,.]*|\\+)");
 
   private static final Pattern WILDCARD = Pattern.compile("\\*(?![* -]*\\d)|^%|\\p{L}%$");
 

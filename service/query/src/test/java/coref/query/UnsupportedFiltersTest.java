@@ -52,6 +52,8 @@ final class UnsupportedFiltersTest {
     "shares, 10..50, ranges",
     "salary, 40000-50000, ranges",
     "shares, 12 to 48, ranges",
+    "age, 18-25, ranges",
+    "age, 65+, ranges",
     "shares, >50, ranges",
     "city, Lee*, wildcards"
   })
