@@ -34,4 +34,22 @@ def snapshots_hold_what_is_due(history):
                 )
 
 
-CHECKS = [snapshots_hold_what_is_due]
+def awaited_entities_are_of_the_first_snapshot(history):
+    """The entities themselves are judged with all else that their epoch has shown. These requests have new ids."""
+    sent = collections.Counter(version.id for write in history.writes for version in write["versions"])
+    answers = {}
+    for write in history.awaited:
+        epoch, entities = write["epoch"], write["body"].get("entities", {})
+        ids = {version.id for version in write["versions"]}
+        undisturbed = {key for key in ids if sent[key] == 1 and not history.may_be_erased(key, epoch)}
+        if write["body"].get("epoch") != epoch or not undisturbed <= entities.keys() <= ids:
+            yield Violation("fresh", f"a request of {sorted(ids)} was answered with {write['body']}", write)
+        if undisturbed == ids:
+            answers.update(dict.fromkeys(ids, write))
+    for epoch, observations, _ in history.by_epoch():
+        for mention_id, version, _, _ in observations:
+            if version is not None and (write := answers.get(mention_id)) and epoch < write["epoch"]:
+                yield Violation("fresh", f"epoch {epoch} has {mention_id!r}, which waited for {write['epoch']}", write)
+
+
+CHECKS = [snapshots_hold_what_is_due, awaited_entities_are_of_the_first_snapshot]

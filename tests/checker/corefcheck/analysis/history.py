@@ -71,6 +71,8 @@ class History:
         for write in self.writes:
             write["versions"] = batches[write["batch"]]
         self.acknowledged = [write for write in self.writes if write["status"] == 200]
+        self.awaited = [write for write in self.acknowledged if "epoch" in write]
+        """Those that were answered with their entities."""
         self.loads = [write for write in self.writes if "load" in write]
         self.loaded_ids = {version.id for write in self.loads for version in write["versions"]}
         """The rows of loads. `loads.py` judges which of their bodies wins, and that the others are kept."""
@@ -151,7 +153,7 @@ class History:
         """Each of the writes that was acknowledged, with the first epoch that must hold it, earliest first.
 
         That is E+2, where E is the lowest epoch answered to a request begun after the acknowledgement; or
-        sooner, if the same gateway then said that nothing waits.
+        sooner, if the same gateway then said that nothing waits, or the request has waited for its entities.
         """
         nothing_waits = collections.defaultdict(list)
         for exchange in self.answers("backlog"):
@@ -164,7 +166,8 @@ class History:
             reports = nothing_waits[write.get("gateway")]
             later = bisect.bisect(reports, (write["end"], math.inf))
             reported = reports[later][1] if later < len(reports) else math.inf
-            due.append((min(self.newest_epoch_bound(write["end"]) + 2, reported), write))
+            awaited = write.get("epoch", math.inf) if write["op"] == "ingest" else math.inf
+            due.append((min(self.newest_epoch_bound(write["end"]) + 2, reported, awaited), write))
         return sorted(due, key=lambda pair: pair[0])
 
     def may_be_erased(self, mention_id, epoch):
@@ -264,6 +267,9 @@ class History:
                 observations.extend(
                     Observation(c["id"], Version(*c["kept"]), None, exchange) for c in body["conflicts"]
                 )
+        for write in self.awaited:
+            entities = write["body"].get("entities", {})
+            found[write["epoch"]].extend(Observation(key, NOT_READ, entity, write) for key, entity in entities.items())
         return found
 
     def by_epoch(self):

@@ -105,6 +105,9 @@ class Workload:
             self.add_node(url)
         self._repeat("epochs", 1, self._read_every_epoch)
         self._repeat("merges", 3, lambda rng: self._is_current and self.readers.follow_merges(rng))
+        self._repeat(
+            "wait", 1, lambda rng: self._may_inspect() and self.writers.send_and_wait(rng, rng.choice(self.urls))
+        )
         self._repeat("trees", 2, lambda rng: compare_trees(self.api, rng.choice(self.urls)))
         if self._load.token_every:
             administrators = self._administrators

@@ -45,6 +45,11 @@ class Writers:
         if self.send(url, batch)["status"] != 200 and rng.random() < 0.8 and len(self._retries) < 20:
             self._retries.append(batch)
 
+    def send_and_wait(self, rng, url):
+        """Sends a few new mentions with `wait=true`. Other clients may ask for them meanwhile."""
+        batch = self.new_batch(rng, rng.randint(1, 5))
+        self._api.call(url, "ingest", "/v1/mentions?wait=true", batch.data, timeout=35, batch=batch.number, waits=True)
+
     def new_batch(self, rng, size):
         return self.batch_of(rng, self._new(rng, size))
 

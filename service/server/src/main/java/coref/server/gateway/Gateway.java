@@ -105,9 +105,9 @@ public final class Gateway implements AutoCloseable {
     audit = new AuditTrail(access, deployment::forwardLoggedRead);
     Tickets tickets = new Tickets(deployment, blocking);
     UserEndpoints userEndpoints = new UserEndpoints(users, uploads, tickets, new GrantPause());
-    ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics, audit);
-    metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     queries = new QueryEndpoints(deployment, epochs, metrics);
+    ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics, audit, queries);
+    metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     erasures = new ErasureEndpoints(deployment, epochs, ingest, queries, audit);
     scoringExecutor = new ScoringExecutor(deployment.storage().blobs(), queries);
     ExplanationEndpoint explanations = new ExplanationEndpoint(epochs, queries, scoringExecutor);

@@ -9,6 +9,7 @@ import com.google.common.base.Strings;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.access.Authenticator;
 import coref.server.gateway.backend.GatewayMetrics;
+import coref.server.gateway.endpoints.IngestEndpoint;
 import coref.server.gateway.endpoints.ReconciliationEndpoint;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
@@ -83,8 +84,12 @@ final class Router {
           RequestTarget.parse(http.path() == null ? "" : http.path(), http.query());
       Route found = find(http, target.segments());
       boolean reconciles = ReconciliationEndpoint.PATH.equals(http.path());
-      Route route =
+      Route described =
           reconciles ? ReconciliationEndpoint.open(found, http, target.parameters()) : found;
+      Route route =
+          IngestEndpoint.showsEntities(found, target.parameters())
+              ? described.alsoNeedingRead()
+              : described;
       path = route.path();
       String inUrl =
           path.equals(ReconciliationEndpoint.PATH)
@@ -99,6 +104,7 @@ final class Router {
               caller ->
                   answer(
                       route,
+                      parameters.get(described),
                       new ApiRequest(
                           http,
                           argument,
@@ -192,9 +198,9 @@ final class Router {
   }
 
   private CompletableFuture<ApiResponse> answer(
-      Route route, ApiRequest request, Standing standing) {
-    if (parameters.containsKey(route)) {
-      parameters.get(route).check(request.parameters().keySet());
+      Route route, KnownParameters known, ApiRequest request, Standing standing) {
+    if (known != null) {
+      known.check(request.parameters().keySet());
     }
     CompletableFuture<ApiResponse> reply =
         route.endpoint().answer(request).thenApply(first -> whileAllowed(first, request));

@@ -55,6 +55,74 @@ class IngestEndpointTest {
   }
 
   @Test
+  void aWaitingRequestGetsItsEntitiesFromTheFirstSnapshotThatHoldsIt() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      long before = fixture.resolve(GatewayFixture.mentions(0, 20));
+      String lines = GatewayFixture.mentions(19, 3);
+      GatewayFixture.TestResponse reply = postAndWait(fixture, lines, TokenRole.ADMIN);
+      JsonNode answer = reply.json();
+      assertThat(answer.path("acknowledged").asInt()).isEqualTo(3);
+      assertThat(answer.path("epoch").asLong()).isEqualTo(before + 1);
+      assertThat(reply.header("Coref-Epoch")).isEqualTo(Long.toString(before + 1));
+      assertThat(answer.path("entities").fieldNames())
+          .toIterable()
+          .containsExactly("m19", "m20", "m21");
+      assertThat(answer.at("/entities/m21"))
+          .isEqualTo(fixture.get("/v1/mentions/m21").json().path("entity"));
+
+      fixture.epochsHeld = true;
+      assertThat(postAndWait(fixture, lines, TokenRole.ADMIN).json().path("entities"))
+          .as("a retry needs no further epoch")
+          .isEqualTo(answer.path("entities"));
+      fixture.epochsHeld = false;
+    }
+  }
+
+  @Test
+  void aWaitingRequestIsNotGivenTheEntityOfAnotherBody() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      fixture.resolve(revision(2, "Ann Lee"));
+      String filing =
+          "{\"doc\":\"f\",\"mentions\":[{\"type\":\"person\",\"name\":\"Eva Roth\"}]}\n";
+      JsonNode answer =
+          postAndWait(fixture, filing + revision(1, "Bo Chen"), TokenRole.ADMIN).json();
+      assertThat(answer.path("acknowledged").asInt()).isEqualTo(2);
+      assertThat(answer.path("entities").fieldNames()).toIterable().containsExactly("f#1");
+    }
+  }
+
+  @Test
+  void aWaitingRequestIsAcknowledgedEvenIfNoSnapshotComes() throws Exception {
+    try (GatewayFixture fixture = GatewayFixture.withEpochsHeld(folder)) {
+      assertThat(postAndWait(fixture, GatewayFixture.mentions(0, 2), TokenRole.ADMIN).json())
+          .hasToString("{\"acknowledged\":2}");
+      assertThat(fixture.stored()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aWaitingRequestThatIsTooLongOrMayNotReadStoresNothing() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      problem(postAndWait(fixture, GatewayFixture.mentions(0, 101), TokenRole.ADMIN), 400);
+      problem(postAndWait(fixture, GatewayFixture.mentions(0, 1), TokenRole.READ), 403);
+      assertThat(fixture.stored()).isZero();
+      assertThat(
+              postAndWait(fixture, GatewayFixture.mentions(0, 100), TokenRole.ADMIN)
+                  .json()
+                  .path("entities"))
+          .hasSize(100);
+    }
+  }
+
+  private static GatewayFixture.TestResponse postAndWait(
+      GatewayFixture fixture, String lines, TokenRole role) throws Exception {
+    return GatewayFixture.send(
+        fixture
+            .request("/v1/mentions?wait=true", GatewayFixture.TOKENS.of(role))
+            .POST(BodyPublishers.ofString(lines)));
+  }
+
+  @Test
   void theHighestRevisionThatIsAcceptedCanStillBeCorrected() throws Exception {
     try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
       long highest = 1L << 62;

@@ -267,6 +267,17 @@ class UsersTest {
   }
 
   @Test
+  void waitingForEntitiesNeedsTheRightToRead() throws Exception {
+    String feed = tokenOfNewUser("feed", "ingest");
+    String line = GatewayFixture.mention("new", "Ann Lee");
+    long before = fixture.stored();
+    assertThat(send(feed, "POST", "/v1/mentions?wait=true", line).status()).isEqualTo(403);
+    assertThat(send(ADMIN, "POST", "/v1/mentions?wait=true&wiat=1", line).status()).isEqualTo(400);
+    assertThat(fixture.stored()).isEqualTo(before);
+    assertThat(send(feed, "POST", "/v1/mentions?wait=false", line).status()).isEqualTo(200);
+  }
+
+  @Test
   void onlyAReadOnlyTokenMayStandInAUrlAndASharedOneCanBeRevoked() throws Exception {
     String full = tokenOfNewUser("ana", "read", "ingest");
     String readOnly =

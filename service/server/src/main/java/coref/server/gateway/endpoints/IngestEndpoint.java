@@ -1,5 +1,6 @@
 package coref.server.gateway.endpoints;
 
+import static coref.client.ApiConstants.EPOCH_HEADER;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,6 +14,7 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
+import coref.server.gateway.http.Route;
 import coref.server.gateway.ingest.BarrierEndpoint;
 import coref.server.gateway.ingest.NotesEndpoint;
 import coref.server.gateway.ingest.ReceiptEndpoint;
@@ -27,6 +29,7 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -56,6 +59,7 @@ public final class IngestEndpoint implements AutoCloseable {
   private final Deployment deployment;
   private final SnapshotSelector epochs;
   private final RequestBodyReceiver uploads;
+  private final QueryEndpoints queries;
   private final LoadEndpoint loads;
   private final BarrierEndpoint barriers;
   private final ReceiptEndpoint receipts;
@@ -75,11 +79,13 @@ public final class IngestEndpoint implements AutoCloseable {
       RequestBodyReceiver uploads,
       GatewayLimits limits,
       GatewayMetrics metrics,
-      AuditTrail audit)
+      AuditTrail audit,
+      QueryEndpoints queries)
       throws IOException {
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
+    this.queries = queries;
     this.loads =
         new LoadEndpoint(
             deployment,
@@ -119,23 +125,28 @@ public final class IngestEndpoint implements AutoCloseable {
     return notes.keep(request);
   }
 
+  /** Whether this is a request of mentions that waits for their entities, and so also reads. */
+  public static boolean showsEntities(Route route, Map<String, String> parameters) {
+    return route.path().equals("/v1/mentions") && "true".equals(parameters.get("wait"));
+  }
+
   public CompletableFuture<ApiResponse> mentions(ApiRequest request) {
     IngestRequest asked = new IngestRequest(request);
     return uploads
         .receive(request)
         .toCompletionStage()
         .toCompletableFuture()
-        .thenCompose(upload -> answer(upload, asked));
+        .thenCompose(upload -> answer(upload, asked, request));
   }
 
   private CompletableFuture<ApiResponse> answer(
-      RequestBodyReceiver.Upload upload, IngestRequest asked) {
+      RequestBodyReceiver.Upload upload, IngestRequest asked, ApiRequest request) {
     Context loop = Vertx.currentContext();
     CompletableFuture<Manifest> inTouch = epochs.latest();
     // Storing does not wait for that, so that an election and a silent bookie are waited out at
     // once.
     // The log holds the bytes until it is done with them, even if the client is answered sooner.
-    CompletableFuture<ApiResponse> stored =
+    CompletableFuture<Long> stored =
         epochs
             .known()
             .map(CompletableFuture::completedFuture)
@@ -143,13 +154,38 @@ public final class IngestEndpoint implements AutoCloseable {
             .thenCompose(known -> loads.requireGiven(asked.number()))
             .thenCompose(given -> store(upload, asked))
             .whenComplete((reply, e) -> loop.runOnContext(v -> upload.release()));
+    CompletableFuture<ApiResponse> acknowledged =
+        stored.thenApply(mentions -> acknowledgement(mentions, asked.receipt()));
     return inTouch
-        .thenCompose(newest -> epochs.failIfPartitioned(stored))
-        .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS);
+        .thenCompose(newest -> epochs.failIfPartitioned(acknowledged))
+        .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS)
+        .thenCompose(
+            reply ->
+                reply.status() == 200 && asked.awaited().isPresent()
+                    ? awaitEntities(asked, request, inTouch.join(), stored.join(), reply)
+                    : completedFuture(reply));
   }
 
-  private CompletableFuture<ApiResponse> store(
-      RequestBodyReceiver.Upload upload, IngestRequest asked) {
+  private CompletableFuture<ApiResponse> awaitEntities(
+      IngestRequest asked, ApiRequest request, Manifest first, long mentions, ApiResponse plain) {
+    return new AwaitedEntities(
+            epochs,
+            snapshot -> queries.reader(snapshot, request),
+            snapshot -> waiting(snapshot) == 0,
+            asked.awaited().orElseThrow())
+        .from(first.epoch())
+        .thenApply(
+            found ->
+                found
+                    .map(
+                        entities ->
+                            reply(mentions, asked.receipt(), entities)
+                                .withHeader(EPOCH_HEADER, Long.toString(entities.epoch())))
+                    .orElse(plain));
+  }
+
+  /** Gives how many it stored. */
+  private CompletableFuture<Long> store(RequestBodyReceiver.Upload upload, IngestRequest asked) {
     requireEpochsLeft(EpochNumbers.LAST_FOR_MENTIONS);
     long due = System.nanoTime() + PARSER_TIMEOUT.toNanos();
     // Asking first spares an overloaded node the parsing.
@@ -162,8 +198,7 @@ public final class IngestEndpoint implements AutoCloseable {
               return parsers.call(
                   () -> requireNoRestore(parse(upload, due, asked), "Nothing was stored."));
             })
-        .thenCompose(this::append)
-        .thenApply(mentions -> acknowledgement(mentions, asked.receipt()));
+        .thenCompose(this::append);
   }
 
   public CompletableFuture<ApiResponse> withdrawals(ApiRequest request) {
@@ -295,11 +330,20 @@ public final class IngestEndpoint implements AutoCloseable {
   private ApiResponse acknowledgement(long mentions, String receipt) {
     deployment.wake();
     metrics.acknowledged(mentions);
+    return reply(mentions, receipt, null);
+  }
+
+  /** The receipt and the entities may be null. */
+  private ApiResponse reply(long mentions, String receipt, AwaitedEntities.Entities entities) {
     return ApiResponse.object(
             json -> {
               json.writeNumberField("acknowledged", mentions);
               if (receipt != null) {
                 json.writeStringField("receipt", receipt);
+              }
+              if (entities != null) {
+                json.writeNumberField("epoch", entities.epoch());
+                json.writeObjectField("entities", entities.ids());
               }
             })
         .withHeader(GATEWAY, gateway);

@@ -3,6 +3,7 @@ package coref.server.gateway.endpoints;
 import coref.common.BadInputException;
 import coref.inference.schema.BodyFingerprint;
 import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
 import coref.model.mentions.Revisions;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;
@@ -13,6 +14,11 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** What the parameters of one request of mentions ask for. */
@@ -26,7 +32,12 @@ final class IngestRequest {
   private final boolean sharedIds;
   private final boolean hasRevisions;
   private final boolean wantsReceipt;
+  private final boolean waits;
   private volatile String receipt;
+  private int counted;
+
+  /** If it waits: the fingerprints of each id's bodies. */
+  private final Map<String, Set<Long>> awaited = new LinkedHashMap<>();
 
   IngestRequest(ApiRequest request) {
     source = RequestSource.of(request);
@@ -35,6 +46,7 @@ final class IngestRequest {
     sharedIds = request.flag("shared_ids");
     hasRevisions = request.flag("has_revisions");
     wantsReceipt = request.flag("receipt");
+    waits = request.flag("wait");
     if ((sharedIds || hasRevisions) && load == 0) {
       throw new BadInputException(
           "\"shared_ids\" and \"has_revisions\" need a \"load\". Nothing was stored.");
@@ -58,6 +70,11 @@ final class IngestRequest {
     LongList fingerprints = new LongArrayList();
     ValidatedMentions mentions =
         ValidatedMentions.parse(body, maxRevision, given -> prepare(given, fingerprints), memory);
+    if (counted > AwaitedEntities.MAX_MENTIONS) {
+      throw new BadInputException(
+          "\"wait\" takes up to %d mentions; send fewer, or use /v1/barrier. Nothing was stored."
+              .formatted(AwaitedEntities.MAX_MENTIONS));
+    }
     if (wantsReceipt) {
       memory.accept(RECEIPT_BYTES_PER_MENTION * fingerprints.size());
       receipt = ReceiptEndpoint.issue(newest, fingerprints);
@@ -70,9 +87,17 @@ final class IngestRequest {
     if (wantsReceipt) {
       fingerprints.add(BodyFingerprint.of(mention));
     }
+    if (waits && !PartyId.isEmptyList(mention) && ++counted <= AwaitedEntities.MAX_MENTIONS) {
+      awaited.computeIfAbsent(mention.id(), id -> new HashSet<>()).add(BodyFingerprint.of(mention));
+    }
     return ticket > 0
         ? mention.withTicket(ticket)
         : mention.inLoad(load, load > 0 && !sharedIds, hasRevisions);
+  }
+
+  /** The parsed body's mentions, if the answer is to wait for their entities. */
+  Optional<Map<String, Set<Long>>> awaited() {
+    return waits ? Optional.of(awaited) : Optional.empty();
   }
 
   /** That of the parsed body, or null if none was asked for. */
