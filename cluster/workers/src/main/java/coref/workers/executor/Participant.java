@@ -142,6 +142,7 @@ final class Participant {
         shards.values().stream().filter(shard -> !needsMail || shard.mayHaveMail(number)).toList();
     byte[] code = in.bytes();
     long began = loop.nanoTime();
+    StageLog log = new StageLog(loop);
     Supplier<Stage> stage = Suppliers.memoize(() -> ObjectCodec.read(code, Stage.class));
     Outbox out = new Outbox(peers, number, recipients, delivery(number), machine.mailThread());
     outbox = out;
@@ -173,8 +174,18 @@ final class Participant {
     }
     OutcomeCollector all = new OutcomeCollector();
     all.expect(out.delivered());
-    all.expect(ran.thenApply(own -> finish(own, out, cpu.get())));
-    return all.close();
+    all.expect(
+        ran.thenApply(
+            own -> {
+              log.onTasksDone();
+              return finish(own, out, cpu.get());
+            }));
+    return all.close()
+        .thenApply(
+            own -> {
+              log.onMailDelivered(id().attempt(), number, stage, own);
+              return own;
+            });
   }
 
   private Outcome run(
