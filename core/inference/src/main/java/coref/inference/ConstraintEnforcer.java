@@ -47,11 +47,22 @@ final class ConstraintEnforcer {
     enforcer.store(rescoring);
     Counters last =
         totals.get(DecisionStages.RECHECKED) > 0 ? enforcer.enforceBatch(new Counters()) : totals;
+    return enforcer.enforceRest(last);
+  }
+
+  /** The same for a pass that only takes the next step in regrouping a long chain of decisions. */
+  static List<Counters> resume(Pipeline workers, RoundContext context, Counters totals) {
+    ConstraintEnforcer enforcer = new ConstraintEnforcer(workers, context, totals);
+    return enforcer.enforceRest(enforcer.enforceBatch(DecisionStages.takeStaleDecisions(workers)));
+  }
+
+  private List<Counters> enforceRest(Counters ofLastBatch) {
+    Counters last = ofLastBatch;
     while (last.get(DecisionStages.UNFINISHED) == 0
         && (last.get(DecisionStages.STALE) > 0 || last.get(DecisionStages.TO_CHECK) > 0)) {
-      last = enforcer.enforceBatch(DecisionStages.takeStaleDecisions(workers));
+      last = enforceBatch(DecisionStages.takeStaleDecisions(workers));
     }
-    return enforcer.rounds;
+    return rounds;
   }
 
   private void store(RoundContext rescoring) {

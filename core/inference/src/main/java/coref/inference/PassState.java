@@ -5,17 +5,27 @@ import coref.dataflow.plan.Pipeline;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
+import coref.inference.context.RecoveryPass;
 import coref.inference.context.RoundContext;
 import coref.inference.context.RoundContext.BlockingMode;
+import coref.inference.context.RoundContext.Marks;
+import coref.inference.pass.PassKind;
 import coref.inference.pass.PassResult;
 import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.stages.admission.DetectCommonValuesStage.ModelToCheck;
 import coref.inference.stages.admission.UpdateQuarantineStage;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.erasure.RemoveErasedMentionsStage;
+import coref.inference.stages.refit.BackgroundFit;
 import coref.inference.stages.refit.CorpusSize;
 import coref.inference.stages.refit.ModelState;
+import coref.inference.stages.refit.RefitRunner;
+import coref.inference.stages.rounds.Search;
+import coref.inference.stages.rounds.StoppingRule;
+import coref.model.Model;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,24 +36,110 @@ final class PassState {
   final PassSpec spec;
   final InferenceSettings settings;
   final ModelStore models;
+
+  /** With a model given, none is fitted or amended. */
+  final Model given;
+
+  final RefitRunner refits;
   final Counters totals = new Counters();
   final List<Counters> rounds = new ArrayList<>();
 
   /** Its score leaves out this pass's gain until {@link #addGainToScore}. */
   ModelState model;
 
+  /** The model that the pass has begun with, or has fitted, before any amendment. */
+  ModelRef fitted;
+
+  /** Whether it may fit a model before its search. */
+  boolean mayFit;
+
+  /** Whether it takes up the search that earlier passes have left. */
+  boolean resumes = true;
+
+  /** How its new mentions use the blocking index. */
+  BlockingMode mode = BlockingMode.INDEXING;
+
+  /** How many mentions it has read, repeats included. */
+  long read;
+
+  /** Null if it does not look for values that have turned common. */
+  ModelToCheck modelToCheck;
+
+  /** Whether the new mentions were summarized under the model that is now in use. */
+  boolean isSummarized;
+
+  /** The results of the task that has stored the mentions, and later of the one that summarized. */
+  Counters admitted;
+
+  /** The entities that its search reviews for a refit, or null. */
+  Slice review;
+
+  Search search;
+  PassResult result;
+
   PassState(
       Pipeline workers,
       ResolutionState previous,
       PassSpec spec,
       InferenceSettings settings,
-      ModelStore models) {
+      ModelStore models,
+      Model given,
+      BackgroundFit fit) {
     this.workers = workers;
     this.previous = previous;
     this.spec = spec;
     this.settings = settings.withIdSalt(spec.idSalt());
     this.models = models;
+    this.given = given;
+    this.refits = new RefitRunner(workers, models, this.settings, fit, previous, spec);
     this.model = ModelState.of(previous);
+    this.fitted = previous.model();
+    this.mayFit = previous.model() == null;
+  }
+
+  /** Null unless the pass is a {@link PassKind.Recovery}. */
+  RecoveryPass recovery() {
+    return spec.kind() instanceof PassKind.Recovery recovery ? recovery.pass() : null;
+  }
+
+  boolean attaches() {
+    return mode == BlockingMode.ATTACHING;
+  }
+
+  boolean isEmpty() {
+    return size().mentions() == 0;
+  }
+
+  long decisionEvents() {
+    return totals.get(DecisionStages.DECISION_EVENTS);
+  }
+
+  /** Whether it has begun by fitting a model and rescoring under it. */
+  boolean hasRefitted() {
+    return !fitted.equals(previous.model());
+  }
+
+  /** The model of the stored entities. With no entities, none is stored under another model. */
+  ModelRef storedUnder() {
+    return previous.model() == null ? model.model() : fitted;
+  }
+
+  Marks allowedMarks() {
+    return expansionsSoFar() < StoppingRule.MAX_EXPANSIONS ? Marks.ANY : Marks.TRANSFERS;
+  }
+
+  /** How many there have been since the last mention or decision, or the last step of a refit. */
+  private int expansionsSoFar() {
+    boolean newEvidence =
+        read + decisionEvents() > 0 || spec.refitRequested() || previous.refit() != null;
+    return (newEvidence ? 0 : previous.expansions()) + (int) totals.get(CounterNames.EXPANSIONS);
+  }
+
+  void endSearch() {
+    addRounds(search.counters());
+    if (review != null) {
+      model = model.reviewed(review);
+    }
   }
 
   long epoch() {
@@ -116,8 +212,37 @@ final class PassState {
     model = model.withScore(model.score() + totals.get(CounterNames.GAIN));
   }
 
+  void finish() {
+    finish(resumes, /* maySettle= */ true);
+  }
+
+  /** Unless it has given a refit up, a recovery pass has not asked whether one is due. */
+  void finishRecovery() {
+    finish(
+        Refits.dropsCarriedSearch(this),
+        recovery().action() == RecoveryPass.RecoveryAction.ABANDON_REFIT);
+  }
+
+  /** For a pass that has only regrouped decisions. */
+  void finishStep() {
+    result =
+        result(previous.restless() + leftUnsettled(), /* settled= */ false, previous.expansions());
+  }
+
+  void finishEmpty() {
+    result = new PassResult(withCounts(previous), totals, List.of());
+  }
+
+  private void finish(boolean tookUpSearch, boolean maySettle) {
+    int expanding =
+        Long.signum(totals.get(CounterNames.EXPANDED) - totals.get(CounterNames.EXPANDED_AT_ONCE));
+    long unsettled = (tookUpSearch ? 0 : previous.restless()) + leftUnsettled() + expanding;
+    boolean settled = maySettle && unsettled == 0 && model.refit() == null;
+    result = result(unsettled, settled, expansionsSoFar() + expanding);
+  }
+
   /** The entities that this pass leaves for a later search, and one if a merge is under way. */
-  long leftUnsettled() {
+  private long leftUnsettled() {
     return totals.get(CounterNames.UNSETTLED) + Long.signum(totals.get(CounterNames.TRANSFERRING));
   }
 
@@ -125,7 +250,7 @@ final class PassState {
    * @param unsettled how much search is left
    * @param settled whether neither search nor refit is left
    */
-  PassResult result(long unsettled, boolean settled, int expansions) {
+  private PassResult result(long unsettled, boolean settled, int expansions) {
     ModelRef inUse = model.model();
     CorpusSize size = size();
     ResolutionState resolution =

@@ -201,7 +201,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
       }
       if (alone) {
         RoundContext context = RoundContext.after(before, salted, models);
-        SettleIds.run(pipeline, context, QueryIndex::publishedSize);
+        SettleIds.PLAN.run(new SettleIds(context, QueryIndex::publishedSize), pipeline);
       }
       EpochBuilder.index(pipeline, outcome, base.epoch() + 1, pass, search, /* logged= */ true);
       // A cancelled task could still be storing blobs under the next epoch's number.

@@ -89,7 +89,13 @@ final class EpochBuilder {
     return (workers, epoch, pass, previous, spec) -> {
       PassResult outcome = resolver.runEpoch(workers, previous, spec);
       // A first load changes nearly every entity, and the changes since epoch 0 need no log.
-      index(workers, outcome, epoch, pass, search, epoch > 1 && !spec.isByName());
+      index(
+          workers,
+          outcome,
+          epoch,
+          pass,
+          search,
+          epoch > 1 && !(spec.kind() instanceof PassKind.ByName));
       return outcome;
     };
   }

@@ -9,6 +9,7 @@ import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RefitDiskSpace;
+import coref.inference.pass.PassKind;
 import coref.inference.pass.PassResult;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
@@ -636,7 +637,7 @@ final class EpochBuilderTest {
                   PassResult result =
                       EpochBuilder.inference(models, search)
                           .resolve(workers, epoch, pass, previous, spec);
-                  if (!spec.isRecovery()) {
+                  if (!(spec.kind() instanceof PassKind.Recovery)) {
                     workers.run(markAll);
                   }
                   return result;

@@ -38,6 +38,11 @@ public record RecoveryPass(RecoveryAction action, KeyRange keys, String error)
     REGROUP
   }
 
+  /** Whether its mentions are new ones that get an entity as usual. */
+  public boolean resolves() {
+    return action == RecoveryAction.RESOLVE;
+  }
+
   public boolean quarantines() {
     return action == RecoveryAction.SUSPECT || action == RecoveryAction.QUARANTINE;
   }

@@ -1,9 +1,7 @@
 package coref.inference.pass;
 
 import coref.inference.context.RecoveryPass;
-import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.stages.admission.MentionInput;
-import coref.inference.stages.fitting.BaseSurvey;
 import coref.inference.stages.ids.SettleIds.PublishedSizes;
 import coref.model.tuning.Tuning;
 
@@ -71,54 +69,5 @@ public record PassSpec(
   public PassSpec withIdSalt(long salt) {
     return new PassSpec(
         mentions, kind, endsRecovery, refitRequested, refitAllowance, published, salt, tuning);
-  }
-
-  /** Null unless it is a {@link PassKind.Recovery}. */
-  public RecoveryPass recovery() {
-    return kind instanceof PassKind.Recovery recovery ? recovery.pass() : null;
-  }
-
-  /** Whether it is a {@link PassKind.ByName}. */
-  public boolean isByName() {
-    return kind instanceof PassKind.ByName;
-  }
-
-  public boolean isRecovery() {
-    return kind instanceof PassKind.Recovery;
-  }
-
-  public boolean is(RecoveryAction action) {
-    return isRecovery() && recovery().action() == action;
-  }
-
-  /** Whether its mentions are new ones that get an entity as usual. */
-  public boolean resolvesMentions() {
-    return !isRecovery() || is(RecoveryAction.RESOLVE);
-  }
-
-  public boolean quarantines() {
-    return isRecovery() && recovery().quarantines();
-  }
-
-  /** Whether it takes up the search that earlier passes have left. */
-  public boolean resumesSearch() {
-    return !isRecovery()
-        && !(kind instanceof PassKind.AfterSteps)
-        && !(kind instanceof PassKind.Restored);
-  }
-
-  /** The number of mentions that a model is to be made for, or 0 if that is what is stored. */
-  public long expectedCorpus() {
-    return kind instanceof PassKind.LoadStart load ? load.expectedCorpus() : 0;
-  }
-
-  /** The survey of the base that it begins, or null. */
-  public BaseSurvey survey() {
-    return kind instanceof PassKind.ByName byName ? byName.survey() : null;
-  }
-
-  /** Whether it begins with a fit, whatever the model in use. */
-  public boolean beginsLoad() {
-    return expectedCorpus() > 0;
   }
 }

@@ -1,19 +1,39 @@
 package coref.query.index;
 
+import static coref.dataflow.plan.Plan.await;
+import static coref.dataflow.plan.Plan.discard;
+import static coref.dataflow.plan.Plan.named;
+import static coref.dataflow.plan.Plan.sequence;
+import static coref.dataflow.plan.Plan.stage;
+import static coref.dataflow.plan.Plan.stopIf;
+import static coref.dataflow.plan.Plan.when;
+
 import coref.dataflow.Counters;
 import coref.dataflow.RowReader;
+import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.plan.Pipeline;
+import coref.dataflow.plan.Plan;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.ids.IdHistoryUpdates;
+import coref.inference.stages.ids.IdHistoryUpdates.NoteCorrectionsStage;
+import coref.inference.stages.ids.IdHistoryUpdates.NoteFormerIdsStage;
+import coref.inference.stages.ids.IdHistoryUpdates.ReportMovesStage;
 import coref.model.mentions.Mention;
-import coref.query.changelog.EntityLog;
+import coref.query.changelog.EntityLog.LogEntitiesStage;
 import coref.query.changelog.LogMentionsStage;
+import coref.query.index.ChangeDirectory.ReportListsStage;
+import coref.query.index.ChangeDirectory.WriteDirectoryStage;
+import coref.query.index.MultiPassChanges.ForgetOriginsStage;
+import coref.query.index.MultiPassChanges.RecordOriginsStage;
+import coref.query.index.MultiPassChanges.SendMentionFlowsStage;
+import coref.query.index.MultiPassChanges.WriteHistoryStage;
 import coref.query.names.SearchName;
 import coref.query.postings.SizeIndex;
+import coref.query.postings.SizeIndex.StoreSizesStage;
 import coref.store.changelog.ChangeLogState;
 import coref.store.snapshot.FormatVersions;
 import java.util.Set;
@@ -29,11 +49,134 @@ public final class QueryIndex {
   /** A counter: the shards that have {@link IndexTables#POSTPONED_MENTIONS}. */
   public static final String BEHIND = "index_behind";
 
-  private QueryIndex() {}
+  private static final String NAME = "update the query index";
+
+  private static final Plan<QueryIndex> AWAIT = await(QueryIndex::take);
+
+  private static final Plan<QueryIndex> EMIT =
+      stage(
+          EmitIndexDeltasStage.class,
+          it -> new EmitIndexDeltasStage(it.resolution, it.epoch, it.pass, it.movableBytes));
+
+  /** A decision on an earlier epoch's entities may be waiting, and binds by the mentions' log. */
+  private static final Plan<QueryIndex> LOG_MENTIONS =
+      when(
+          "there is a change log",
+          it -> it.logged || it.epoch > 1,
+          stage(
+              LogMentionsStage.class,
+              it -> new LogMentionsStage(it.generation(), it.epoch, it.isOnlyPass(), it.logged)));
+
+  private static final Plan<QueryIndex> REPORT_MOVES =
+      stage(ReportMovesStage.class, it -> new ReportMovesStage(it.generation()));
+
+  private static final Plan<QueryIndex> RECORD_ORIGINS =
+      stage(RecordOriginsStage.class, it -> new RecordOriginsStage());
+
+  private static final Plan<QueryIndex> SHARED_TERMS =
+      stage(IndexSharedTermsStage.class, it -> new IndexSharedTermsStage());
+
+  private static final Plan<QueryIndex> STORE_SIZES =
+      stage(StoreSizesStage.class, it -> new StoreSizesStage());
+
+  private static final Plan<QueryIndex> STORE_OUTDATED_SIZES =
+      when("a long list has an outdated size", it -> it.outdatedSizes > 0, STORE_SIZES);
+
+  private static final Plan<QueryIndex> REPORT_LISTS =
+      when(
+          "the shards are many",
+          it -> ChangeDirectory.isKept(it.sharding),
+          stage(ReportListsStage.class, it -> new ReportListsStage(it.epoch)));
+
+  private static final Plan<QueryIndex> END_HISTORY =
+      sequence(
+          stage(NoteFormerIdsStage.class, it -> new NoteFormerIdsStage(it.generation(), it.epoch)),
+          when(
+              "the shards are many",
+              it -> ChangeDirectory.isKept(it.sharding),
+              stage(WriteDirectoryStage.class, it -> new WriteDirectoryStage(it.epoch))));
+
+  /** The history is left to the epoch's last pass, which reports all of the epoch's moves. */
+  private static final Plan<QueryIndex> UPDATE_WITHOUT_HISTORY =
+      sequence(
+          apply(PassPosition.EARLIER),
+          RECORD_ORIGINS,
+          stage(NoteCorrectionsStage.class, it -> new NoteCorrectionsStage(it.generation())),
+          AWAIT,
+          SHARED_TERMS,
+          STORE_OUTDATED_SIZES);
+
+  private static final Plan<QueryIndex> ONLY =
+      named(
+          NAME,
+          EMIT,
+          LOG_MENTIONS,
+          REPORT_MOVES,
+          AWAIT,
+          stopIfBehind(sequence(discard(ChangeHistory.FLOWS), IdHistoryUpdates.discardReports())),
+          apply(PassPosition.ONLY),
+          REPORT_LISTS,
+          AWAIT,
+          SHARED_TERMS,
+          END_HISTORY,
+          STORE_OUTDATED_SIZES);
+
+  private static final Plan<QueryIndex> EARLIER =
+      named(NAME, EMIT, LOG_MENTIONS, AWAIT, UPDATE_WITHOUT_HISTORY);
+
+  /** After several passes, the history takes an exchange of its own. */
+  private static final Plan<QueryIndex> LAST =
+      named(
+          NAME,
+          EMIT,
+          LOG_MENTIONS,
+          AWAIT,
+          stopIfBehind(sequence()),
+          apply(PassPosition.LAST),
+          RECORD_ORIGINS,
+          stage(SendMentionFlowsStage.class, it -> new SendMentionFlowsStage(it.resolution)),
+          REPORT_MOVES,
+          SHARED_TERMS,
+          stage(WriteHistoryStage.class, it -> new WriteHistoryStage(it.epoch)),
+          REPORT_LISTS,
+          AWAIT,
+          STORE_SIZES,
+          END_HISTORY,
+          stage(ForgetOriginsStage.class, it -> new ForgetOriginsStage()));
+
+  private static final Plan<QueryIndex> REBUILD =
+      named(NAME, EMIT, apply(PassPosition.REBUILD), AWAIT, SHARED_TERMS, STORE_OUTDATED_SIZES);
+
+  private final Sharding sharding;
+  private final ResolutionState resolution;
+  private final long epoch;
+  private final PassPosition pass;
+  private final long movableBytes;
+  private final boolean logged;
+  private final Counters totals;
+  private long behind;
+  private long outdatedSizes;
+
+  private QueryIndex(
+      Sharding sharding,
+      ResolutionState resolution,
+      long epoch,
+      PassPosition pass,
+      long movableBytes,
+      boolean logged,
+      Counters totals) {
+    this.sharding = sharding;
+    this.resolution = resolution;
+    this.epoch = epoch;
+    this.pass = pass;
+    this.movableBytes = movableBytes;
+    this.logged = logged;
+    this.totals = totals;
+  }
 
   /**
    * Processes the epoch's changes, and adds them to the {@link ChangeHistory}. Call it after the
-   * search, with the resolution that it gave. The last stage is left deferred.
+   * search, with the resolution that it gave. The last stages are left in the pipeline.
    */
   public static void update(
       Pipeline workers, ResolutionState resolution, long epoch, PassPosition pass) {
@@ -56,79 +199,18 @@ public final class QueryIndex {
       long movableBytes,
       boolean logged,
       Counters totals) {
-    boolean onlyPass = pass == PassPosition.ONLY;
-    Stage emit = new EmitIndexDeltasStage(resolution, epoch, pass, movableBytes);
     if (!logged) {
       totals.add(ChangeLogState.UNLOGGED, 1);
     }
-    // A decision on an earlier epoch's entities may be waiting, and binds by the mentions' log.
-    if (pass != PassPosition.REBUILD && (logged || epoch > 1)) {
-      emit = emit.then(new LogMentionsStage(resolution.generation(), epoch, onlyPass, logged));
-    }
-    Stage reportMoves = new IdHistoryUpdates.ReportMovesStage(resolution.generation());
-    if (onlyPass) {
-      emit = emit.then(reportMoves);
-    }
-    long behind = run(workers, emit, totals).get(BEHIND);
-    PassPosition position = behind > 0 ? PassPosition.EARLIER : pass;
-    if (onlyPass && behind > 0) {
-      // Another pass has to follow after all, and the last one reports all of the epoch's moves.
-      workers.discard(ChangeHistory.FLOWS);
-      IdHistoryUpdates.discardReports(workers);
-    }
-    Stage update =
-        new UpdateQueryIndexStage(epoch, position)
-            .then(new EntityLog.LogEntitiesStage(epoch, onlyPass));
-    Stage last = new IndexSharedTermsStage();
-    if (position == PassPosition.EARLIER || position == PassPosition.LAST) {
-      update = update.then(new MultiPassChanges.RecordOriginsStage());
-    }
-    if (position == PassPosition.EARLIER) {
-      update = update.then(new IdHistoryUpdates.NoteCorrectionsStage(resolution.generation()));
-    }
-    if (position == PassPosition.EARLIER || position == PassPosition.REBUILD) {
-      Counters updated = run(workers, update, totals);
-      workers.add(last);
-      storeSizes(workers, updated);
-      return behind;
-    }
-    Stage history = update;
-    Stage afterHistory = new IdHistoryUpdates.NoteFormerIdsStage(resolution.generation(), epoch);
-    if (position == PassPosition.ONLY) {
-      afterHistory = last.then(afterHistory);
-    } else {
-      // After several passes, the history takes an exchange of its own.
-      Stage flows = new MultiPassChanges.SendMentionFlowsStage(resolution);
-      run(workers, update.then(flows).then(reportMoves), totals);
-      afterHistory = new SizeIndex.StoreSizesStage().then(afterHistory);
-      history = last.then(new MultiPassChanges.WriteHistoryStage(epoch));
-    }
-    if (ChangeDirectory.isKept(workers.sharding())) {
-      history = history.then(new ChangeDirectory.ReportListsStage(epoch));
-      afterHistory = afterHistory.then(new ChangeDirectory.WriteDirectoryStage(epoch));
-    }
-    Counters counted = run(workers, history, totals);
-    workers.add(afterHistory);
-    storeSizes(workers, counted);
-    if (position == PassPosition.LAST) {
-      workers.add(new MultiPassChanges.ForgetOriginsStage());
-    }
-    return behind;
+    QueryIndex update =
+        new QueryIndex(workers.sharding(), resolution, epoch, pass, movableBytes, logged, totals);
+    planOf(pass).run(update, workers);
+    return update.behind;
   }
 
-  /** Follows a deferred {@link IndexSharedTermsStage}, if that has any sizes to send. */
-  private static void storeSizes(Pipeline workers, Counters ofUpdate) {
-    if (ofUpdate.get(SizeIndex.OUTDATED) > 0) {
-      workers.add(new SizeIndex.StoreSizesStage());
-    }
-  }
-
-  private static Counters run(Pipeline workers, Stage stage, Counters totals) {
-    Counters counted = workers.run(stage);
-    counted.sums().keySet().stream()
-        .filter(ChangeLogState::reads)
-        .forEach(name -> totals.add(name, counted.get(name)));
-    return counted;
+  /** The plan of {@link #update}, as text. */
+  public static String describe(PassPosition pass) {
+    return planOf(pass).toString();
   }
 
   /**
@@ -158,5 +240,44 @@ public final class QueryIndex {
   public static void recoverRedirects(Workers workers, Set<Integer> damaged) {
     workers.run(new ChangeHistory.SendOlderChangesStage(damaged));
     workers.run(new ChangeHistory.RecoverRedirectsStage(damaged));
+  }
+
+  private static Plan<QueryIndex> planOf(PassPosition pass) {
+    return switch (pass) {
+      case ONLY -> ONLY;
+      case EARLIER -> EARLIER;
+      case LAST -> LAST;
+      case REBUILD -> REBUILD;
+    };
+  }
+
+  private static Plan<QueryIndex> apply(PassPosition position) {
+    return sequence(
+        stage(UpdateQueryIndexStage.class, it -> new UpdateQueryIndexStage(it.epoch, position)),
+        stage(LogEntitiesStage.class, it -> new LogEntitiesStage(it.epoch, it.isOnlyPass())));
+  }
+
+  private static Plan<QueryIndex> stopIfBehind(Plan<QueryIndex> discardHistory) {
+    return stopIf(
+        "a list was sent too much",
+        it -> it.behind > 0,
+        sequence(discardHistory, UPDATE_WITHOUT_HISTORY)
+            .abridged("index what was sent, and leave the rest to a further pass"));
+  }
+
+  private void take(Counters results) {
+    behind += results.get(BEHIND);
+    outdatedSizes += results.get(SizeIndex.OUTDATED);
+    results.sums().keySet().stream()
+        .filter(ChangeLogState::reads)
+        .forEach(name -> totals.add(name, results.get(name)));
+  }
+
+  private boolean isOnlyPass() {
+    return pass == PassPosition.ONLY;
+  }
+
+  private int generation() {
+    return resolution.generation();
   }
 }

@@ -1,9 +1,12 @@
 package coref.inference.stages.idle;
 
+import static coref.dataflow.plan.Plan.named;
+import static coref.dataflow.plan.Plan.stage;
+
 import coref.dataflow.Counters;
-import coref.dataflow.Stage;
 import coref.dataflow.codec.Hashes;
 import coref.dataflow.plan.Pipeline;
+import coref.dataflow.plan.Plan;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -11,7 +14,11 @@ import coref.inference.context.RoundContext;
 import coref.inference.pass.PassResult;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.stages.rounds.BlockingStage;
 import coref.inference.stages.rounds.Rounds;
+import coref.inference.stages.rounds.Search;
+import coref.inference.stages.rounds.SearchLimits;
+import coref.inference.stages.rounds.StoppingRule;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 
@@ -23,11 +30,33 @@ import java.util.concurrent.CancellationException;
  * follows the resulting edges for one round. Only moves that raise the score are kept.
  */
 public final class IdleSearch {
+  private record State(Search search, Slice slice) {
+    RoundContext context() {
+      return search.context();
+    }
+  }
+
+  private static final Plan<State> PLAN =
+      named(
+          "idle",
+          stage(
+              ScanBlockingKeysStage.class, it -> new ScanBlockingKeysStage(it.context(), it.slice)),
+          stage(
+              ResampleEntitiesStage.class, it -> new ResampleEntitiesStage(it.context(), it.slice)),
+          stage(BlockingStage.class, it -> new BlockingStage(it.context(), true)),
+          stage(ScoreBlocksStage.class, it -> new ScoreBlocksStage(it.context())),
+          Rounds.FOLLOW_PAIRS.within(State::search, (it, search) -> {}));
+
   private IdleSearch() {}
+
+  /** The plan of a slice, as text. */
+  public static String describe() {
+    return PLAN.toString();
+  }
 
   /**
    * Searches one slice of a settled resolution, which stays settled. As after {@link
-   * coref.inference.EpochResolver#runEpoch}, a last stage may be left deferred.
+   * coref.inference.EpochResolver#runEpoch}, a last stage may be left in the pipeline.
    *
    * @param pass each number draws other random choices
    */
@@ -46,10 +75,9 @@ public final class IdleSearch {
                     .withSamplerSettings(settings.samplerSettings().forIdleSearch()),
                 models)
             .with(RoundContext.Marks.NONE);
-    Stage scan =
-        new ScanBlockingKeysStage(context, slice).then(new ResampleEntitiesStage(context, slice));
-    List<Counters> rounds =
-        Rounds.runOneRound(workers, context, scan, new ScoreBlocksStage(context));
+    Search search = new Search(workers, context, SearchLimits.of(StoppingRule.UNTIL_SETTLED));
+    PLAN.run(new State(search, slice), workers);
+    List<Counters> rounds = search.counters();
     Counters totals = new Counters();
     rounds.forEach(totals::add);
     return new PassResult(

@@ -6,7 +6,7 @@ import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.dataflow.plan.Pipeline;
+import coref.dataflow.plan.Plan;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.FormerId;
 import coref.inference.schema.FormerIds;
@@ -129,8 +129,8 @@ public final class IdHistoryUpdates {
   }
 
   /** After a {@link ReportMovesStage} in a pass that is not the last, which reports again. */
-  public static void discardReports(Pipeline workers) {
-    workers.discard(ShareMove.CHANNEL, MoveReports.ArrivalCounts.CHANNEL);
+  public static <S> Plan<S> discardReports() {
+    return Plan.discard(ShareMove.CHANNEL, MoveReports.ArrivalCounts.CHANNEL);
   }
 
   /** Changes no row, since the pass may turn out not to be the last. */

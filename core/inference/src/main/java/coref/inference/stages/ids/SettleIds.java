@@ -1,5 +1,12 @@
 package coref.inference.stages.ids;
 
+import static coref.dataflow.plan.Plan.await;
+import static coref.dataflow.plan.Plan.discard;
+import static coref.dataflow.plan.Plan.named;
+import static coref.dataflow.plan.Plan.stage;
+import static coref.dataflow.plan.Plan.stopIf;
+import static coref.dataflow.plan.Plan.when;
+
 import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
@@ -9,7 +16,7 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.dataflow.plan.Pipeline;
+import coref.dataflow.plan.Plan;
 import coref.inference.blocking.BlockingKeyUpdates;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
@@ -47,7 +54,45 @@ public final class SettleIds {
   private static final Channel<Long> CHOICES =
       Channel.of("id_choices", (published, out) -> out.varint(published), ByteReader::varint);
 
-  private SettleIds() {}
+  private static final Plan<SettleIds> AWAIT = await((ids, results) -> ids.results = results);
+
+  private static final Plan<SettleIds> APPLY =
+      stage(BlockingStage.class, ids -> new BlockingStage(ids.context, false));
+
+  /** Runs once no mention moves any more. */
+  public static final Plan<SettleIds> PLAN =
+      named(
+          "settle the ids",
+          stage(SendMovesStage.class, ids -> new SendMovesStage(ids.context)),
+          AWAIT,
+          stopIf("no published mention has moved", ids -> ids.results.get(SENT) == 0),
+          stage(ClaimEntitiesStage.class, ids -> new ClaimEntitiesStage(ids.sizes)),
+          AWAIT,
+          stopIf(
+              "no entity has to choose its id",
+              ids -> ids.results.get(SENT) == 0,
+              discard(Claim.CHANNEL)),
+          stage(ChooseIdsStage.class, ids -> new ChooseIdsStage(ids.context, ids.sizes)),
+          AWAIT,
+          stopIf("none is renamed", ids -> ids.renamed() == 0),
+          APPLY,
+          stage(StoreRenamedStage.class, ids -> new StoreRenamedStage(ids.context)),
+          when(
+              "pages of mentions have moved",
+              ids -> ids.results.get(CounterNames.PAGES_MOVED) > 0,
+              APPLY));
+
+  private final RoundContext context;
+  private final PublishedSizes sizes;
+
+  /** Those that were awaited last. */
+  private Counters results = new Counters();
+
+  /** The state for one run of the {@link #PLAN}. */
+  public SettleIds(RoundContext context, PublishedSizes sizes) {
+    this.context = context;
+    this.sizes = sizes;
+  }
 
   /** How many mentions the last snapshot had under an id, at its home. */
   public interface PublishedSizes extends Serializable {
@@ -92,24 +137,9 @@ public final class SettleIds {
     }
   }
 
-  /** Runs once no mention moves any more. A last stage may be left deferred. */
-  public static long run(Pipeline workers, RoundContext context, PublishedSizes sizes) {
-    if (workers.run(new SendMovesStage(context)).get(SENT) == 0) {
-      return 0;
-    }
-    if (workers.run(new ClaimEntitiesStage(sizes)).get(SENT) == 0) {
-      workers.discard(Claim.CHANNEL); // Only an entity that has to choose its id needs them.
-      return 0;
-    }
-    Counters chosen = workers.run(new ChooseIdsStage(context, sizes));
-    if (chosen.get(RENAMED) > 0) {
-      Stage apply = new BlockingStage(context, false);
-      workers.add(apply.then(new StoreRenamedStage(context)));
-      if (chosen.get(CounterNames.PAGES_MOVED) > 0) {
-        workers.add(apply);
-      }
-    }
-    return chosen.get(RENAMED);
+  /** How many entities took another id. */
+  public long renamed() {
+    return results.get(RENAMED);
   }
 
   private record SendMovesStage(RoundContext context) implements Stage {

@@ -5,9 +5,9 @@ import coref.dataflow.Workers;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
-import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.context.RefitDiskSpace;
 import coref.inference.context.RoundContext;
+import coref.inference.pass.PassKind;
 import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
@@ -66,6 +66,7 @@ public final class RefitRunner {
   private final BackgroundFit fit;
   private final ResolutionState previous;
   private final PassSpec spec;
+  private final boolean isPartOfBase;
   private final long epoch;
   private final ModelAmender amender;
 
@@ -82,6 +83,7 @@ public final class RefitRunner {
     this.fit = fit;
     this.previous = previous;
     this.spec = spec;
+    this.isPartOfBase = spec.kind() instanceof PassKind.ByName;
     this.epoch = previous.epoch() + 1;
     this.amender = new ModelAmender(workers, models, settings, epoch);
   }
@@ -95,7 +97,7 @@ public final class RefitRunner {
     boolean outgrown =
         state.model().madeFor() <= size.mentions() && size.hasOutgrown(state.model());
     boolean due =
-        spec.beginsLoad()
+        spec.kind() instanceof PassKind.LoadStart
             || (RefitPolicy.isCheap(previous, size.mentions())
                 && (spec.refitRequested() || outgrown));
     if (!due
@@ -126,7 +128,7 @@ public final class RefitRunner {
   public ModelState afterSearch(
       ModelState state, CorpusSize size, boolean needed, Counters totals) {
     long added = size.mentions() - previous.mentions();
-    if (added > 0 && !spec.isByName() && size.mentions() < state.model().corpusSize()) {
+    if (added > 0 && !isPartOfBase && size.mentions() < state.model().corpusSize()) {
       state = state.with(NewSourceDetector.addBesideBase(state.model(), added));
     }
     ModelState next = advance(state, size, needed);
@@ -155,12 +157,13 @@ public final class RefitRunner {
     };
   }
 
-  /** Takes the place of {@link #afterSearch}: the refit is paused, or is given up. */
+  /** Takes the place of {@link #afterSearch} in an epoch that has failed without any mention. */
+  public ModelState giveUpAfterFailure(ModelState state, CorpusSize size) {
+    return giveUp(asTried(state, size), "its epoch failed, or needed more memory than a task has");
+  }
+
+  /** Takes the place of {@link #afterSearch}: the refit is paused. */
   public ModelState duringRecovery(ModelState state, CorpusSize size, boolean needed) {
-    if (spec.is(RecoveryAction.ABANDON_REFIT)) {
-      return giveUp(
-          asTried(state, size), "its epoch failed, or needed more memory than a task has");
-    }
     ModelState paused = standStill(state);
     return needed ? paused.withRefit(RefitPolicy.request(paused.refit())) : paused;
   }
@@ -186,7 +189,7 @@ public final class RefitRunner {
   private boolean isOutgrown(ModelRef model, CorpusSize size) {
 
     boolean mayBeInBase =
-        spec.isByName()
+        isPartOfBase
             || (size.mentions() >= previous.mentions()
                 && NewSourceDetector.besideBase(model) <= MAX_SHARE_BESIDE_BASE * size.mentions());
     return RefitPolicy.isOfAnotherSize(model, previous, size, mayBeInBase)
@@ -337,7 +340,7 @@ public final class RefitRunner {
     boolean givenUp = after.model().refitGivenUp() != null;
     boolean outgrown = totals.get(CounterNames.OUTGROWN) > 0;
     return (givenUp && (outgrown || (before.refit() != null && after.refit() == null)))
-        || (outgrown && spec.isByName())
+        || (outgrown && isPartOfBase)
         || (outgrown && spec.published() != null && room() != RefitDiskSpace.ENOUGH)
         || (after.generation() != before.generation()
             && InPlaceRescoring.anyOutgrown(
@@ -376,8 +379,8 @@ public final class RefitRunner {
   private ModelRef fitNow(CorpusSize stored, CommonValues common, Tuning tuning, int generation) {
     TrainingSampleBySource sample;
     CorpusSize seen = stored;
-    if (spec.survey() != null) {
-      sample = spec.survey().collectSample(workers, settings.fitBytes());
+    if (spec.kind() instanceof PassKind.ByName base && base.survey() != null) {
+      sample = base.survey().collectSample(workers, settings.fitBytes());
       seen =
           new CorpusSize(
               sample.samples().stream().mapToLong(TrainingSample::offered).sum(),
@@ -386,7 +389,8 @@ public final class RefitRunner {
       sample =
           ModelFitter.collectSample(
               workers, stored.mentions(), new Counters(), settings.fitBytes());
-      double ahead = Math.max(1, (double) spec.expectedCorpus() / stored.mentions());
+      long expected = spec.kind() instanceof PassKind.LoadStart load ? load.expectedCorpus() : 0;
+      double ahead = Math.max(1, (double) expected / stored.mentions());
       sample.samples().forEach(own -> own.extrapolate(ahead));
     }
     return seen.save(

@@ -1,7 +1,5 @@
 package coref.inference.stages.rounds;
 
-import coref.dataflow.Counters;
-import coref.inference.context.CounterNames;
 import java.util.List;
 
 /**
@@ -46,7 +44,7 @@ public record StoppingRule(
       new StoppingRule(1, Double.POSITIVE_INFINITY, 0, FEW, false);
 
   /** For the idle search, which has the time. */
-  static final StoppingRule UNTIL_SETTLED =
+  public static final StoppingRule UNTIL_SETTLED =
       new StoppingRule(1, Double.POSITIVE_INFINITY, Long.MAX_VALUE, Long.MAX_VALUE, false);
 
   /** The rule for an epoch whose mentions were attached first: see journal/one-epoch-a-day.md. */
@@ -63,13 +61,13 @@ public record StoppingRule(
     return new StoppingRule(1, Double.POSITIVE_INFINITY, mentions / 100, FEW, false);
   }
 
-  /** Given the counters of the first sampling, and of each round since. */
-  boolean shouldContinue(List<Counters> rounds) {
-    Counters last = rounds.get(rounds.size() - 1);
-    long gained = rounds.stream().mapToLong(round -> Math.abs(round.get(CounterNames.GAIN))).sum();
+  /** Given the results of the first sampling, and of each round since. */
+  boolean shouldContinue(List<RoundResult> rounds) {
+    RoundResult last = rounds.get(rounds.size() - 1);
+    long gained = rounds.stream().mapToLong(round -> Math.abs(round.gain())).sum();
     return rounds.size() <= minRounds
-        || last.get(CounterNames.LARGE_WAITING) > maxWaiting
-        || last.get(CounterNames.GAIN) < 0
-        || last.get(CounterNames.GAIN) > gainShare * gained;
+        || last.largeWaiting() > maxWaiting
+        || last.gain() < 0
+        || last.gain() > gainShare * gained;
   }
 }

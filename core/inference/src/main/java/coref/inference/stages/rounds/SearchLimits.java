@@ -9,21 +9,27 @@ import coref.inference.schema.ResolutionState.Slice;
  * @param resumes false to leave all of the search that was carried over to a later pass
  * @param maxCarriedProbes how many of the probes that were carried over a shard takes up at a time
  */
-public record SearchPlan(StoppingRule rule, Slice review, boolean resumes, long maxCarriedProbes) {
+public record SearchLimits(
+    StoppingRule rule, Slice review, boolean resumes, long maxCarriedProbes) {
   /** A probe costs a few milliseconds, and a day leaves over a hundred on each shard. */
   private static final int PROBES_PER_SHARD = 8;
 
   /** In all shards together, so that a small service takes up all at once. */
   private static final int MIN_PROBES = 2048;
 
+  /** For a search that reviews nothing, and takes up all that was carried over. */
+  public static SearchLimits of(StoppingRule rule) {
+    return unbounded(rule, null, true);
+  }
+
   /** For a pass that takes up all that was carried over, or none of it. */
-  public static SearchPlan unbounded(StoppingRule rule, Slice review, boolean resumes) {
-    return new SearchPlan(rule, review, resumes, Long.MAX_VALUE);
+  public static SearchLimits unbounded(StoppingRule rule, Slice review, boolean resumes) {
+    return new SearchLimits(rule, review, resumes, Long.MAX_VALUE);
   }
 
   /** For so many new mentions beside a settled snapshot, whose probes may wait further. */
-  public static SearchPlan inProportion(long mentions, int shards) {
+  public static SearchLimits inProportion(long mentions, int shards) {
     long probes = Math.max(PROBES_PER_SHARD, MIN_PROBES / shards) + mentions / shards;
-    return new SearchPlan(StoppingRule.afterAttaching(mentions), null, true, probes);
+    return new SearchLimits(StoppingRule.afterAttaching(mentions), null, true, probes);
   }
 }
