@@ -96,6 +96,9 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   /** Whether the next gateway is told that others share its table of users. */
   volatile boolean clustered;
 
+  /** How often a request has asked for the newest epoch, apart from the table of users. */
+  final AtomicInteger epochConfirmations = new AtomicInteger();
+
   volatile Runnable afterReadingUsers = () -> {};
 
   volatile boolean usersOnTwoDisks;
@@ -395,6 +398,11 @@ final class GatewayFixture implements Deployment, AutoCloseable {
                   return Optional.empty();
                 }
                 throw new IOException("no quorum");
+              }
+              if (method.getName().equals("latestIfKnown")) {
+                epochConfirmations.incrementAndGet();
+              } else if (clustered && method.getName().equals("latestAsOfUsers")) {
+                return Optional.of(files.pointer().latest());
               }
               try {
                 Object result = method.invoke(real.get(), arguments);

@@ -91,6 +91,33 @@ class UsersTest {
   }
 
   @Test
+  void theRoundThatChecksAReadersTokenAlsoConfirmsTheEpoch() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 4));
+    String token = tokenOfNewUser("ana", "read");
+    String entity = "/v1/entities/" + fixture.get("/v1/mentions/m0").json().path("entity").asText();
+    fixture.clustered = true;
+
+    for (String path :
+        List.of(
+            "/v1/mentions/m0",
+            "/v1/mentions/m0/explanation",
+            "/v1/mentions/m0/history",
+            "/v1/search?name=Ann+Lee",
+            entity,
+            entity + "/profile",
+            entity + "/links",
+            "/v1/suggestions",
+            "/v1/changes?from=0",
+            "/v1/snapshots/latest",
+            "/v1/snapshots/1",
+            "/v1/status")) {
+      fixture.epochConfirmations.set(0);
+      assertThat(send(token, "GET", path, "").status()).as(path).isEqualTo(200);
+      assertThat(fixture.epochConfirmations).as(path).hasValue(0);
+    }
+  }
+
+  @Test
   void aRemovedUserMakesRoomForAnother() throws Exception {
     Map<String, Set<Right>> many = new TreeMap<>();
     for (int i = 0; i < 10_000; i++) {

@@ -51,6 +51,7 @@ public record MatchEndpoint(
         .thenCompose(
             rows ->
                 epochs.readLatest(
+                    request,
                     snapshot ->
                         scoring.admitList(
                             rows.size(), () -> answer(request, snapshot, rows, limit))));

@@ -51,8 +51,8 @@ public record SuggestionEndpoint(
                     SuggestionEndpoint::writePage)
                 .apply(snapshot);
     return cursor == null
-        ? epochs.readLatest(reading)
-        : epochs.readWholeAt(cursor.epoch(), reading);
+        ? epochs.readLatest(request, reading)
+        : epochs.readWholeAt(request, cursor.epoch(), reading);
   }
 
   private CompletableFuture<Optional<ResultPage<Suggestion>>> page(
@@ -84,6 +84,7 @@ public record SuggestionEndpoint(
   public CompletableFuture<ApiResponse> questions(ApiRequest request) {
     int limit = request.limit(QuestionReader.MAX_LIMIT, QuestionReader.MAX_LIMIT);
     return epochs.readLatest(
+        request,
         snapshot ->
             draw(snapshot, limit)
                 .thenApply(

@@ -52,6 +52,7 @@ public record TuningEndpoints(
 
   public CompletableFuture<ApiResponse> get(ApiRequest request) {
     return epochs.readLatest(
+        request,
         snapshot ->
             read(snapshot)
                 .thenApply(tunings -> ApiResponse.object(json -> write(snapshot, tunings, json))));

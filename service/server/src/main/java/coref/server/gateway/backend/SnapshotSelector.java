@@ -72,23 +72,28 @@ public final class SnapshotSelector implements AutoCloseable {
     return latest.failIfPartitioned(reply);
   }
 
+  /** Confirms the newest epoch anew, for an answer that must know of what the request has done. */
   public CompletableFuture<ApiResponse> readLatest(SnapshotHandler reading) {
     return latest.get().thenCompose(snapshot -> read(snapshot, reading));
   }
 
   /** Reads a snapshot that was the newest at some time since the request began. */
   public CompletableFuture<ApiResponse> readLatest(ApiRequest request, SnapshotHandler reading) {
-    return (request.caller().isFromTableOfUsers() ? latest.getAfterUsers() : latest.get())
-        .thenCompose(snapshot -> read(snapshot, reading));
+    return latest(request).thenCompose(snapshot -> read(snapshot, reading));
+  }
+
+  /** The quorum round that has checked the caller's token serves for this too. */
+  public CompletableFuture<Manifest> latest(ApiRequest request) {
+    return request.caller().isFromTableOfUsers() ? latest.getAfterUsers() : latest.get();
   }
 
   /**
    * Reads a named epoch. The newest is learned first even so: an epoch that one client has been
    * answered from must be one that every other gateway will find.
    */
-  public CompletableFuture<ApiResponse> readAt(long epoch, SnapshotHandler reading) {
-    return latest
-        .get()
+  public CompletableFuture<ApiResponse> readAt(
+      ApiRequest request, long epoch, SnapshotHandler reading) {
+    return latest(request)
         .thenCompose(
             newest -> {
               if (epoch > newest.epoch()) {
@@ -103,8 +108,10 @@ public final class SnapshotSelector implements AutoCloseable {
   }
 
   /** The same for a reading that needs more than the record, which is all that may be left. */
-  public CompletableFuture<ApiResponse> readWholeAt(long epoch, SnapshotHandler reading) {
+  public CompletableFuture<ApiResponse> readWholeAt(
+      ApiRequest request, long epoch, SnapshotHandler reading) {
     return readAt(
+        request,
         epoch,
         snapshot ->
             goneUnless(

@@ -34,6 +34,7 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
     int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
     return epochs.readLatest(
+        request,
         EpochRange.answeringRefusals(
             snapshot -> {
               ChangeLogReader log =

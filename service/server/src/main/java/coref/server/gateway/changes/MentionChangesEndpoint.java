@@ -49,6 +49,7 @@ public record MentionChangesEndpoint(
     EpochOrTime from = EpochOrTime.parse("from", request.parameter("from"));
     snapshots.admitStream(request);
     return epochs.readLatest(
+        request,
         EpochRange.answeringRefusals(
             newest ->
                 EpochRange.of(
@@ -110,6 +111,7 @@ public record MentionChangesEndpoint(
 
   public CompletableFuture<ApiResponse> history(ApiRequest request) {
     return epochs.readLatest(
+        request,
         snapshot ->
             queries
                 .reading(

@@ -48,8 +48,8 @@ public record WatchEndpoint(
               SnapshotSelector.SnapshotHandler reading =
                   EpochRange.answeringRefusals(it -> answer(request, asked, it));
               return asked.to == null
-                  ? epochs.readLatest(reading)
-                  : epochs.readWholeAt(asked.to, reading);
+                  ? epochs.readLatest(request, reading)
+                  : epochs.readWholeAt(request, asked.to, reading);
             });
   }
 

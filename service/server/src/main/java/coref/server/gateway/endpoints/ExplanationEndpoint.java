@@ -28,6 +28,7 @@ public record ExplanationEndpoint(
 
   public CompletableFuture<ApiResponse> explain(ApiRequest request) {
     return epochs.readLatest(
+        request,
         snapshot -> {
           QueryEndpoints.SnapshotQuery<Explanation> query =
               reader ->

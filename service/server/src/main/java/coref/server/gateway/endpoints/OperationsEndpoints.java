@@ -96,6 +96,7 @@ public final class OperationsEndpoints {
   public CompletableFuture<ApiResponse> status(ApiRequest request) {
     return epochs
         .readLatest(
+            request,
             snapshot ->
                 blocking
                     .call(() -> status(snapshot, deployment.describe()))
@@ -117,6 +118,7 @@ public final class OperationsEndpoints {
   /** The part of the status that is cheap enough for every feed to poll. */
   public CompletableFuture<ApiResponse> epochStatus(ApiRequest request) {
     return epochs.readLatest(
+        request,
         snapshot ->
             blocking
                 .call(() -> epochHealth(snapshot))

@@ -128,8 +128,8 @@ public final class QueryEndpoints {
               .apply(snapshot);
         };
     return cursor == null
-        ? epochs.readLatest(reading)
-        : epochs.readWholeAt(cursor.epoch(), reading);
+        ? epochs.readLatest(request, reading)
+        : epochs.readWholeAt(request, cursor.epoch(), reading);
   }
 
   private static SearchPage checked(SearchPage first, SearchRequest query) {
@@ -173,7 +173,7 @@ public final class QueryEndpoints {
     SnapshotSelector.SnapshotHandler reading = reading(request, items, query, writer);
     return cursor == null
         ? epochs.readLatest(request, reading)
-        : epochs.readWholeAt(cursor.epoch(), reading);
+        : epochs.readWholeAt(request, cursor.epoch(), reading);
   }
 
   /** Answers a long question that its URL does not name, so that it cannot be cached. */

@@ -60,7 +60,7 @@ public record ReconciliationEndpoint(
 
   public CompletableFuture<ApiResponse> get(ApiRequest request) {
     String batch = request.parameter("queries");
-    return batch == null ? completedFuture(manifest(request)) : answer(batch);
+    return batch == null ? completedFuture(manifest(request)) : answer(request, batch);
   }
 
   public CompletableFuture<ApiResponse> post(ApiRequest request) {
@@ -68,7 +68,8 @@ public record ReconciliationEndpoint(
         .receiveSmall(request, MAX_BYTES)
         .thenApply(form -> RequestTarget.parse("", new String(form, ISO_8859_1)).parameters())
         .thenApply(form -> form.getOrDefault("queries", ""))
-        .thenCompose(batch -> answer(batch.isEmpty() ? request.parameter("queries") : batch));
+        .thenCompose(
+            batch -> answer(request, batch.isEmpty() ? request.parameter("queries") : batch));
   }
 
   /** A browser asks this before a page of another origin may send its token in a header. */
@@ -111,10 +112,10 @@ public record ReconciliationEndpoint(
   }
 
   /** One row after another, so that a batch takes no more memory than an explanation. */
-  private CompletableFuture<ApiResponse> answer(String batch) {
+  private CompletableFuture<ApiResponse> answer(ApiRequest request, String batch) {
     Map<String, ReconciliationRow> rows = ReconciliationQueryParser.parse(batch);
     return epochs.readLatest(
-        snapshot -> scoringExecutor.admitList(rows.size(), () -> answer(rows, snapshot)));
+        request, snapshot -> scoringExecutor.admitList(rows.size(), () -> answer(rows, snapshot)));
   }
 
   private CompletableFuture<ApiResponse> answer(

@@ -212,12 +212,12 @@ public final class SnapshotEndpoints {
                 : handler.apply(snapshot);
     String epoch = request.argument();
     if (epoch.equals("latest")) {
-      return epochs.readLatest(reading);
+      return epochs.readLatest(request, reading);
     }
     if (!epoch.matches("[0-9]{1,18}")) {
       throw new BadInputException(
           "The epoch is \"" + epoch + "\"; expected a number from 0 on, or \"latest\"");
     }
-    return epochs.readAt(Long.parseLong(epoch), reading);
+    return epochs.readAt(request, Long.parseLong(epoch), reading);
   }
 }
