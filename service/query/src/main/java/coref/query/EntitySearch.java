@@ -151,9 +151,7 @@ final class EntitySearch {
       Match match, EntityPreviewQuery.Answer preview) {
     return hit(match, preview.entity())
         .thenCompose(
-            hit ->
-                new MatchExplainer(client, query)
-                    .explain(hit, match.source().list(), preview.counts()));
+            hit -> new MatchExplainer(client, query).explain(hit, match.source().list(), preview));
   }
 
   /** Null after the last page. */

@@ -12,6 +12,7 @@ import coref.query.index.EntityPreview;
 import coref.query.index.NamePostingList;
 import coref.query.names.NameSpelling;
 import coref.query.postings.TermFilter.Condition;
+import coref.query.shard.EntityPreviewQuery;
 import coref.query.shard.ShardClient;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -23,20 +24,24 @@ import java.util.stream.Stream;
 
 /**
  * Says why an entity matches a search. The index has only hashes, so a spelling comes from the
- * entity's preview or, if that shows another, from its first mentions.
+ * entity's profile. Only an alias or a value that it does not show comes from its first mentions.
  */
 record MatchExplainer(ShardClient client, SearchRequest query) {
-  /** {@code counts} has one for each of the query's values. */
-  CompletableFuture<SearchPage.Result> explain(SearchHit hit, long list, long[] counts) {
+  CompletableFuture<SearchPage.Result> explain(
+      SearchHit hit, long list, EntityPreviewQuery.Answer preview) {
     EntityPreview entity = hit.entity();
-    Mention shown = new Mention("", null, entity.type(), entity.name(), entity.attrs(), null);
-    List<Reason> reasons = reasons(List.of(shown), list, counts);
+    List<Mention> known = new ArrayList<>();
+    known.add(new Mention("", null, entity.type(), entity.name(), entity.attrs(), null));
+    for (String spelling : preview.spellings()) {
+      known.add(new Mention("", null, entity.type(), spelling, Map.of(), null));
+    }
+    List<Reason> reasons = reasons(known, list, preview.counts());
     if (reasons.stream().allMatch(reason -> reason.value() != null)) {
       return completedFuture(new SearchPage.Result(hit, reasons));
     }
     return EntityPageReader.firstMentions(entity, client)
-        .thenApply(first -> Stream.concat(Stream.of(shown), first.stream()).toList())
-        .thenApply(mentions -> new SearchPage.Result(hit, reasons(mentions, list, counts)));
+        .thenApply(first -> Stream.concat(known.stream(), first.stream()).toList())
+        .thenApply(all -> new SearchPage.Result(hit, reasons(all, list, preview.counts())));
   }
 
   private List<Reason> reasons(List<Mention> mentions, long list, long[] counts) {

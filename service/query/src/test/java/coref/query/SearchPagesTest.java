@@ -3,6 +3,7 @@ package coref.query;
 import static coref.model.mentions.Mention.Type.COMPANY;
 import static coref.model.mentions.Mention.Type.PERSON;
 import static coref.query.ScriptedCorpus.entity;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,6 +65,60 @@ final class SearchPagesTest {
   void otherValuesNeedAName(String key, String value) {
     assertThatThrownBy(() -> new SearchRequest(" ", null, Map.of(key, value), 10))
         .hasMessageContaining("give a name");
+  }
+
+  @Test
+  void theSpellingThatMatchedIsShownWithoutReadingAMention() {
+    for (int i = 0; i < 30; i++) {
+      add(1, "Maria Okafor", Map.of());
+    }
+    add(1, "OKAFOR, M.", Map.of());
+    SnapshotReader reader = corpus.publish();
+    corpus.requests = 0;
+
+    SearchPage page =
+        reader.search(new SearchRequest("M Okafor", PERSON, Map.of(), 10), null).join();
+
+    assertThat(page.results().get(0).matched())
+        .containsExactly(new Reason("name", "OKAFOR, M.", 0));
+    assertThat(corpus.requests).as("the list and the profile").isEqualTo(2);
+  }
+
+  @Test
+  void noProfileKeepsASpellingThatNoneOfItsMentionsHas() {
+    List<String> texts =
+        List.of("Ann Lee", "ANN LEE", "Lee, Ann", "Annie Leigh", "annie leigh", "Zoë Lee");
+    Random random = new Random(7);
+    for (int epoch = 0; epoch < 200; epoch++) {
+      for (String id : List.copyOf(corpus.mentions.keySet())) {
+        String text = texts.get(random.nextInt(texts.size()));
+        switch (random.nextInt(8)) {
+          case 0, 1 -> corpus.erase(id);
+          case 2 -> corpus.put(corpus.mentions.get(id), entity(random.nextInt(2)));
+          case 3 -> corpus.put(named(id, text), corpus.entityOf.get(id));
+          default -> {}
+        }
+      }
+      for (int i = random.nextInt(epoch % 20 == 0 ? 60 : 5); i > 0; i--) {
+        String text = texts.get(random.nextInt(texts.size()));
+        corpus.put(named(epoch + "-" + i, text), entity(random.nextInt(2)));
+      }
+      corpus.publish();
+
+      corpus
+          .entities()
+          .forEach(
+              (entity, mentions) -> {
+                var home = corpus.workers.rows(corpus.workers.sharding().shardOf(entity));
+                String row = new String(home.get(IndexTables.PROFILES, entity), UTF_8);
+                assertThat(texts.stream().filter(row::contains))
+                    .isSubsetOf(mentions.stream().map(Mention::name).toList());
+              });
+    }
+  }
+
+  private static Mention named(String id, String name) {
+    return new Mention(id, null, PERSON, name, Map.of(), null);
   }
 
   @Test

@@ -23,9 +23,9 @@ import java.util.Map;
  * shows, and the {@link TermCounts} by which a search is narrowed.
  *
  * <p>Spellings and values are counted by their hashes, and only those that are shown are kept as
- * text. Another one takes over when a mention brings it and it then has the higher count. Different
- * texts may share a hash, so each that is shown has a count of its own, and goes when no mention is
- * known to have it any more.
+ * text, beside the {@link NameSpellings}. Another one takes over when a mention brings it and it
+ * then has the higher count. Different texts may share a hash, so each that is shown has a count of
+ * its own, and goes when no mention is known to have it any more.
  */
 public final class EntityProfile {
 
@@ -36,6 +36,7 @@ public final class EntityProfile {
   private final long entity;
   private final TermCounts terms;
   private final EntityNames names = new EntityNames();
+  private final NameSpellings spellings = new NameSpellings();
   private List<PreviewAttribute> previewAttributes;
   private long size;
 
@@ -65,6 +66,7 @@ public final class EntityProfile {
     shownHolders = in.varint();
     previewAttributes = PreviewAttribute.read(in);
     names.readFrom(in);
+    spellings.readFrom(in, shown.text());
     terms.readFrom(in, (header & OVERFLOWED) != 0);
   }
 
@@ -86,6 +88,11 @@ public final class EntityProfile {
 
   public long size() {
     return size;
+  }
+
+  /** How its mentions write its other names, as far as there is room. */
+  public List<String> otherSpellings() {
+    return spellings.texts().stream().filter(text -> !text.equals(shown.text())).toList();
   }
 
   public boolean hasAll(TermFilter wanted) {
@@ -122,6 +129,7 @@ public final class EntityProfile {
       List<PreviewAttribute> before = List.copyOf(previewAttributes);
       dropUnheld(contributions);
       chooseShown(contributions);
+      spellings.update(contributions);
       incomplete |= PreviewAttribute.showsLess(previewAttributes, before);
       names.update(entity, contributions, terms, newTerms, exchange);
     }
@@ -186,6 +194,7 @@ public final class EntityProfile {
               | TypeBit.of(shown.type()));
       PreviewAttribute.write(previewAttributes, row.string(shown.text()).varint(shownHolders));
       names.writeTo(row);
+      spellings.writeTo(row, shown.text());
     }
     terms.save(shard, row);
     if (size > 0) {

@@ -1,0 +1,98 @@
+package coref.query.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One spelling for each of an entity's names, so that a search can show the name that matched
+ * without reading a mention. Each text has a count of its own, which is never above the truth, and
+ * goes when that reaches zero. So no text outlives the erasure of the last mention that has it.
+ */
+final class NameSpellings {
+  /** A name that finds no room is looked for in the entity's first mentions. */
+  private static final int MAX_BYTES = 512;
+
+  /** About what an entry takes beside its text. */
+  private static final int ENTRY_BYTES = 4;
+
+  private static final class Entry {
+    /** Some bits of the key of the name's list. Two names that share them share an entry. */
+    final int tag;
+
+    final String text;
+    long holders;
+
+    Entry(int tag, String text, long holders) {
+      this.tag = tag;
+      this.text = text;
+      this.holders = holders;
+    }
+  }
+
+  private final List<Entry> entries = new ArrayList<>(2);
+
+  List<String> texts() {
+    return entries.stream().map(entry -> entry.text).toList();
+  }
+
+  /** Counts the mentions that leave first, since they may be among those that were not counted. */
+  void update(List<ProfileDelta> contributions) {
+    for (ProfileDelta delta : contributions) {
+      if (delta.mentions() < 0) {
+        for (Entry entry : entries) {
+          entry.holders += entry.text.equals(delta.spelling().text()) ? delta.mentions() : 0;
+        }
+      }
+    }
+    entries.removeIf(entry -> entry.holders <= 0);
+    for (ProfileDelta delta : contributions) {
+      if (delta.mentions() > 0 && delta.lists().length > 0) {
+        add((int) (delta.lists()[0] >>> 1) & 0xFFFF, delta.spelling().text(), delta.mentions());
+      }
+    }
+  }
+
+  private void add(int tag, String text, int mentions) {
+    for (Entry entry : entries) {
+      if (entry.text.equals(text)) {
+        entry.holders += mentions;
+        return;
+      }
+      if (entry.tag == tag) {
+        return;
+      }
+    }
+    int bytes = bytesOf(text);
+    for (Entry entry : entries) {
+      bytes += bytesOf(entry.text);
+    }
+    if (bytes <= MAX_BYTES) {
+      entries.add(new Entry(tag, text, mentions));
+    }
+  }
+
+  private static int bytesOf(String text) {
+    return ENTRY_BYTES + text.getBytes(UTF_8).length;
+  }
+
+  void readFrom(ByteReader in, String shown) {
+    for (int left = in.count(); left > 0; left--) {
+      int tag = in.fixed16();
+      String text = in.string();
+      entries.add(new Entry(tag, text.isEmpty() ? shown : text, in.varint()));
+    }
+  }
+
+  /** The profile has the shown spelling already, so an empty text stands for that one. */
+  void writeTo(ByteWriter out, String shown) {
+    out.varint(entries.size());
+    for (Entry entry : entries) {
+      out.fixed(entry.tag, Short.BYTES).string(entry.text.equals(shown) ? "" : entry.text);
+      out.varint(entry.holders);
+    }
+  }
+}
