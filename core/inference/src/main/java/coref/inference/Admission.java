@@ -22,6 +22,7 @@ import coref.inference.stages.admission.DetectCommonValuesStage;
 import coref.inference.stages.admission.DetectCommonValuesStage.ModelToCheck;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.inference.stages.admission.UpdateQuarantineStage;
+import coref.inference.stages.attach.ReleaseExpansionsStage;
 import coref.inference.stages.attach.SendRevisionsStage;
 import coref.inference.stages.attach.SummarizeMentionsStage;
 import coref.inference.stages.refit.ModelAmender;
@@ -107,6 +108,14 @@ final class Admission {
           "a mention is in quarantine",
           pass -> pass.previous.quarantine().mentions() > 0,
           UPDATE_QUARANTINE);
+
+  static final Plan<PassState> RELEASE_EXPANSIONS =
+      when(
+          "the queue of large expansions is due",
+          pass -> pass.spec.releasesExpansions() && pass.resumes,
+          stage(
+              ReleaseExpansionsStage.class,
+              pass -> new ReleaseExpansionsStage(pass.previous.generation())));
 
   /** It has to come just before the first sampling. */
   static final Plan<PassState> SEND_REVISIONS =

@@ -62,7 +62,10 @@ final class PassPlans {
           Admission.CHOOSE_TO_ATTACH,
           Admission.ALLOW_A_CHEAP_FIT,
           Admission.admit(
-              Admission.STORE, Admission.COUNT_VALUES, Admission.RELEASE_FROM_QUARANTINE),
+              Admission.STORE,
+              Admission.COUNT_VALUES,
+              Admission.RELEASE_FROM_QUARANTINE,
+              Admission.RELEASE_EXPANSIONS),
           STOP_IF_EMPTY,
           Admission.FIT,
           Admission.AMEND,
@@ -78,7 +81,10 @@ final class PassPlans {
           Admission.READ,
           step("pair strictly", pass -> pass.mode = BlockingMode.INDEXING_STRICTLY),
           Admission.admit(
-              Admission.STORE, Admission.COUNT_VALUES_OF_BASE, Admission.RELEASE_FROM_QUARANTINE),
+              Admission.STORE,
+              Admission.COUNT_VALUES_OF_BASE,
+              Admission.RELEASE_FROM_QUARANTINE,
+              Admission.RELEASE_EXPANSIONS),
           STOP_IF_EMPTY,
           Admission.FIT,
           Admission.AMEND,

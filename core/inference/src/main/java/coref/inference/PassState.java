@@ -125,7 +125,10 @@ final class PassState {
   }
 
   Marks allowedMarks() {
-    return expansionsSoFar() < StoppingRule.MAX_EXPANSIONS ? Marks.ANY : Marks.TRANSFERS;
+    if (expansionsSoFar() >= StoppingRule.MAX_EXPANSIONS) {
+      return Marks.TRANSFERS;
+    }
+    return attaches() ? Marks.QUEUING_LARGE : Marks.ANY;
   }
 
   /** How many there have been since the last mention or decision, or the last step of a refit. */
@@ -241,6 +244,11 @@ final class PassState {
     result = result(unsettled, settled, expansionsSoFar() + expanding);
   }
 
+  private long queuedExpansions() {
+    long earlier = totals.get(CounterNames.QUEUES_TAKEN) > 0 ? 0 : previous.queuedExpansions();
+    return earlier + totals.get(CounterNames.QUEUED);
+  }
+
   /** The entities that this pass leaves for a later search, and one if a merge is under way. */
   private long leftUnsettled() {
     return totals.get(CounterNames.UNSETTLED) + Long.signum(totals.get(CounterNames.TRANSFERRING));
@@ -270,7 +278,8 @@ final class PassState {
             previous.contradicted() + totals.get(DecisionStages.CONTRADICTED),
             UpdateQuarantineStage.after(previous.quarantine(), totals),
             expansions,
-            previous.longMentions().after(totals));
+            previous.longMentions().after(totals),
+            queuedExpansions());
     return new PassResult(resolution, totals, rounds);
   }
 }

@@ -94,6 +94,8 @@ final class BuildAttempt implements PassPlanner.PassRunner {
    */
   private long indivisibleBytes;
 
+  private boolean releasesExpansions;
+
   BuildAttempt(Shared shared, Manifest base, Cut cut, long refitRequests, long expectedCorpus)
       throws IOException {
     this.environment = shared.environment();
@@ -117,11 +119,23 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     return disk;
   }
 
+  /** Has the last pass take up the queue of large expansions. */
+  void releaseExpansions() {
+    releasesExpansions = true;
+  }
+
   /** Work that an epoch takes on before its own. */
   interface Prelude {
     Prelude NONE = attempt -> {};
 
     void runIn(BuildAttempt attempt) throws InterruptedIOException;
+
+    default Prelude then(Prelude next) {
+      return attempt -> {
+        runIn(attempt);
+        next.runIn(attempt);
+      };
+    }
   }
 
   Manifest build(Prelude prelude, Optional<TentativeCut> tentativeCut) throws IOException {
@@ -271,7 +285,9 @@ final class BuildAttempt implements PassPlanner.PassRunner {
           resolve(
               pipeline,
               PassPosition.of(draft.isAtFirstPass(), last),
-              spec.withRefitRequested(refit).with(tuning));
+              spec.withRefitRequested(refit)
+                  .withReleasesExpansions(last && releasesExpansions)
+                  .with(tuning));
       Optional<RecoveryPass> next = outcome.nextStep();
       if (last && next.isPresent()) {
         return next;

@@ -8,6 +8,8 @@ import coref.distributor.backup.BackupScheduler;
 import coref.distributor.backup.BackupSource;
 import coref.distributor.disk.GarbageCollector;
 import coref.distributor.disk.MergeTiming;
+import coref.distributor.maintenance.ExpansionSchedule;
+import coref.distributor.maintenance.ExpansionSchedule.Waiting;
 import coref.distributor.maintenance.Maintenance;
 import coref.distributor.maintenance.MaintenanceTask;
 import coref.distributor.maintenance.MaintenanceTask.NextEpoch;
@@ -110,6 +112,7 @@ public final class EpochLoop implements AutoCloseable {
   private final AttemptLog attempts;
   private final QuarantineRetrySchedule retries;
   private final RefitRetrySchedule refits;
+  private final ExpansionSchedule expansions;
   private final IdleSearchScheduler idle;
   private final Semaphore wakeUps = new Semaphore(0);
   private final EpochRateLimit rate = new EpochRateLimit(System::nanoTime);
@@ -147,6 +150,7 @@ public final class EpochLoop implements AutoCloseable {
     this.attempts = builder.attempts();
     this.retries = new QuarantineRetrySchedule(storage.pointer(), System::nanoTime);
     this.refits = new RefitRetrySchedule(storage.pointer(), builder.clock());
+    this.expansions = new ExpansionSchedule(builder.clock());
     this.debouncer = new CutDebouncer(storage.log(), settings.burstWindow(), settings.search());
     this.idle =
         new IdleSearchScheduler(
@@ -298,6 +302,7 @@ public final class EpochLoop implements AutoCloseable {
   private void endTurn(Manifest published) throws InterruptedException, DeposedException {
     debouncer.published(Duration.ofMillis(published.report().millis()));
     idle.epochPublished();
+    expansions.epochPublished(published);
     justPublished = true;
     NANOSECONDS.sleep(rate.published());
   }
@@ -326,11 +331,19 @@ public final class EpochLoop implements AutoCloseable {
         || turn.mentionsWait()
         || erasures.areNewTo(published)
         || refitRequests != published.refitRequests()
-        || builder.hasBackgroundWork(published);
+        || builder.hasBackgroundWork(published)
+        || expansions.isDue(published, Waiting.NOTHING);
   }
 
   private static boolean mentionsWait(Manifest published, Cut cut) {
     return !LogMentionInput.between(published.cut(), cut).isEmpty();
+  }
+
+  private static Waiting waiting(Manifest base, Cut cut) {
+    if (!mentionsWait(base, cut)) {
+      return Waiting.NOTHING;
+    }
+    return IdleSearchScheduler.isBurst(base, cut) ? Waiting.BURST : Waiting.FEED;
   }
 
   /** The next snapshot, from the published one or from a rebuild of it. */
@@ -355,8 +368,10 @@ public final class EpochLoop implements AutoCloseable {
           new LoopStatus(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
       LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
       BuildAttempt.Prelude slice = idle.shareOfEpoch(base, cut, storage.log(), ordinary);
+      boolean releases = base.equals(published) && expansions.isDue(base, waiting(base, cut));
+      BuildAttempt.Prelude prelude = releases ? slice.then(BuildAttempt::releaseExpansions) : slice;
       try {
-        return builder.build(base, cut, refitRequests, expectedCorpus, slice, tentative);
+        return builder.build(base, cut, refitRequests, expectedCorpus, prelude, tentative);
       } catch (TentativeCut.BurstResumedException e) {
         cut = debouncer.awaitLaterCut(base.cut(), held, cut, shards);
       }

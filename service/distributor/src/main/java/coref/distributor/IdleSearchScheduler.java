@@ -195,7 +195,7 @@ final class IdleSearchScheduler {
     }
   }
 
-  private static boolean isBurst(Manifest base, Cut cut) {
+  static boolean isBurst(Manifest base, Cut cut) {
     return cut.mentionsSince(base.cut()) > BURST_SHARE * base.resolution().mentions();
   }
 

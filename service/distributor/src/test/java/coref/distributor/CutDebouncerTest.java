@@ -204,7 +204,7 @@ class CutDebouncerTest {
             InferenceSettings.STANDARD.withFullMentions(2000));
     ModelRef model = held == 0 ? null : new ModelRef("v", "a", held, 0, madeFor);
     ResolutionState before =
-        new ResolutionState(1, held, 0, 0, 0, model, 0, 0, null, 0, 0, 0, 0, null, 0, null);
+        new ResolutionState(1, held, 0, 0, 0, model, 0, 0, null, 0, 0, 0, 0, null, 0, null, 0);
     assertThat(debouncer.expectedCorpus(Cut.EMPTY, before, cutAt(cut), 32))
         .isEqualTo(load ? 768_000 : 0);
   }

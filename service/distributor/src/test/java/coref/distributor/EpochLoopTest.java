@@ -151,7 +151,8 @@ final class EpochLoopTest {
             0,
             null,
             0,
-            null);
+            null,
+            0);
     return new PassResult(next, totals, List.of());
   }
 

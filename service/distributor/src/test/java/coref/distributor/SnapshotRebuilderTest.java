@@ -379,7 +379,8 @@ final class SnapshotRebuilderTest {
             was.contradicted(),
             was.quarantine(),
             0,
-            null);
+            null,
+            0);
     Manifest base =
         new Manifest(
             original.epoch(), 0, original.cut(), reviewing, original.segments(), original.report());

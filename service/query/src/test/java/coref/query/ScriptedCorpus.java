@@ -156,7 +156,8 @@ public final class ScriptedCorpus implements AutoCloseable {
             0,
             null,
             0,
-            null);
+            null,
+            0);
     Pipeline pipeline = new Pipeline(workers);
     QueryIndex.update(pipeline, resolution, manifest.epoch() + 1, pass);
     pipeline.await();

@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param base loading what the service lacked before the first timed day
  * @param total the timed days together
+ * @param queued the epochs that then did the large expansions which the days had queued
  * @param queries the latencies during the timed days: of all questions, and of each kind
  * @param searchLoss after the last day; of several clients, the first measures it
  * @param passed the checks that held, in words
@@ -20,6 +21,7 @@ public record BenchResult(
     CatchUpResult base,
     List<CatchUpResult> days,
     CatchUpResult total,
+    EpochBreakdown queued,
     Map<String, Percentiles> queries,
     EpochBreakdown epochs,
     FreshnessResult paced,

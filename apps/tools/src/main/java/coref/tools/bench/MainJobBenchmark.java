@@ -10,6 +10,7 @@ import coref.client.ParallelTasks;
 import coref.client.backup.ExportClient;
 import coref.common.BadInputException;
 import coref.inference.batch.LocalFile;
+import coref.inference.context.CounterNames;
 import coref.store.export.ExportVerifier;
 import coref.store.export.InvalidExportException;
 import coref.store.export.SnapshotClaim;
@@ -120,6 +121,7 @@ public final class MainJobBenchmark {
     }
     List<CatchUpResult> days = new ArrayList<>();
     Map<String, Percentiles> queries;
+    EpochBreakdown queued;
     BenchResult.FreshnessResult paced;
     QueryMix queryMix = new QueryMix(mentionSequence.corpus(), client);
     try (QueryLoadGenerator queryLoad =
@@ -132,6 +134,7 @@ public final class MainJobBenchmark {
         days.add(timeDay(firstDay + days.size(), file));
       }
       queries = queryLoad.stop();
+      queued = days.isEmpty() ? null : awaitQueuedExpansions();
       paced = settings.pace == 0 ? null : measureFreshness(queryLoad);
     }
     checker.checkAgainstAssignments(
@@ -144,6 +147,7 @@ public final class MainJobBenchmark {
         base,
         days,
         days.isEmpty() ? null : CatchUpResult.sum("all days", days),
+        queued,
         queries,
         days.isEmpty() ? null : EpochBreakdown.of(reports),
         paced,
@@ -292,6 +296,33 @@ public final class MainJobBenchmark {
       }
     }
     return catchUp;
+  }
+
+  /** The checks are still made on the snapshot that stopped the clock. */
+  private EpochBreakdown awaitQueuedExpansions() throws IOException, InterruptedException {
+    List<JsonNode> expansions = new ArrayList<>();
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
+    JsonNode last = snapshot;
+    while (last.path("queued_expansions").asLong() > 0 || !last.required("settled").asBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("the queued expansions have not run. See `coref status`.");
+      }
+      long next = last.required("epoch").asLong() + 1;
+      if (client.latest().required("epoch").asLong() < next) {
+        Thread.sleep(Math.min(MAX_POLL_MILLIS, POLL_MILLIS * settings.part.count()));
+        continue;
+      }
+      JsonNode earlier = last;
+      last = client.get("/v1/snapshots/" + next);
+      if (last.required("mentions").asLong() != figure("mentions")) {
+        break; // Another client has gone on.
+      }
+      if (!earlier.required("settled").asBoolean()
+          || last.required("report").required("totals").has(CounterNames.QUEUES_TAKEN)) {
+        expansions.add(last.required("report"));
+      }
+    }
+    return EpochBreakdown.of(expansions);
   }
 
   private CatchUpResult time(String name, long mentions, long total, ParallelTasks.Task ingest)

@@ -101,10 +101,19 @@ public class BatchJob {
   /** The same, beginning with this pass. */
   public ResolutionState resolve(PassSpec first) {
     advance(first);
-    while (!resolution.settled()) {
-      advance();
+    while (!resolution.settled() || resolution.queuedExpansions() > 0) {
+      if (resolution.settled()) {
+        runQueuedExpansions();
+      } else {
+        advance();
+      }
     }
     return resolution;
+  }
+
+  /** Runs one epoch without new mentions, which takes up the queue of large expansions. */
+  public ResolutionState runQueuedExpansions() {
+    return advance(PassSpec.of(MentionInput.NOTHING).withReleasesExpansions(true));
   }
 
   /** Runs one epoch without new mentions. */

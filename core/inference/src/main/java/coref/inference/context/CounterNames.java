@@ -55,6 +55,12 @@ public final class CounterNames {
   /** How many times the pass has done so. */
   public static final String EXPANSIONS = "expansions";
 
+  /** Collapsed mentions that the pass has put in the queue of large expansions, or left in it. */
+  public static final String QUEUED = "queued_for_expansion";
+
+  /** The shards on which it has released or dropped what earlier passes had queued. */
+  public static final String QUEUES_TAKEN = "expansion_queues_taken";
+
   /**
    * Candidate pairs that were not scored, since the merged entity would exceed the limit in bytes.
    */

@@ -25,9 +25,15 @@ public record RoundContext(
   /** For what the search may mark mentions. Any mark calls for another epoch. */
   public enum Marks {
     ANY,
+    /** The same, but the marks of a large expansion are only queued, and call for nothing yet. */
+    QUEUING_LARGE,
     /** Only for a step of a merge, and not to expand their sub-entity. */
     TRANSFERS,
-    NONE
+    NONE;
+
+    public boolean allowExpansions() {
+      return this == ANY || this == QUEUING_LARGE;
+    }
   }
 
   public RoundContext(

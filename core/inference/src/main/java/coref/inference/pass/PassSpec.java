@@ -4,6 +4,7 @@ import coref.inference.context.RecoveryPass;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.ids.SettleIds.PublishedSizes;
 import coref.model.tuning.Tuning;
+import io.soabase.recordbuilder.core.RecordBuilder;
 
 /**
  * All that is asked of one pass.
@@ -15,7 +16,9 @@ import coref.model.tuning.Tuning;
  *     unless a snapshot is going to show the outcome of this pass
  * @param idSalt see {@link coref.inference.context.InferenceSettings#idSalt}
  * @param tuning what a new model is to have. With null it has that of the model that it replaces
+ * @param releasesExpansions whether it takes up the queue of large expansions
  */
+@RecordBuilder
 public record PassSpec(
     MentionInput mentions,
     PassKind kind,
@@ -24,7 +27,9 @@ public record PassSpec(
     RefitAllowance refitAllowance,
     PublishedSizes published,
     long idSalt,
-    Tuning tuning) {
+    Tuning tuning,
+    boolean releasesExpansions)
+    implements PassSpecBuilder.With {
 
   /** An ordinary pass, with no limits and no snapshot. */
   public static PassSpec of(MentionInput mentions) {
@@ -36,38 +41,21 @@ public record PassSpec(
   }
 
   public static PassSpec of(MentionInput mentions, PassKind kind) {
-    return new PassSpec(mentions, kind, false, false, RefitAllowance.UNLIMITED, null, 0, null);
+    return new PassSpec(
+        mentions, kind, false, false, RefitAllowance.UNLIMITED, null, 0, null, false);
   }
 
   /** A pass that ends a recovery begins no load, since the epoch has had other passes. */
   public PassSpec endingRecovery() {
-    PassKind ending = kind instanceof PassKind.LoadStart ? PassKind.ORDINARY : kind;
-    return new PassSpec(
-        mentions, ending, true, refitRequested, refitAllowance, published, idSalt, tuning);
-  }
-
-  public PassSpec withRefitRequested(boolean requested) {
-    return new PassSpec(
-        mentions, kind, endsRecovery, requested, refitAllowance, published, idSalt, tuning);
+    return withKind(kind instanceof PassKind.LoadStart ? PassKind.ORDINARY : kind)
+        .withEndsRecovery(true);
   }
 
   public PassSpec with(RefitAllowance allowance) {
-    return new PassSpec(
-        mentions, kind, endsRecovery, refitRequested, allowance, published, idSalt, tuning);
-  }
-
-  public PassSpec withPublished(PublishedSizes sizes) {
-    return new PassSpec(
-        mentions, kind, endsRecovery, refitRequested, refitAllowance, sizes, idSalt, tuning);
+    return withRefitAllowance(allowance);
   }
 
   public PassSpec with(Tuning wanted) {
-    return new PassSpec(
-        mentions, kind, endsRecovery, refitRequested, refitAllowance, published, idSalt, wanted);
-  }
-
-  public PassSpec withIdSalt(long salt) {
-    return new PassSpec(
-        mentions, kind, endsRecovery, refitRequested, refitAllowance, published, salt, tuning);
+    return withTuning(wanted);
   }
 }

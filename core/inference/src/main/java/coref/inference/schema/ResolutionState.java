@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param contradicted how many of those are contradicted
  * @param quarantine the mentions that made epochs fail
  * @param expansions how often mentions were marked for expansion since the last new evidence
+ * @param queuedExpansions at most how many mentions are in the queue of large expansions
  */
 @RecordBuilder
 public record ResolutionState(
@@ -40,12 +41,13 @@ public record ResolutionState(
     long contradicted,
     QuarantineCounts quarantine,
     int expansions,
-    LongMentions longMentions)
+    LongMentions longMentions,
+    long queuedExpansions)
     implements Serializable, ResolutionStateBuilder.With {
 
   public static final ResolutionState EMPTY =
       new ResolutionState(
-          0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0, QuarantineCounts.EMPTY, 0, null);
+          0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0, QuarantineCounts.EMPTY, 0, null, 0);
 
   /** A manifest of an older version has no quarantine, and no count of long mentions. */
   public ResolutionState {

@@ -50,6 +50,7 @@ public final class SuperEntityWorker {
   private long entitiesMade;
   private long pagesMoved;
   private long expanded;
+  private long queued;
   private long outgrown;
   private long probesScheduled;
 
@@ -152,9 +153,14 @@ public final class SuperEntityWorker {
 
   /** Has the collapsed mentions among these sampled one by one, later on. */
   public void markForExpansion(List<MoveUnit> units) {
-    long marked =
-        context.marks() == RoundContext.Marks.ANY ? SubEntityExpander.mark(units, exchange) : 0;
-    expanded += marked;
+    if (units.isEmpty() || !context.marks().allowExpansions()) {
+      return;
+    }
+    boolean queues =
+        context.marks() == RoundContext.Marks.QUEUING_LARGE && SubEntityExpander.isLarge(units);
+    long marked = SubEntityExpander.mark(units, queues, exchange);
+    queued += queues ? marked : 0;
+    expanded += queues ? 0 : marked;
     pagesMoved +=
         Long.signum(marked); // Like a move, a mark needs a further stage to reach the mentions.
   }
@@ -164,6 +170,7 @@ public final class SuperEntityWorker {
     counters.add(CounterNames.ENTITIES, entitiesMade);
     counters.add(CounterNames.PAGES_MOVED, pagesMoved);
     counters.add(CounterNames.EXPANDED, expanded);
+    counters.add(CounterNames.QUEUED, queued);
     counters.add(CounterNames.OUTGROWN, outgrown);
     counters.add(CounterNames.PROBING, probesScheduled);
     CounterNames.add(work, counters);

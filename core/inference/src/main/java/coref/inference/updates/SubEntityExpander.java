@@ -17,6 +17,8 @@ import coref.inference.subentities.UnpackedEntity;
 import coref.model.Summary;
 import coref.model.comparison.FixedPoint;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Expands collapsed sub-entities, so that the search can split them. The sampler moves a collapsed
@@ -31,11 +34,18 @@ import java.util.function.LongPredicate;
  * mentions, and {@link coref.inference.stages.attach.SendExpansionsStage}, or else the next epoch,
  * treats them as revised: each starts alone again. The marks are sent with a round's {@link
  * EntityUpdates}, and need no stage of their own.
+ *
+ * <p>A large expansion takes one worker seconds, and seldom changes anything. So where mentions
+ * wait for the epoch, its marks are only <i>queued</i>: they stay in the table and have no effect,
+ * until a later epoch {@linkplain #release releases} them. See journal/queued-expansions.md.
  */
 public final class SubEntityExpander {
 
   /** For one entity at a time, since its home is sent each of them. */
   private static final int MAX_MENTIONS = 1 << 14;
+
+  /** An expansion of more mentions than this is large. */
+  private static final int MAX_MENTIONS_AT_ONCE = 1 << 10;
 
   /** Errors in the data make fewer than one in this many mentions contradict their entity. */
   private static final int MENTIONS_PER_DATA_ERROR = 8;
@@ -55,7 +65,9 @@ public final class SubEntityExpander {
   private static final long TELLING = 5L * FixedPoint.NAT;
 
   /** The row of a mark. That of a mention to be transferred is the id of its target instead. */
-  private static final byte[] EXPAND = new byte[1];
+  private static final byte[] EXPAND = {0};
+
+  private static final byte[] QUEUED = {1};
 
   /** A mention's row in {@link InferenceTables#MENTIONS_TO_EXPAND}. */
   public static final Channel<byte[]> MENTION_MARKS = Channel.ofBytes("mention_marks");
@@ -158,8 +170,14 @@ public final class SubEntityExpander {
     return units.stream().mapToLong(MoveUnit::size).sum();
   }
 
+  /** Whether they have too many collapsed mentions to be expanded while new ones wait. */
+  public static boolean isLarge(List<MoveUnit> units) {
+    return size(units.stream().filter(MoveUnit::isCollapsed).toList()) > MAX_MENTIONS_AT_ONCE;
+  }
+
   /** Marks the collapsed mentions, of the most divided sub-entities first, and returns how many. */
-  public static long mark(List<MoveUnit> units, Exchange exchange) {
+  public static long mark(List<MoveUnit> units, boolean queued, Exchange exchange) {
+    byte[] mark = queued ? QUEUED : EXPAND;
     Comparator<MoveUnit> mostDividedFirst =
         Comparator.comparingDouble(
             unit -> -(double) unit.summary().conflictingMentions() / unit.size());
@@ -167,7 +185,7 @@ public final class SubEntityExpander {
     for (MoveUnit unit : units.stream().sorted(mostDividedFirst).toList()) {
       for (MemberPage page : unit.pages()) {
         if (marked + page.size() <= MAX_MENTIONS) {
-          exchange.send(PageMark.CHANNEL, page.id(), new PageMark(page.size(), EXPAND));
+          exchange.send(PageMark.CHANNEL, page.id(), new PageMark(page.size(), mark));
           marked += page.size();
         }
       }
@@ -204,14 +222,44 @@ public final class SubEntityExpander {
   }
 
   public static boolean isMarked(long handle, Shard shard) {
-    return shard.get(InferenceTables.MENTIONS_TO_EXPAND, handle) != null;
+    byte[] mark = shard.get(InferenceTables.MENTIONS_TO_EXPAND, handle);
+    return mark != null && !isQueued(mark);
   }
 
-  /** The marked mentions of a shard, ascending. */
+  private static boolean isQueued(byte[] mark) {
+    return Arrays.equals(mark, QUEUED);
+  }
+
+  /** The marked mentions of a shard, ascending, without those that are only queued. */
   public static LongSortedSet marked(Shard shard) {
-    LongSortedSet handles = new LongRBTreeSet();
-    shard.scan(InferenceTables.MENTIONS_TO_EXPAND, (handle, row) -> handles.add(handle));
+    return new LongRBTreeSet(handlesWith(mark -> !isQueued(mark), shard));
+  }
+
+  private static LongList handlesWith(Predicate<byte[]> wanted, Shard shard) {
+    LongList handles = new LongArrayList();
+    shard.scan(
+        InferenceTables.MENTIONS_TO_EXPAND,
+        (handle, mark) -> !wanted.test(mark) || handles.add(handle));
     return handles;
+  }
+
+  /**
+   * Turns queued marks into ordinary ones, and returns how many stay queued. An entity may have
+   * been queued on several days, and its home takes little more than one expansion at a time.
+   */
+  public static long release(ShardLookup lookup, Shard shard) {
+    long share = MAX_MENTIONS / shard.sharding().shards() + 1;
+    long most = share + (long) (4 * Math.sqrt((double) share));
+    Long2LongOpenHashMap released = new Long2LongOpenHashMap();
+    long left = 0;
+    for (long handle : handlesWith(SubEntityExpander::isQueued, shard)) {
+      if (released.addTo(lookup.assignment(handle).entity(), 1) < most) {
+        shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, EXPAND);
+      } else {
+        left++;
+      }
+    }
+    return left;
   }
 
   /**
@@ -244,10 +292,20 @@ public final class SubEntityExpander {
 
   /**
    * Forgets the marks, once {@link coref.inference.stages.attach.SummarizeMentionsStage} has acted
-   * on them for the last time.
+   * on them for the last time. The queued ones stay.
    */
+  public static void clearDone(Shard shard) {
+    LongList done = handlesWith(mark -> !isQueued(mark), shard);
+    if (!done.isEmpty() && handlesWith(SubEntityExpander::isQueued, shard).isEmpty()) {
+      shard.clear(InferenceTables.MENTIONS_TO_EXPAND);
+    } else {
+      done.forEach((long handle) -> unmark(handle, shard));
+    }
+  }
+
+  /** Forgets all marks, the queued ones too. */
   public static void clear(Shard shard) {
-    if (!marked(shard).isEmpty()) {
+    if (!handlesWith(any -> true, shard).isEmpty()) {
       shard.clear(InferenceTables.MENTIONS_TO_EXPAND);
     }
   }
@@ -275,6 +333,10 @@ public final class SubEntityExpander {
                 .forEach(handle -> exchange.send(MENTION_MARKS, handle, marked.mark)));
     exchange.forEach(
         MENTION_MARKS,
-        (handle, mark) -> shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, mark));
+        (handle, mark) -> {
+          if (!isQueued(mark) || shard.get(InferenceTables.MENTIONS_TO_EXPAND, handle) == null) {
+            shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, mark);
+          }
+        });
   }
 }

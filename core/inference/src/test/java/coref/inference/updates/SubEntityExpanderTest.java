@@ -13,6 +13,7 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.attach.InitialClusteringStage;
 import coref.inference.subentities.MoveUnit;
@@ -108,7 +109,7 @@ final class SubEntityExpanderTest {
   }
 
   @Test
-  void aLargeEntityThatIsRightStaysWholeAndSettlesInTheEpochThatExpandsIt() {
+  void aLargeEntityThatIsRightIsQueuedAndThenStaysWhole() {
     Map<String, String> own = Map.of("identifier", "77314321", "address", "17 polwick Road");
     List<Mention> filings = new ArrayList<>();
     for (int i = 0; i < 12_000; i++) {
@@ -120,15 +121,62 @@ final class SubEntityExpanderTest {
     try (InMemoryResolver fixed =
         new InMemoryResolver(2, 2, InferenceSettings.STANDARD, TestPopulation.MODEL)) {
       fixed.resolve(source(filings.subList(0, 7000)));
-      long before = fixed.totals().get(CounterNames.EXPANDED);
-      assertThat(fixed.advance(source(filings.subList(7000, filings.size())), false).settled())
-          .isTrue();
-      long marked = fixed.totals().get(CounterNames.EXPANDED);
-      assertThat(marked - before).isBetween(1L, (long) filings.size());
 
-      fixed.advance();
+      ResolutionState day = fixed.advance(source(filings.subList(7000, filings.size())), false);
+      assertThat(day.settled()).isTrue();
+      assertThat(day.queuedExpansions()).isBetween(1025L, (long) filings.size());
+
+      long marked = fixed.totals().get(CounterNames.EXPANDED);
+      ResolutionState after = fixed.runQueuedExpansions();
+      assertThat(after.settled()).isTrue();
+      assertThat(after.queuedExpansions()).isZero();
+      assertThat(after.entities()).isEqualTo(day.entities());
       assertThat(fixed.totals().get(CounterNames.EXPANDED)).isEqualTo(marked);
     }
+  }
+
+  @Test
+  void aLargeFalseMergeStaysQueuedThroughOtherEpochsAndThenComesApart() {
+    fuse(filings("Henry", 0, 2000), null);
+    List<Mention> later = new ArrayList<>(filings("Henry", 2000, 2100));
+    later.addAll(filings("Lucas", 0, 60));
+    fuse(later, InvariantChecker.of(resolver, corpus).get("Henry0"));
+    long queued = resolver.resolution().queuedExpansions();
+    assertThat(queued).isGreaterThan(1024);
+
+    resolver.advance(send(people.mentions("feed", 50, 600)), false);
+    resolver.advance();
+    assertThat(resolver.resolution().queuedExpansions()).isEqualTo(queued);
+    assertThat(mentionsOfLucasWithHenry()).isPositive();
+
+    assertThat(resolver.resolve(source(List.of())).queuedExpansions()).isZero();
+    assertThat(mentionsOfLucasWithHenry()).isZero();
+  }
+
+  private long mentionsOfLucasWithHenry() {
+    Map<String, Long> entityOf = InvariantChecker.of(resolver, corpus);
+    return IntStream.range(0, 60)
+        .filter(i -> entityOf.get("Lucas" + i).equals(entityOf.get("Henry0")))
+        .count();
+  }
+
+  @Test
+  void aReleaseLeavesQueuedWhatTheHomeOfAnEntityCannotTakeAtOnce() {
+    fuse(filings("Henry", 0, 20_000), null);
+    Stage queueAll =
+        (shard, exchange, counters) ->
+            shard.scan(
+                InferenceTables.MENTIONS,
+                (handle, row) -> {
+                  shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, new byte[] {1});
+                  return true;
+                });
+    resolver.intercept(stage -> stage.name().contains("Release") ? queueAll.then(stage) : stage);
+    assertThat(resolver.runQueuedExpansions().queuedExpansions()).isBetween(2000L, 4000L);
+
+    resolver.intercept(stage -> stage);
+    assertThat(resolver.runQueuedExpansions().queuedExpansions()).isZero();
+    InvariantChecker.of(resolver, corpus);
   }
 
   @Test

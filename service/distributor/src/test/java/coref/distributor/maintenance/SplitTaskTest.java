@@ -101,7 +101,7 @@ final class SplitTaskTest {
                             sharding.lastKey(i))))
             .toList();
     ResolutionState resolution =
-        new ResolutionState(1, mentions, 0, 0, 0, null, 0, 0, refit, 0, 0, 0, 0, null, 0, null);
+        new ResolutionState(1, mentions, 0, 0, 0, null, 0, 0, refit, 0, 0, 0, 0, null, 0, null, 0);
     return new Manifest(1, 0, Cut.EMPTY, resolution, stacks, EpochReport.NONE);
   }
 }

@@ -254,7 +254,8 @@ class SalvageTest {
             was.contradicted(),
             was.quarantine(),
             was.expansions(),
-            was.longMentions());
+            was.longMentions(),
+            was.queuedExpansions());
     newest =
         new Manifest(
             newest.epoch() + 1, 0, newest.cut(), unsettled, newest.segments(), newest.report());

@@ -332,6 +332,7 @@ public final class DerivedTableRebuild {
         counts.get(DecisionStages.CONTRADICTED),
         UpdateQuarantineStage.after(new QuarantineCounts(0, 0, retryRequests), counts),
         0,
-        LongMentions.NONE.after(counts));
+        LongMentions.NONE.after(counts),
+        0);
   }
 }

@@ -321,7 +321,8 @@ class RefitRunnerTest {
         new ModelState(new CorpusSize(100, 0).save(TestPopulation.MODEL, models), 0, 0, null);
     CorpusSize outgrown = new CorpusSize(3000, 0);
     ResolutionState previous =
-        new ResolutionState(1, 3000, 0, 0, 0, state.model(), 0, 0, null, 0, 0, 0, 0, null, 0, null);
+        new ResolutionState(
+            1, 3000, 0, 0, 0, state.model(), 0, 0, null, 0, 0, 0, 0, null, 0, null, 0);
 
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
       state = refits.in(workers, previous).advance(state, outgrown, true);

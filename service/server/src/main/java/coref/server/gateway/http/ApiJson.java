@@ -94,6 +94,7 @@ public final class ApiJson {
     json.writeNumberField("decisions", resolution.decisions());
     json.writeNumberField("contradicted", resolution.contradicted());
     json.writeNumberField("quarantined", resolution.quarantine().mentions());
+    json.writeNumberField("queued_expansions", resolution.queuedExpansions());
     json.writeBooleanField("refitting", resolution.refit() != null);
     json.writeStringField(
         "refit_given_up",

@@ -1,0 +1,60 @@
+package coref.distributor.maintenance;
+
+import coref.inference.context.CounterNames;
+import coref.store.snapshot.Manifest;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides which epoch takes up the {@linkplain coref.inference.updates.SubEntityExpander queue of
+ * large expansions}: one of its own in the first lull, or else one with mentions, once the queue
+ * has waited too long. See journal/queued-expansions.md.
+ */
+public final class ExpansionSchedule {
+  /** What else the epoch has to do, and so how long the queue yields to it. */
+  public enum Waiting {
+    /** Counted from the last epoch, since more work is likely to follow that soon. */
+    NOTHING(Duration.ofSeconds(5)),
+    FEED(Duration.ofMinutes(2)),
+    /** A day, or more. Days that follow each other share one expansion of each entity. */
+    BURST(Duration.ofMinutes(10));
+
+    private final long nanos;
+
+    Waiting(Duration delay) {
+      nanos = delay.toNanos();
+    }
+  }
+
+  private final LongSupplier clock;
+  private long publishedAt;
+
+  /** When the queue was last known to be empty, or was last taken up. */
+  private long takenAt;
+
+  private boolean wasEmpty;
+
+  /** The clock is monotonic, in nanoseconds. */
+  public ExpansionSchedule(LongSupplier clock) {
+    this.clock = clock;
+    publishedAt = clock.getAsLong();
+    takenAt = publishedAt;
+  }
+
+  /** Whether the epoch after this snapshot is to take up the queue. */
+  public boolean isDue(Manifest published, Waiting waiting) {
+    wasEmpty = published.resolution().queuedExpansions() == 0;
+    long now = clock.getAsLong();
+    return !wasEmpty
+        && (now - takenAt >= Math.max(waiting.nanos, Waiting.FEED.nanos)
+            || (waiting == Waiting.NOTHING && now - publishedAt >= waiting.nanos));
+  }
+
+  /** Call it for each epoch that {@link #isDue} was asked about. */
+  public void epochPublished(Manifest published) {
+    publishedAt = clock.getAsLong();
+    if (wasEmpty || published.report().totals().getOrDefault(CounterNames.QUEUES_TAKEN, 0L) > 0) {
+      takenAt = publishedAt;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package coref.distributor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
+import coref.model.mentions.Mention;
+import coref.store.log.LogEntry;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When the loop, with the idle search off, does a large expansion that a day has queued. */
+@Timeout(300)
+final class QueuedExpansionsTest {
+  @TempDir Path folder;
+  private final AtomicLong clock = new AtomicLong();
+  private LocalTestEnvironment local;
+  private EpochLoop loop;
+  private int strangers;
+
+  @BeforeEach
+  void queueAnExpansion() throws Exception {
+    local = new LocalTestEnvironment(folder, 2);
+    InferenceSettings search = InferenceSettings.STANDARD;
+    EpochBuilder builder =
+        new EpochBuilder(
+            local.environment,
+            local.workers,
+            search,
+            models -> EpochBuilder.inference(models, search),
+            clock::get);
+    EpochLoop.Settings settings =
+        new EpochLoop.Settings(Duration.ofHours(1), Duration.ofMillis(1), Duration.ZERO);
+    loop = new EpochLoop(local.storage, builder, candidate -> {}, settings);
+    appendStrangers(12_000);
+    appendFilings(0, 2000);
+    turn(Duration.ZERO);
+    while (!latest().resolution().settled()) {
+      turn(Duration.ZERO);
+    }
+    appendFilings(2000, 2600);
+    Manifest day = turn(Duration.ofHours(1));
+    assertThat(day.resolution().settled()).isTrue();
+    assertThat(day.resolution().queuedExpansions()).isGreaterThan(1024);
+  }
+
+  @AfterEach
+  void close() {
+    loop.close();
+    local.close();
+  }
+
+  @Test
+  void inTheFirstLull() throws Exception {
+    long day = latest().epoch();
+    assertThat(turn(Duration.ofSeconds(4)).epoch()).isEqualTo(day);
+
+    Manifest next = turn(Duration.ofSeconds(1));
+    assertThat(next.epoch()).isEqualTo(day + 1);
+    assertThat(hasExpanded(next)).isTrue();
+  }
+
+  @Test
+  void withinTwoMinutesUnderAFeedThatNeverPauses() throws Exception {
+    for (int half = 1; half <= 4; half++) {
+      appendStrangers(1);
+      assertThat(hasExpanded(turn(Duration.ofSeconds(30)))).isEqualTo(half == 4);
+    }
+  }
+
+  @Test
+  void withinTenMinutesIfDaysFollowEachOther() throws Exception {
+    for (int day = 1; day <= 2; day++) {
+      appendStrangers(450);
+      assertThat(hasExpanded(turn(Duration.ofMinutes(5)))).isEqualTo(day == 2);
+    }
+  }
+
+  private static boolean hasExpanded(Manifest snapshot) {
+    boolean taken = snapshot.report().totals().containsKey(CounterNames.QUEUES_TAKEN);
+    assertThat(snapshot.resolution().queuedExpansions() == 0).isEqualTo(taken);
+    return taken;
+  }
+
+  /** The newest snapshot after so much time, and then one turn of the loop. */
+  private Manifest turn(Duration later) throws Exception {
+    clock.addAndGet(later.toNanos());
+    AtomicInteger turns = new AtomicInteger();
+    loop.runWhile(() -> turns.getAndIncrement() == 0);
+    return latest();
+  }
+
+  private Manifest latest() throws IOException {
+    return local.storage.pointer().latest();
+  }
+
+  /** Of one person, with so many mistyped dates that the entity looks like a false merge. */
+  private void appendFilings(int from, int to) throws IOException {
+    List<Mention> filings = new ArrayList<>();
+    for (int i = from; i < to; i++) {
+      String typo = "19%d-0%d-1%d".formatted(20 + i % 71, 1 + i % 9, i % 7);
+      boolean mistyped = i % 5 == 0 || i >= 2000;
+      Map<String, String> attrs =
+          Map.of(
+              "identifier", "77314321",
+              "address", "17 Polwick Road",
+              "email", "quorra@example.com",
+              "birth_date", mistyped ? typo : "1961-03-14");
+      filings.add(new Mention("f" + i, null, Mention.Type.PERSON, "Quorra Zyxwell", attrs, null));
+    }
+    append(filings);
+  }
+
+  private void appendStrangers(int count) throws IOException {
+    List<Mention> mentions = new ArrayList<>();
+    for (int end = strangers + count; strangers < end; strangers++) {
+      Random random = new Random(strangers / 3 * 7919L);
+      String name = word(random) + " " + word(random);
+      String born = "19%d-0%d-1%d".formatted(20 + random.nextInt(70), 1 + random.nextInt(9), 0);
+      Map<String, String> attrs =
+          Map.of(
+              "identifier",
+              "" + (10_000_000 + random.nextInt(80_000_000)),
+              "org",
+              word(random),
+              "birth_date",
+              born);
+      mentions.add(new Mention("s" + strangers, null, Mention.Type.PERSON, name, attrs, null));
+    }
+    append(mentions);
+  }
+
+  private static String word(Random random) {
+    return new String(random.ints(7, 'a', 'z' + 1).toArray(), 0, 7);
+  }
+
+  private void append(List<Mention> mentions) throws IOException {
+    for (LogEntry batch : LogEntry.of(mentions)) {
+      local.storage.log().appender().append(batch).join();
+    }
+  }
+}
