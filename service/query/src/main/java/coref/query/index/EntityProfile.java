@@ -8,6 +8,7 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.query.names.NameSpelling;
+import coref.query.names.NameSpellings;
 import coref.query.names.TypeBit;
 import coref.query.postings.TermFilter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -129,7 +130,7 @@ public final class EntityProfile {
       List<PreviewAttribute> before = List.copyOf(previewAttributes);
       dropUnheld(contributions);
       chooseShown(contributions);
-      spellings.update(contributions);
+      countSpellings(contributions);
       incomplete |= PreviewAttribute.showsLess(previewAttributes, before);
       names.update(entity, contributions, terms, newTerms, exchange);
     }
@@ -150,6 +151,19 @@ public final class EntityProfile {
     if (shown != null && shownHolders <= 0) {
       shown = new NameSpelling(shown.type(), "");
       shownHolders = 0;
+    }
+  }
+
+  private void countSpellings(List<ProfileDelta> contributions) {
+    for (ProfileDelta delta : contributions) {
+      if (delta.mentions() < 0) {
+        spellings.remove(delta.spelling().text(), -delta.mentions());
+      }
+    }
+    for (ProfileDelta delta : contributions) {
+      if (delta.mentions() > 0 && delta.lists().length > 0) {
+        spellings.add(delta.lists()[0], delta.spelling().text(), delta.mentions());
+      }
     }
   }
 

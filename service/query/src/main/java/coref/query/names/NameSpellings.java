@@ -1,4 +1,4 @@
-package coref.query.index;
+package coref.query.names;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,7 +12,7 @@ import java.util.List;
  * without reading a mention. Each text has a count of its own, which is never above the truth, and
  * goes when that reaches zero. So no text outlives the erasure of the last mention that has it.
  */
-final class NameSpellings {
+public final class NameSpellings {
   /** A name that finds no room is looked for in the entity's first mentions. */
   private static final int MAX_BYTES = 512;
 
@@ -35,28 +35,21 @@ final class NameSpellings {
 
   private final List<Entry> entries = new ArrayList<>(2);
 
-  List<String> texts() {
+  public List<String> texts() {
     return entries.stream().map(entry -> entry.text).toList();
   }
 
-  /** Counts the mentions that leave first, since they may be among those that were not counted. */
-  void update(List<ProfileDelta> contributions) {
-    for (ProfileDelta delta : contributions) {
-      if (delta.mentions() < 0) {
-        for (Entry entry : entries) {
-          entry.holders += entry.text.equals(delta.spelling().text()) ? delta.mentions() : 0;
-        }
-      }
+  /** In one update, those that leave have to come first: they may never have been counted. */
+  public void remove(String text, int mentions) {
+    for (Entry entry : entries) {
+      entry.holders -= entry.text.equals(text) ? mentions : 0;
     }
     entries.removeIf(entry -> entry.holders <= 0);
-    for (ProfileDelta delta : contributions) {
-      if (delta.mentions() > 0 && delta.lists().length > 0) {
-        add((int) (delta.lists()[0] >>> 1) & 0xFFFF, delta.spelling().text(), delta.mentions());
-      }
-    }
   }
 
-  private void add(int tag, String text, int mentions) {
+  /** Counts mentions that join, whose name has the list with this key. */
+  public void add(long list, String text, int mentions) {
+    int tag = (int) (list >>> 1) & 0xFFFF;
     for (Entry entry : entries) {
       if (entry.text.equals(text)) {
         entry.holders += mentions;
@@ -79,7 +72,7 @@ final class NameSpellings {
     return ENTRY_BYTES + text.getBytes(UTF_8).length;
   }
 
-  void readFrom(ByteReader in, String shown) {
+  public void readFrom(ByteReader in, String shown) {
     for (int left = in.count(); left > 0; left--) {
       int tag = in.fixed16();
       String text = in.string();
@@ -88,7 +81,7 @@ final class NameSpellings {
   }
 
   /** The profile has the shown spelling already, so an empty text stands for that one. */
-  void writeTo(ByteWriter out, String shown) {
+  public void writeTo(ByteWriter out, String shown) {
     out.varint(entries.size());
     for (Entry entry : entries) {
       out.fixed(entry.tag, Short.BYTES).string(entry.text.equals(shown) ? "" : entry.text);
