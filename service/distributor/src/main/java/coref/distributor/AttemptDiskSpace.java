@@ -11,6 +11,7 @@ import coref.query.index.PassPosition;
 import coref.store.DiskReserve;
 import coref.store.compaction.Compactor;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.PrefetchingWorkers;
 import java.util.function.LongSupplier;
 
 /** How much disk the passes of a {@link BuildAttempt} may use, and so when they merge segments. */
@@ -36,11 +37,23 @@ final class AttemptDiskSpace {
 
   /** The workers of a new pass, which measure the free space along with their stages. */
   Pipeline beginPass(Workers workers) {
-    FreeSpaceMeasuringWorkers measuring = diskBudget.measuring(workers);
+    FreeSpaceMeasuringWorkers measuring = diskBudget.measuring(prefetchingIfDue(workers));
     Pipeline pipeline = new Pipeline(measuring);
     freeBytes = () -> measuring.forEachShard(pipeline);
     allowance = null;
     return pipeline;
+  }
+
+  private Workers prefetchingIfDue(Workers workers) {
+    return isDay() && draft.isAtFirstPass()
+        ? new PrefetchingWorkers(workers, base.epoch() + 1, base.resolution().generation())
+        : workers;
+  }
+
+  private boolean isDay() {
+    int shards = base.sharding().shards();
+    return CutDebouncer.isDay(mentions, base.resolution().mentions(), shards)
+        && !search.isFull(mentions, shards);
   }
 
   /**
@@ -67,9 +80,7 @@ final class AttemptDiskSpace {
    * day while a refit waits for room.
    */
   MergeTiming merging() {
-    int shards = base.sharding().shards();
-    if (CutDebouncer.isDay(mentions, base.resolution().mentions(), shards)
-        && !search.isFull(mentions, shards)
+    if (isDay()
         && diskBudget.mayDeferMerges(base.resolution().mentions())
         && allowance().freeRatio() > 0) {
       return MergeTiming.DEFERRED;

@@ -41,6 +41,7 @@ final class NodeMachine implements Machine {
       CompletableFuture.supplyAsync(Thread::currentThread, mail).join();
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, ThreadPools.background("stall-guard"));
+  private final HeapTrimmer heap = new HeapTrimmer(timer);
 
   NodeMachine(int cores, TaskEnvironment environment, WorkerWarmup warmup, ModelRelay models) {
     this.models = models;
@@ -80,11 +81,13 @@ final class NodeMachine implements Machine {
     if (task.stage().waitsForStorage()) {
       WorkerPriority.applyAtEndOfPass(() -> ThreadPools.cpuNanosWith(mailThread));
     }
+    heap.onTaskBegun();
     Future<?> guard = TaskWatchdog.watchThisThread(timer);
     try {
       return task.run(environment, earlier, received);
     } finally {
       guard.cancel(false);
+      heap.onTaskEnded(task.stage().waitsForStorage());
     }
   }
 

@@ -83,6 +83,10 @@ final class LocalSegment implements SegmentBytes {
     return file.path();
   }
 
+  Path path() {
+    return file.path();
+  }
+
   SegmentReader reader() {
     return reader;
   }

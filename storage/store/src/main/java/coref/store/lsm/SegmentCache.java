@@ -79,6 +79,7 @@ public final class SegmentCache implements AutoCloseable {
   private final LongSupplier freeBytes;
   private final UnusedFileSweeper sweeper;
   private final PreparedMerges preparedMerges = new PreparedMerges();
+  private final Prefetcher prefetcher = new Prefetcher();
   private final ScheduledExecutorService timer;
   private final Map<Path, CacheEntry> uses = new HashMap<>();
   private final Set<Path> writing = new HashSet<>();
@@ -268,6 +269,10 @@ public final class SegmentCache implements AutoCloseable {
 
   public PreparedMerges preparedMerges() {
     return preparedMerges;
+  }
+
+  public Prefetcher prefetcher() {
+    return prefetcher;
   }
 
   /** Returns the checksum, or nothing if the segment would change nothing. */

@@ -4,6 +4,7 @@ import coref.dataflow.Table;
 import coref.dataflow.TableSet;
 import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.CorruptSegmentException;
+import coref.store.segment.FileRange;
 import coref.store.segment.HashedKey;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerRow;
@@ -31,6 +32,11 @@ record StoredLayer(LocalSegment copy, long firstKey, long lastKey) implements La
   @Override
   public Optional<byte[]> trainedDictionary(int table) {
     return copy.reader().trainedDictionary(table);
+  }
+
+  @Override
+  public Optional<FileRange> rangeOf(int table) {
+    return copy.reader().rangeIn(copy.path(), table);
   }
 
   @Override

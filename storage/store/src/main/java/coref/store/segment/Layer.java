@@ -74,6 +74,11 @@ public interface Layer {
     return Optional.empty();
   }
 
+  /** Where the table lies on the disk, if it does. It may have other keys there too. */
+  default Optional<FileRange> rangeOf(int table) {
+    return Optional.empty();
+  }
+
   /** About how many bytes the table's rows in this range take up. */
   long bytes(int table, long first, long last);
 }

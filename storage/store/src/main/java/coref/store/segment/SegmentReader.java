@@ -6,6 +6,7 @@ import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.SegmentBytes.Salt;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -143,6 +144,11 @@ public final class SegmentReader implements Layer {
   @Override
   public long bytes(int table, long first, long last) {
     return readers[table] == null ? 0 : readers[table].bytes(first, last);
+  }
+
+  /** Where the table lies, if these are that file's bytes. */
+  public Optional<FileRange> rangeIn(Path file, int table) {
+    return Optional.ofNullable(readers[table]).map(reader -> reader.rangeIn(file));
   }
 
   NavigableMap<Long, Long> damagedKeys(

@@ -1,0 +1,99 @@
+package coref.store.lsm;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import coref.common.ThreadPools;
+import coref.store.segment.FileRange;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings parts of files into the page cache while tasks compute, so that later tasks do not wait
+ * for the disk. No result depends on it. See journal/resident-tables.md. Thread-safe.
+ */
+public final class Prefetcher {
+  private static final Logger LOG = LoggerFactory.getLogger(Prefetcher.class);
+
+  /** The kernel sends a file there without copying it, so cached pages cost next to nothing. */
+  private static final Path SINK = Path.of("/dev/null");
+
+  private final Executor thread;
+  private final Consumer<FileRange> reader;
+  private final long maxBytes;
+  private final NavigableMap<Integer, Deque<FileRange>> byRank = new TreeMap<>();
+  private long epoch = -1;
+  private long bytesLeft;
+
+  /** A node is sized so that its page cache is at least as large as its worker's heap. */
+  Prefetcher() {
+    this(
+        new ThreadPoolExecutor(
+            0, 1, 1, MINUTES, new LinkedBlockingQueue<>(), ThreadPools.background("prefetch")),
+        Prefetcher::load,
+        Runtime.getRuntime().maxMemory());
+  }
+
+  /**
+   * @param maxBytes for one epoch. More would push out of the cache what is needed first
+   */
+  Prefetcher(Executor thread, Consumer<FileRange> reader, long maxBytes) {
+    this.thread = thread;
+    this.reader = reader;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Lower ranks are read first, whichever shard has asked. Another epoch ends the last one's. */
+  public void request(long forEpoch, int rank, Collection<FileRange> ranges) {
+    synchronized (this) {
+      if (forEpoch != epoch) {
+        epoch = forEpoch;
+        bytesLeft = maxBytes;
+        byRank.clear();
+      }
+      byRank.computeIfAbsent(rank, absent -> new ArrayDeque<>()).addAll(ranges);
+    }
+    thread.execute(
+        () -> {
+          for (FileRange range; (range = next()) != null; ) {
+            reader.accept(range);
+          }
+        });
+  }
+
+  private synchronized FileRange next() {
+    byRank.values().removeIf(Deque::isEmpty);
+    Map.Entry<Integer, Deque<FileRange>> first = byRank.firstEntry();
+    if (first == null || first.getValue().element().bytes() > bytesLeft) {
+      byRank.clear();
+      return null;
+    }
+    bytesLeft -= first.getValue().element().bytes();
+    return first.getValue().remove();
+  }
+
+  private static void load(FileRange range) {
+    try (FileChannel file = FileChannel.open(range.file());
+        FileChannel sink = FileChannel.open(SINK, WRITE)) {
+      for (long at = range.from(), sent = 1; at < range.end() && sent > 0; at += sent) {
+        sent = file.transferTo(at, range.end() - at, sink);
+      }
+    } catch (IOException e) {
+      // The task that needs these bytes meets the same failure, and gets another copy.
+      LOG.debug("{} is not prefetched: {}", range, e.toString());
+    }
+  }
+}

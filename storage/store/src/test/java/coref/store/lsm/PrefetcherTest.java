@@ -1,0 +1,42 @@
+package coref.store.lsm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.store.segment.FileRange;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PrefetcherTest {
+  private final List<Runnable> waiting = new ArrayList<>();
+  private final List<String> read = new ArrayList<>();
+  private final Prefetcher prefetcher =
+      new Prefetcher(waiting::add, range -> read.add(range.file().toString()), 30);
+
+  @Test
+  void lowerRanksComeFirstAndWhatDoesNotFitIsLeftOut() {
+    request(7, 0, "keys 1");
+    request(7, 2, "profiles 1");
+    request(7, 1, "entities 1");
+    request(7, 0, "keys 2");
+    waiting.forEach(Runnable::run);
+    assertThat(read).containsExactly("keys 1", "keys 2", "entities 1");
+  }
+
+  @Test
+  void anotherEpochDropsWhatWaitsAndHasTheWholeBudget() {
+    request(7, 0, "a");
+    request(7, 0, "b");
+    waiting.forEach(Runnable::run);
+    request(7, 0, "outdated");
+    request(8, 1, "c");
+    request(8, 1, "d");
+    waiting.forEach(Runnable::run);
+    assertThat(read).containsExactly("a", "b", "c", "d");
+  }
+
+  private void request(long epoch, int rank, String file) {
+    prefetcher.request(epoch, rank, List.of(new FileRange(Path.of(file), 5, 15)));
+  }
+}
