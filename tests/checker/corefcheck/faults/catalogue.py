@@ -31,6 +31,7 @@ from . import (
     shared_writers,
     sources,
     storage,
+    succession,
     tuning,
     upgrade,
     withdrawals,
@@ -96,6 +97,20 @@ def _workers():
     yield "deposed-distributor-wakes", Kind(workers.deposed_distributor_wakes)
 
 
+def _successions():
+    for name, failure, moment, *needs in [
+        ("kill-distributor-mid-day", outages.kill_role, "mid-day"),
+        ("kill-node-of-distributor-mid-day", outages.kill_node, "mid-day"),
+        ("cut-node-of-distributor-mid-day", outages.cut_node, "mid-day", "namespaces"),
+        ("depose-distributor-in-last-stage", outages.pause_role, "last-stage"),
+        ("kill-node-of-distributor-after-last-stage", outages.kill_node, "after-last-stage"),
+    ]:
+        inject = partial(succession.lose_distributor, failure=failure, moment=moment)
+        yield name, Kind(inject, "four nodes", *needs)
+    inject = partial(succession.lose_distributor, failure=outages.kill_node, moment="mid-day", twice=True)
+    yield "kill-two-distributors-mid-day", Kind(inject, "four nodes")
+
+
 def _hangs():
     for role in [*ROLES, "supervisor"]:
         yield f"hang-{role}", Kind(partial(hangs.hang, role=role), "four nodes")
@@ -121,6 +136,7 @@ KINDS = {
     "lose-voter-while-one-joins": Kind(membership.lose_voter_while_one_joins, "six nodes"),
     **dict(_outages()),
     **dict(_workers()),
+    **dict(_successions()),
     **dict(_hangs()),
     "two-at-once": Kind(outages.two_at_once),
     "several-at-once": Kind(combinations.several_at_once),

@@ -65,6 +65,8 @@ public enum RpcMethod {
   WORKER_EXIT(41),
   /** To a worker, for the bytes of the model at an address. */
   MODEL(42),
+  /** To a worker, for what it knows of an earlier distributor's attempt. */
+  RECALL(43),
   /** From an idle worker: has this one a task that it could run? */
   BORROW(50),
   /** From a worker that may borrow later: when it expects to have run its own tasks. */

@@ -7,6 +7,7 @@ import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.StageOrder;
 import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
@@ -15,16 +16,20 @@ import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.worker.EpochWorkers;
 import coref.workers.AttemptFailedException.Reason;
+import coref.workers.protocol.AttemptState;
+import coref.workers.protocol.EncodedStage;
 import coref.workers.protocol.ExchangeSettings;
 import coref.workers.protocol.Failure;
-import coref.workers.protocol.ObjectCodec;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
+import coref.workers.protocol.RunOrder;
+import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.View;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,11 +45,14 @@ import org.slf4j.LoggerFactory;
  * <p>There is one remedy for every fault. The node leaves the view, and each of its shards goes to
  * its other holder. Then the stages so far are ordered again: the moved shards run them, and all
  * others only send the moved ones what they sent before.
+ *
+ * <p>A lost distributor needs no other. Its successor orders the same stages again, and the shards
+ * that have run them answer from memory. Where its stages differ, all shards go back to that point.
  */
 final class ResidentAttempt implements EpochWorkers {
   private static final Logger LOG = LoggerFactory.getLogger(ResidentAttempt.class);
 
-  private record PastStage(byte[] code, long digest, StageReport report) {}
+  private record PastStage(EncodedStage code, StageReport report) {}
 
   private final long id;
   private final WorkerRegistry registry;
@@ -52,16 +60,37 @@ final class ResidentAttempt implements EpochWorkers {
   private final ShardRunners runners;
   private final Manifest base;
   private final ExchangeSettings settings;
+  private final byte[] input;
+  private final long baseFingerprint;
   private final StragglerPolicy stragglers;
   private final List<PastStage> past = new ArrayList<>();
   private final StageOrder stageOrder = new StageOrder();
+
+  /** It is longer than {@link #past} by the stage under way, or by a predecessor's stages. */
+  private StageHistory history;
+
+  /** As of the last view: by shard, the last stage for which it had its mail, unless 0. */
+  private Map<Integer, Integer> reached = Map.of();
+
   private BitSet mailed = new BitSet();
   private long bytesSent;
   private View view;
   private boolean viewChanged = true;
 
+  /**
+   * @param input as in {@link AttemptState}
+   * @param inherited the stages of the attempt that this one continues
+   */
   ResidentAttempt(
-      WorkerRegistry registry, ShardRunners runners, Manifest base, ExchangeSettings settings) {
+      WorkerRegistry registry,
+      ShardRunners runners,
+      Manifest base,
+      ExchangeSettings settings,
+      byte[] input,
+      StageHistory inherited) {
+    this.input = input;
+    history = inherited;
+    baseFingerprint = input.length > 0 ? Fingerprints.of(base) : 0;
     this.registry = registry;
     this.scheduler = registry.scheduler;
     this.runners = runners;
@@ -80,7 +109,8 @@ final class ResidentAttempt implements EpochWorkers {
   public Counters run(Stage stage) {
     stageOrder.advanceTo(stage);
     long began = scheduler.nanoTime();
-    byte[] code = encode(stage);
+    EncodedStage code = EncodedStage.of(stage);
+    boolean repeated = addToHistory(stage);
     StageFailures failures = new StageFailures(registry, runners, stage.name());
     while (true) {
       Outcome outcome = viewChanged ? announce() : new Outcome();
@@ -90,10 +120,14 @@ final class ResidentAttempt implements EpochWorkers {
       }
       if (!outcome.failed()) {
         BitSet busy = stage.needsMail() ? nodesWithMail() : allNodes();
-        outcome = order(past.size(), code, busy, new BitSet(), stragglers.patienceMillis());
+        outcome = order(past.size(), code, busy, repeated ? 0 : stragglers.patienceMillis());
       }
       if (!outcome.failed()) {
-        return finish(stage, code, outcome, began);
+        finish(stage, code, outcome, began);
+        if (!repeated) {
+          judgeSpeeds(stage, outcome, began);
+        }
+        return outcome.counters();
       }
       // Even if every node stays, a new view ends the orders that are under way.
       viewChanged = true;
@@ -105,23 +139,50 @@ final class ResidentAttempt implements EpochWorkers {
     }
   }
 
-  /** A worker has to know how to schedule a stage before it has deserialized it. */
-  private static byte[] encode(Stage stage) {
-    return new ByteWriter()
-        .varint(stage.waitsForStorage() ? 1 : 0)
-        .varint(stage.needsMail() ? 1 : 0)
-        .bytes(ObjectCodec.write(stage))
-        .toBytes();
+  /** Returns whether a predecessor has ordered the same stage, which then is in it already. */
+  private boolean addToHistory(Stage stage) {
+    int number = past.size();
+    // No blob of an earlier distributor may be published, since that one may yet delete it.
+    boolean reusable = input.length > 0 && !stage.waitsForStorage();
+    long fingerprint =
+        Hashes.of(
+            number == 0 ? baseFingerprint : history.fingerprint(number - 1),
+            reusable ? Fingerprints.of(stage) : id);
+    boolean repeated = history.has(number, fingerprint);
+    if (number < history.size() && (!repeated || number == history.size() - 1)) {
+      int taken = repeated ? number + 1 : number;
+      LOG.info(
+          "Continuing the previous distributor's attempt, with {} of its {} stages",
+          taken,
+          history.size());
+    }
+    if (!repeated) {
+      viewChanged |= number < history.size();
+      history = history.before(number).followedBy(fingerprint);
+    }
+    return repeated;
   }
 
-  private Counters finish(Stage stage, byte[] code, Outcome outcome, long began) {
+  private void finish(Stage stage, EncodedStage code, Outcome outcome, long began) {
+    requireSameDigest(past.size(), stage.name(), outcome);
     if (outcome.bytesReceived != bytesSent) {
       String message = "it got %d bytes of mail, of %d".formatted(outcome.bytesReceived, bytesSent);
       throw new AttemptFailedException(stage.name(), Reason.MACHINES, message, null);
     }
     mailed = outcome.mailed;
     bytesSent = outcome.bytesSent;
-    past.add(new PastStage(code, outcome.digest, report(stage, outcome, began)));
+    history = history.withDigest(past.size(), outcome.digest);
+    past.add(new PastStage(code, report(stage, outcome, began)));
+  }
+
+  private void requireSameDigest(int number, String name, Outcome outcome) {
+    if (history.digest(number).orElse(outcome.digest) != outcome.digest) {
+      throw new AttemptFailedException(
+          name, Reason.MACHINES, "two runs of a task differ in their output", null);
+    }
+  }
+
+  private void judgeSpeeds(Stage stage, Outcome outcome, long began) {
     IntFunction<String> runnerOf = shard -> registry.nameOf(runners.runner(shard));
     outcome.times.log(stage.name(), scheduler.since(began).toMillis(), runnerOf);
     if (!stage.waitsForStorage()) {
@@ -132,7 +193,6 @@ final class ResidentAttempt implements EpochWorkers {
     stragglers
         .afterStage(view, outcome, scheduler.since(began).toNanos(), stalling)
         .ifPresent(this::removeAsSlow);
-    return outcome.counters();
   }
 
   private void removeAsSlow(PeerAddress node) {
@@ -151,28 +211,34 @@ final class ResidentAttempt implements EpochWorkers {
     viewChanged = true;
   }
 
-  /** Brings the moved shards up to the present stage. */
+  /** Brings all shards up to the present stage. */
   private Outcome catchUp() {
     long began = scheduler.nanoTime();
-    BitSet moved = runners.moved;
-    Outcome outcome = new Outcome();
-    for (int number = 0; number < past.size() && !moved.isEmpty() && !outcome.failed(); number++) {
+    int first = reached.size() < view.shards() ? 0 : Collections.min(reached.values());
+    for (int number = first; number < past.size(); number++) {
       PastStage stage = past.get(number);
-      outcome = order(number, stage.code, allNodes(), moved, 0);
-      if (!outcome.failed() && outcome.digest != stage.digest) {
-        String message = "two runs on shards " + moved + " differ in their output";
-        throw new AttemptFailedException(stage.report.name(), Reason.MACHINES, message, null);
+      Outcome outcome = order(number, stage.code, allNodes(), 0);
+      if (outcome.failed()) {
+        return outcome;
       }
+      requireSameDigest(number, stage.report.name(), outcome);
     }
-    if (!outcome.failed()) {
-      if (!past.isEmpty() && !moved.isEmpty()) {
-        long millis = scheduler.since(began).toMillis();
-        LOG.info("Shards {} caught up on {} stages in {} ms", moved, past.size(), millis);
-      }
-      moved.clear();
-      viewChanged = false;
+    if (first < past.size()) {
+      BitSet behind = new BitSet();
+      behind.set(0, view.shards());
+      behind.andNot(shardsPast(first));
+      long millis = scheduler.since(began).toMillis();
+      LOG.info("Shards {} caught up on {} stages in {} ms", behind, past.size() - first, millis);
     }
-    return outcome;
+    viewChanged = false;
+    return new Outcome();
+  }
+
+  /** Those that have this stage's mail already. */
+  private BitSet shardsPast(int stage) {
+    BitSet ahead = new BitSet();
+    reached.forEach((shard, last) -> ahead.set(shard, last > stage));
+    return ahead;
   }
 
   private Outcome announce() {
@@ -192,7 +258,7 @@ final class ResidentAttempt implements EpochWorkers {
             secondHolders,
             sharding().keyParts(),
             settings);
-    byte[] encoded = view.toBytes();
+    byte[] encoded = new AttemptState(view, input, history).toBytes();
     ByteWriter[] orders = new ByteWriter[view.rows()];
     Arrays.setAll(orders, row -> new ByteWriter().string(registry.version).bytes(encoded));
     for (int shard : runners.moved.stream().toArray()) {
@@ -200,7 +266,13 @@ final class ResidentAttempt implements EpochWorkers {
       Segment.write(base.segments().get(shard), stack);
       orders[view.rowOf(view.runner(shard))].varint(shard).bytes(stack);
     }
-    return ask(IntStream.range(0, view.rows()), RpcMethod.ROW_VIEW, row -> orders[row].toBytes());
+    Outcome outcome =
+        ask(IntStream.range(0, view.rows()), RpcMethod.ROW_VIEW, row -> orders[row].toBytes());
+    if (!outcome.failed()) {
+      runners.moved.clear();
+      reached = outcome.reached;
+    }
+    return outcome;
   }
 
   private BitSet allNodes() {
@@ -215,13 +287,8 @@ final class ResidentAttempt implements EpochWorkers {
     return busy;
   }
 
-  /**
-   * @param recipients the shards that need the stage's mail, or none for all
-   */
-  private Outcome order(
-      int stage, byte[] code, BitSet busy, BitSet recipients, long patienceMillis) {
-    ByteWriter run = view.message(0).varint(stage).bytes(recipients.toByteArray());
-    run.raw(code, 0, code.length);
+  private Outcome order(int stage, EncodedStage code, BitSet busy, long patienceMillis) {
+    ByteWriter run = new RunOrder(stage, history, shardsPast(stage), code).writeTo(view.message(0));
     byte[] order =
         view.message(0).bytes(busy.toByteArray()).varint(patienceMillis).bytes(run).toBytes();
     return ask(busy.stream().map(view::rowOf).distinct(), RpcMethod.ROW_RUN, row -> order);

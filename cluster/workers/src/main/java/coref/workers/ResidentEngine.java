@@ -18,8 +18,12 @@ import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.Scheduler;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.EpochInput;
 import coref.store.worker.EpochWorkers;
+import coref.workers.protocol.AttemptState;
 import coref.workers.protocol.ExchangeSettings;
+import coref.workers.protocol.ObjectCodec;
+import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.Transport;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -33,6 +37,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -74,6 +79,14 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   /** The nodes that the last wait for holders ended without. They are not waited for again. */
   private final Set<PeerAddress> overdue = new HashSet<>();
 
+  private final Predecessor predecessor;
+
+  /** Empty unless the next attempt is to be kept for a successor. */
+  private byte[] input = new byte[0];
+
+  /** That attempt, which may be closed already; or null. */
+  private volatile ResidentAttempt kept;
+
   /**
    * Call it only once elected, since the workers then stop obeying the predecessor.
    *
@@ -88,6 +101,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     this.registry = registry;
     this.scheduler = registry.scheduler;
     this.settings = settings;
+    predecessor = new Predecessor(registry);
   }
 
   private static WorkerRegistry registry(
@@ -114,10 +128,55 @@ public final class ResidentEngine implements EpochWorkers.Factory {
 
   @Override
   public EpochWorkers begin(Manifest base, long mentions) {
-
     sharedFault = false;
-    ShardRunners runners = assign(awaitWorkers(), base.segments().size());
-    return new Watched(new ResidentAttempt(registry, runners, base, settings));
+    Map<String, PeerAddress> present = awaitWorkers();
+    ShardRunners runners = assign(present, base.segments().size());
+    StageHistory history = StageHistory.EMPTY;
+    Optional<AttemptState> inherited = predecessor.takeAttempt(runners.shards());
+    if (inherited.isPresent()) {
+      runners.continueFrom(inherited.get().view(), Set.copyOf(present.values()));
+      registry.inheritSeats(inherited.get().view().nodes);
+      history = inherited.get().history();
+    }
+    ResidentAttempt attempt =
+        new ResidentAttempt(registry, runners, base, settings, input, history);
+    if (input.length > 0) {
+      kept = attempt;
+      input = new byte[0];
+    }
+    return new Watched(attempt);
+  }
+
+  @Override
+  public Optional<EpochInput> unfinished() {
+    probeUnknown(registry.live());
+    return predecessor.input();
+  }
+
+  @Override
+  public void keepForSuccessor(EpochInput next) {
+    dropKept();
+    input = ObjectCodec.write(next);
+  }
+
+  @Override
+  public void release() {
+    input = new byte[0];
+    dropKept();
+  }
+
+  private void dropKept() {
+    if (kept != null) {
+      kept.close();
+      kept = null;
+    }
+  }
+
+  private void probeUnknown(Map<PeerAddress, String> live) {
+    List<PeerAddress> unknown =
+        live.keySet().stream().filter(node -> !registry.wasProbed(node)).toList();
+    Lists.partition(unknown, CONNECT_BATCH)
+        .forEach(batch -> scheduler.await(registry.probeAll(batch)));
   }
 
   /** Returns the workers that take part, by their nodes' names. */
@@ -126,10 +185,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     try {
       while (true) {
         Map<PeerAddress, String> live = registry.live();
-        List<PeerAddress> unknown =
-            live.keySet().stream().filter(node -> !registry.wasProbed(node)).toList();
-        Lists.partition(unknown, CONNECT_BATCH)
-            .forEach(batch -> scheduler.await(registry.probeAll(batch)));
+        probeUnknown(live);
         Map<PeerAddress, String> usable = registry.usable();
         overdue.removeAll(usable.keySet());
         withoutWorkersSince = usable.isEmpty() ? began : null;
@@ -268,6 +324,10 @@ public final class ResidentEngine implements EpochWorkers.Factory {
 
     @Override
     public Counters run(Stage next) {
+      // An epoch's lists of decisions take one stage. A further pass needs the workers' memory.
+      if (!attempt.equals(kept) && !attempt.reports().isEmpty()) {
+        dropKept();
+      }
       stage = next.name();
       try {
         return attempt.run(next);
@@ -286,7 +346,9 @@ public final class ResidentEngine implements EpochWorkers.Factory {
 
     @Override
     public void close() {
-      attempt.close();
+      if (!attempt.equals(kept)) {
+        attempt.close();
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package coref.workers;
 
 import coref.rpc.RpcClient.PeerAddress;
+import coref.workers.protocol.View;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,7 +19,7 @@ final class ShardRunners {
   /** How many shards each node runs. */
   private final Map<PeerAddress, Integer> loads = new LinkedHashMap<>();
 
-  /** The shards whose runners have yet to be told of them, and to catch up. */
+  /** The shards whose runners have yet to be told of them. */
   final BitSet moved = new BitSet();
 
   /**
@@ -32,16 +33,50 @@ final class ShardRunners {
     IntStream.range(0, runners.length).forEach(this::place);
   }
 
-  /** On a holder if one is left. Otherwise the least loaded node fetches its files. */
   private void place(int shard) {
-    runners[shard] =
+    holders.get(shard).stream()
+        .filter(loads::containsKey)
+        .findFirst()
+        .ifPresentOrElse(node -> assign(shard, node), () -> replace(shard));
+  }
+
+  /**
+   * On the least loaded holder, so that a lost node's shards are replayed side by side. If none is
+   * left, the least loaded node fetches its files.
+   */
+  private void replace(int shard) {
+    Comparator<PeerAddress> byLoad = Comparator.comparing(loads::get);
+    assign(
+        shard,
         holders.get(shard).stream()
             .filter(loads::containsKey)
-            .findFirst()
-            .or(() -> loads.keySet().stream().min(Comparator.comparing(loads::get)))
-            .orElseThrow();
-    loads.merge(runners[shard], 1, Integer::sum);
+            .min(byLoad)
+            .or(() -> loads.keySet().stream().min(byLoad))
+            .orElseThrow());
+  }
+
+  private void assign(int shard, PeerAddress node) {
+    loads.computeIfPresent(runners[shard], (former, load) -> load - 1);
+    runners[shard] = node;
+    loads.merge(node, 1, Integer::sum);
     moved.set(shard);
+  }
+
+  /** Gives each shard to its runner in an earlier distributor's view, if that one is present. */
+  void continueFrom(View former, Collection<PeerAddress> present) {
+    former.nodes.stream().filter(present::contains).forEach(node -> loads.putIfAbsent(node, 0));
+    BitSet lost = new BitSet();
+    for (int shard = 0; shard < runners.length; shard++) {
+      PeerAddress runner = former.nodes.get(former.runner(shard));
+      if (loads.containsKey(runner)) {
+        assign(shard, runner);
+      } else {
+        loads.merge(runners[shard], -1, Integer::sum);
+        runners[shard] = null;
+        lost.set(shard);
+      }
+    }
+    lost.stream().forEach(this::replace);
   }
 
   int shards() {
@@ -83,6 +118,6 @@ final class ShardRunners {
     nodes.forEach(loads::remove);
     IntStream.range(0, runners.length)
         .filter(shard -> !loads.containsKey(runners[shard]))
-        .forEach(this::place);
+        .forEach(this::replace);
   }
 }

@@ -35,6 +35,9 @@ final class WorkerRegistry {
   /** Each worker gets one within so many ticks. */
   private static final int MAX_TICKS_PER_ROUND = 20;
 
+  /** A distributor that has begun no attempt for so long will not continue its predecessor's. */
+  private static final Duration MAX_UNDECIDED = Duration.ofSeconds(30);
+
   private static final class Entry {
     String name;
 
@@ -62,6 +65,7 @@ final class WorkerRegistry {
   private int nextInTurn;
   private long progress;
   private boolean deposed;
+  private boolean undecided = true;
 
   /**
    * @param firstAttempt an id far from those of any other distributor
@@ -82,6 +86,11 @@ final class WorkerRegistry {
     this.liveNodes = liveNodes;
     drops = new DropHistory(scheduler);
     scheduler.repeat(TICK, this::tick);
+    scheduler.schedule(MAX_UNDECIDED, this::markDecided);
+  }
+
+  private synchronized void markDecided() {
+    undecided = false;
   }
 
   /** A node that has lost its ZooKeeper session may still be at work, and needs its lease. */
@@ -154,9 +163,10 @@ final class WorkerRegistry {
     if (worker.lastHeartbeat == null || worker.lastHeartbeat.isDone()) {
       List<Long> open =
           attempts.keySet().stream().filter(id -> attempts.get(id).contains(node)).toList();
+      long next = undecided ? Heartbeat.UNDECIDED : nextAttempt;
       worker.lastHeartbeat =
           transport
-              .call(node, RpcMethod.HEARTBEAT, new Heartbeat(term, nextAttempt, open).toBytes())
+              .call(node, RpcMethod.HEARTBEAT, new Heartbeat(term, next, open).toBytes())
               .thenApply(Heartbeat.Reply::of)
               .exceptionally(failure -> null)
               .thenAccept(reply -> record(worker, reply));
@@ -203,6 +213,7 @@ final class WorkerRegistry {
 
   /** Returns the new attempt's id. */
   synchronized long open(Collection<PeerAddress> nodes) {
+    markDecided();
     attempts.put(nextAttempt, new LinkedHashSet<>(nodes));
     return nextAttempt++;
   }
@@ -214,6 +225,12 @@ final class WorkerRegistry {
 
   synchronized void close(long attempt) {
     attempts.remove(attempt);
+  }
+
+  /** Takes over a predecessor's grid, whose connections are open. */
+  synchronized void inheritSeats(List<PeerAddress> nodes) {
+    seats.clear();
+    seats.addAll(nodes);
   }
 
   /**

@@ -23,6 +23,7 @@ import coref.store.worker.StageWrites;
 import coref.workers.executor.Machine;
 import coref.workers.executor.Worker;
 import coref.workers.protocol.ExchangeSettings;
+import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.Transport;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -96,7 +97,12 @@ final class GridBench {
             .mapToObj(i -> List.of(nodes.get(i % count), nodes.get((i + 1 + i / count) % count)))
             .toList();
     return new ResidentAttempt(
-        registry, new ShardRunners(nodes, holders), base, ExchangeSettings.STANDARD);
+        registry,
+        new ShardRunners(nodes, holders),
+        base,
+        ExchangeSettings.STANDARD,
+        new byte[0],
+        StageHistory.EMPTY);
   }
 
   /** Its stacks are as deep as those of a large corpus, since each view brings them. */

@@ -116,7 +116,7 @@ class ResidentEpochsTest {
   }
 
   /** A load, days, single mentions, and decisions. */
-  private static List<List<LogEntry>> cuts(Random random) {
+  static List<List<LogEntry>> cuts(Random random) {
     List<List<LogEntry>> cuts = new ArrayList<>();
     int ids = 0;
     for (int size : new int[] {1500, 1, 200, 2, 0, 100, 0, 1}) {
@@ -202,8 +202,7 @@ class ResidentEpochsTest {
   }
 
   /** The score, and a hash of each table. */
-  private static Map<String, Long> digestOf(Manifest snapshot, SegmentCache segments)
-      throws IOException {
+  static Map<String, Long> digestOf(Manifest snapshot, SegmentCache segments) throws IOException {
     Map<String, Long> digest = new TreeMap<>(Map.of("score", snapshot.resolution().score()));
     for (List<Segment> stack : snapshot.segments()) {
       try (ShardView shard = segments.open(stack)) {

@@ -8,6 +8,8 @@ import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.rpc.RpcMethod;
+import coref.store.log.Cut;
+import coref.store.worker.EpochInput;
 import coref.store.worker.EpochWorkers;
 import coref.workers.SimulatedCluster.Node;
 import coref.workers.protocol.ExchangeSettings;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,8 +67,7 @@ class ResidentSimulationTest {
     }
   }
 
-  private History simulate(int seed) {
-    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+  private SimulatedCluster randomCluster(int seed, Random random) {
     int nodes = 2 + random.nextInt(random.nextInt(4) == 0 ? 34 : 8);
     SimulatedCluster cluster =
         new SimulatedCluster(seed, nodes, 1 + random.nextInt(3 * nodes), folder);
@@ -82,6 +84,10 @@ class ResidentSimulationTest {
       node.taskNanos = Duration.ofMillis(oneOf(random, 1, 20, 300)).toNanos();
       node.start();
     }
+    return cluster;
+  }
+
+  private static List<Stage> randomStages(Random random) {
     List<Stage> stages = new ArrayList<>();
     for (int number = 0, count = 2 + random.nextInt(8); number < count; number++) {
       int messages = oneOf(random, -7, 1, 5, 40);
@@ -92,10 +98,85 @@ class ResidentSimulationTest {
               : new Scatter(number, messages, 16, true, needsMail));
     }
     stages.add(new Scatter.ListRows());
-    List<String> expected;
-    try (InMemoryWorkers oneProcess = new InMemoryWorkers(cluster.shards, 1)) {
-      expected = stages.stream().map(stage -> resultOf(oneProcess, stage)).toList();
+    return stages;
+  }
+
+  private static List<String> resultsOfOneProcess(List<Stage> stages, int shards) {
+    try (InMemoryWorkers oneProcess = new InMemoryWorkers(shards, 1)) {
+      return stages.stream().map(stage -> resultOf(oneProcess, stage)).toList();
     }
+  }
+
+  /** Up to three die in a row. Half of their successors change the later stages. */
+  @Test
+  void successorsGetTheResultsOfTheirOwnStagesWhateverTheyInherit() {
+    int first = Integer.getInteger("firstSeed", 0);
+    int seeds = Integer.getInteger("seeds", 400);
+    int continued = 0;
+    for (int seed = first; seed < first + seeds; seed++) {
+      try {
+        continued += simulateSuccessors(seed);
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+    System.out.printf("%d histories, %d attempts continued%n", seeds, continued);
+    assertThat(continued).isGreaterThan(seeds / 2);
+  }
+
+  private int simulateSuccessors(int seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    SimulatedCluster cluster = randomCluster(seed, random);
+    List<Stage> stages = randomStages(random);
+    int continued = 0;
+    ResidentEngine engine = cluster.elect();
+    for (int deathsLeft = 1 + random.nextInt(3); ; ) {
+      int calls = stages.size() * cluster.nodes.size() * oneOf(random, 1, 3, 8);
+      for (int fault = random.nextInt(3); fault > 0; fault--) {
+        cluster.network.afterCalls(random.nextInt(calls), () -> injectFault(cluster, random));
+      }
+      AtomicBoolean driving = new AtomicBoolean(deathsLeft-- > 0);
+      cluster.network.afterCalls(
+          random.nextInt(calls),
+          () -> {
+            if (driving.get()) {
+              cluster.killDistributor();
+            }
+          });
+      try {
+        continued += engine.unfinished().isPresent() ? 1 : 0;
+        engine.keepForSuccessor(new EpochInput(0, Cut.EMPTY, 0, 0, 0));
+        try (EpochWorkers attempt = cluster.begin(engine)) {
+          assertThat(stages.stream().map(stage -> resultOf(attempt, stage)).toList())
+              .isEqualTo(resultsOfOneProcess(stages, cluster.shards));
+        }
+        if (!driving.getAndSet(false)) {
+          engine.release();
+          assertNothingIsKept(cluster);
+          return continued;
+        }
+        cluster.distributor.kill(); // Before it could publish.
+      } catch (SimulatedCluster.DistributorDied e) {
+        cluster.network.pass(Duration.ofMillis(random.nextInt(oneOf(random, 5, 4000))));
+      } catch (AttemptFailedException e) {
+        assertThat(e.reason).isEqualTo(AttemptFailedException.Reason.MACHINES);
+        assertThat(e.getMessage()).doesNotContain("bytes of mail", "differ");
+      }
+      driving.set(false);
+      if (random.nextBoolean()) {
+        int changed = random.nextInt(stages.size() - 1);
+        stages.set(changed, new Scatter(random.nextInt(), 3, 16, true, false));
+      }
+      engine = cluster.elect();
+    }
+  }
+
+  private History simulate(int seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    SimulatedCluster cluster = randomCluster(seed, random);
+    int nodes = cluster.nodes.size();
+    List<Stage> stages = randomStages(random);
+    List<String> expected = resultsOfOneProcess(stages, cluster.shards);
     int faults = random.nextInt(1 + Math.min(8, nodes));
     int[] injected = {0};
     for (int i = 0; i < faults; i++) {

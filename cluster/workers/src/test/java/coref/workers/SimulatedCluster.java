@@ -50,6 +50,9 @@ final class SimulatedCluster {
   /** Where tasks find storage; or null for stages that need none. */
   TaskEnvironment environment;
 
+  /** The process of the one that was last elected. */
+  SimulatedNetwork.Process distributor;
+
   private final Path folder;
   private long terms;
 
@@ -63,6 +66,7 @@ final class SimulatedCluster {
   /** Elects a new distributor. Each of a node's shards has another second holder. */
   ResidentEngine elect() {
     SimulatedNetwork.Process process = network.new Process(DISTRIBUTOR);
+    distributor = process;
     Map<PeerAddress, String> live = new LinkedHashMap<>();
     nodes.forEach(node -> live.put(node.address, node.name));
     terms++;
@@ -80,6 +84,21 @@ final class SimulatedCluster {
     ShardPlacement placement = new ShardPlacement(copies);
     engine.setPlacement(() -> placement);
     return engine;
+  }
+
+  /** Ends the test's call into a distributor that has died. No distributor catches an error. */
+  static final class DistributorDied extends Error {
+    private static final long serialVersionUID = 1L;
+  }
+
+  /** Call it from an event, while the test's thread waits in that distributor. */
+  void killDistributor() {
+    distributor.kill();
+    throw new DistributorDied();
+  }
+
+  int tasksRun() {
+    return nodes.stream().mapToInt(node -> node.tasksRun).sum();
   }
 
   EpochWorkers begin(ResidentEngine engine) {

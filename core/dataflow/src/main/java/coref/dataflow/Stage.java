@@ -25,7 +25,8 @@ public interface Stage extends Serializable {
 
   /**
    * Whether its tasks spend much of their time waiting for the storage, and hold little beyond the
-   * pass's writes. Several of them may then share a core.
+   * pass's writes. Several of them may then share a core. An epoch's stage that stores blobs has to
+   * say so, since a later distributor must not reuse its results.
    */
   default boolean waitsForStorage() {
     return false;

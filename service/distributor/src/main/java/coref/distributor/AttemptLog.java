@@ -22,11 +22,20 @@ import org.slf4j.LoggerFactory;
 final class AttemptLog {
   private static final Logger LOG = LoggerFactory.getLogger(AttemptLog.class);
 
+  private static final String DISTRIBUTOR_STOPPED = "DistributorStopped";
+
+  /** This many failures are simply retried, since most are caused by a node that died. */
+  private static final int PLAIN_RETRIES = 2;
+
+  /** If more distributors than this die at one epoch, its mentions may be what kills them. */
+  private static final int MAX_CONTINUED_FAILURES = 4;
+
   private final EpochPointer pointer;
 
   /** Null until the predecessor's record has been read. */
   private EpochAttempts attempts;
 
+  private boolean continuing;
   private Throwable lastFailure;
   private PassScope withoutRoom;
 
@@ -40,13 +49,31 @@ final class AttemptLog {
     if (attempts == null) {
       attempts = pointer.progress().attempts();
       if (attempts.epoch() == epoch && attempts.running()) {
-        failed("DistributorStopped", "The distributor was stopped or died while building it");
+        failed(DISTRIBUTOR_STOPPED, "The distributor was stopped or died while building it");
       }
     }
     if (attempts.epoch() != epoch) {
       attempts = EpochAttempts.of(epoch);
       withoutRoom = null;
+      continuing = false;
     }
+  }
+
+  /** Whether the last attempt ended only with its distributor, and no mention is suspected. */
+  boolean mayContinue() {
+    return DISTRIBUTOR_STOPPED.equals(attempts.cause())
+        && attempts.failures() <= MAX_CONTINUED_FAILURES
+        && attempts.blamed().isEmpty();
+  }
+
+  /** The attempt that begins now continues that one. */
+  void continuing() {
+    continuing = true;
+  }
+
+  /** Whether so many attempts have failed that the next one looks for the cause. */
+  boolean callsForExamining() {
+    return attempts.failures() >= PLAIN_RETRIES && !continuing;
   }
 
   EpochAttempts current() {
@@ -79,6 +106,7 @@ final class AttemptLog {
   void failed(Throwable failure) {
     if (attempts != null && failure != lastFailure) {
       lastFailure = failure;
+      continuing = false;
       withoutRoom =
           DiskReserve.isLackOfSpace(failure) && isTryingTheCut() ? attempts.onTrial() : null;
       if (isOfNoShare(failure) || withoutRoom != null) {

@@ -23,6 +23,7 @@ import coref.store.log.Cut;
 import coref.store.snapshot.EpochNumbers;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.EpochInput;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
@@ -200,7 +201,12 @@ public final class EpochLoop implements AutoCloseable {
               this::pauseAfter);
       while (!closed && condition.getAsBoolean()) {
         try {
-          boolean worked = advance(collector, maintenance, publisher);
+          boolean worked;
+          try {
+            worked = advance(collector, maintenance, publisher);
+          } finally {
+            builder.workers().release();
+          }
           status = LoopStatus.IDLE;
           if (!worked) {
             awaitWakeUp();
@@ -258,13 +264,21 @@ public final class EpochLoop implements AutoCloseable {
       }
       return idle.advance(published, cut, () -> isWorkWaiting(published), publisher::publish);
     }
+    Optional<EpochInput> unfinished =
+        task.isEmpty() ? unfinished(published, cut) : Optional.empty();
     attempts.running(null);
+    if (unfinished.isPresent()) {
+      Manifest next = resume(published, unfinished.get(), refitRequests);
+      publisher.publish(next);
+      endTurn(next);
+      return true;
+    }
     // A salvage's base skips what is lost of the log.
     NextEpoch epoch =
         base ->
             builder.keepOrders(
                 published.covering(base.cut().streams()),
-                build(published, base, cut, refitRequests));
+                build(published, base, cut, refitRequests, erasures));
     Manifest next = task.isPresent() ? task.get().step(turn, epoch) : epoch.buildOn(published);
     publisher.publish(erasures.countedIn(next));
     endTurn(next);
@@ -272,6 +286,33 @@ public final class EpochLoop implements AutoCloseable {
       idle.restartPass();
     }
     return true;
+  }
+
+  /** What the previous distributor was building on this snapshot, if the workers still have it. */
+  private Optional<EpochInput> unfinished(Manifest published, Cut cut) {
+    return attempts.mayContinue()
+        ? builder
+            .workers()
+            .unfinished()
+            .filter(it -> it.base() == published.epoch() && it.isWithin(cut, published.cut()))
+        : Optional.empty();
+  }
+
+  /**
+   * Builds that epoch from the same cut. It was taken after the base was published, so promise 5
+   * holds. Mentions and erasures that have come since are left to the next epoch.
+   */
+  private Manifest resume(Manifest base, EpochInput input, long refitRequests) throws IOException {
+    attempts.continuing();
+    takeUp(base, input.cut());
+    builder.workers().keepForSuccessor(input);
+    Manifest next = builder.build(base, input.cut(), refitRequests, input.expectedCorpus());
+    return ErasureRequests.of(input).countedIn(builder.keepOrders(base, next));
+  }
+
+  private void takeUp(Manifest base, Cut cut) {
+    status = new LoopStatus(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
+    LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
   }
 
   private void mergeWhileIdle(
@@ -347,7 +388,8 @@ public final class EpochLoop implements AutoCloseable {
   }
 
   /** The next snapshot, from the published one or from a rebuild of it. */
-  private Manifest build(Manifest published, Manifest base, Cut cut, long refitRequests)
+  private Manifest build(
+      Manifest published, Manifest base, Cut cut, long refitRequests, ErasureRequests erasures)
       throws IOException, InterruptedException {
     // A salvage has appended to the log, and a restore must hold all that it has let through.
     if (!base.equals(published)) {
@@ -364,9 +406,10 @@ public final class EpochLoop implements AutoCloseable {
       Optional<TentativeCut> tentative = debouncer.takeTentative();
       long expectedCorpus =
           inBase ? 0 : debouncer.expectedCorpus(base.cut(), base.resolution(), cut, shards);
-      status =
-          new LoopStatus(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
-      LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
+      takeUp(base, cut);
+      if (base.equals(published)) {
+        builder.workers().keepForSuccessor(erasures.inputOf(base, cut, expectedCorpus));
+      }
       BuildAttempt.Prelude slice = idle.shareOfEpoch(base, cut, storage.log(), ordinary);
       boolean releases = base.equals(published) && expansions.isDue(base, waiting(base, cut));
       BuildAttempt.Prelude prelude = releases ? slice.then(BuildAttempt::releaseExpansions) : slice;

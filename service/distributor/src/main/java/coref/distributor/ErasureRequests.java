@@ -1,9 +1,11 @@
 package coref.distributor;
 
 import coref.inference.context.CounterNames;
+import coref.store.log.Cut;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.PurgeTracker;
+import coref.store.worker.EpochInput;
 import java.io.IOException;
 import java.util.Map;
 
@@ -14,6 +16,15 @@ import java.util.Map;
 record ErasureRequests(long erasures, long purges) {
   static ErasureRequests read(PurgeTracker tracker) throws IOException {
     return new ErasureRequests(tracker.erasureRequests(), tracker.purgeRequests());
+  }
+
+  static ErasureRequests of(EpochInput input) {
+    return new ErasureRequests(input.erasures(), input.purges());
+  }
+
+  /** The input of an epoch whose cut was taken after these were read. */
+  EpochInput inputOf(Manifest base, Cut cut, long expectedCorpus) {
+    return new EpochInput(base.epoch(), cut, expectedCorpus, erasures, purges);
   }
 
   boolean areNewTo(Manifest published) {

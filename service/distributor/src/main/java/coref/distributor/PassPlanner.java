@@ -36,9 +36,6 @@ import org.slf4j.LoggerFactory;
 final class PassPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(PassPlanner.class);
 
-  /** This many failures are simply retried, since most are caused by a node that died. */
-  private static final int PLAIN_RETRIES = 2;
-
   /** After this many passes, one that fails is retried alone, and not with the whole attempt. */
   private static final int PASSES_WORTH_KEEPING = 3;
 
@@ -124,7 +121,7 @@ final class PassPlanner {
     boolean closed = false;
     while (!queue.isEmpty()) {
       PassScope scope = queue.pop();
-      boolean examining = log.current().failures() >= PLAIN_RETRIES;
+      boolean examining = log.callsForExamining();
       if (examining && failuresAtControl < log.current().failures()) {
         log.running(null);
         runner.runControlPass();

@@ -7,6 +7,7 @@ import coref.dataflow.Stage;
 import coref.dataflow.TableSet;
 import coref.rpc.RpcMethod;
 import coref.workers.protocol.Outcome;
+import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.View;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
@@ -36,6 +37,7 @@ final class Borrower {
   private final Peers peers;
   private final Machine machine;
   private final ShardOpener opener;
+  private final RunOrder order;
   private final int number;
   private final Supplier<Stage> stage;
   private final AtomicBoolean hasForecast = new AtomicBoolean();
@@ -47,11 +49,13 @@ final class Borrower {
   private ResidentShard running;
   private boolean stopped;
 
-  Borrower(Peers peers, Machine machine, ShardOpener opener, int number, Supplier<Stage> stage) {
+  Borrower(
+      Peers peers, Machine machine, ShardOpener opener, RunOrder order, Supplier<Stage> stage) {
     this.peers = peers;
     this.machine = machine;
     this.opener = opener;
-    this.number = number;
+    this.order = order;
+    number = order.number();
     this.stage = stage;
   }
 
@@ -129,7 +133,7 @@ final class Borrower {
     ResidentShard shard = opener.open(task.shard(), task.head());
     try {
       setRunning(shard);
-      return shard.runBorrowed(task, stage.get(), tables, Loan.maxResultBytes(machine));
+      return shard.runBorrowed(task, order, stage.get(), tables, Loan.maxResultBytes(machine));
     } catch (RuntimeException | StackOverflowError e) {
       // If the task is at fault, it fails on its runner too, and is reported there.
       if (!isStopped()) {

@@ -4,6 +4,7 @@ import coref.dataflow.TableSet;
 import coref.rpc.Scheduler;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
+import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.View;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class Lender {
   private record Task(ResidentShard shard, CompletableFuture<Outcome> outcome) {}
 
   private final View view;
+  private final RunOrder order;
   private final int stage;
   private final Scheduler loop;
   private final Machine machine;
@@ -72,12 +74,13 @@ final class Lender {
    */
   Lender(
       View view,
-      int stage,
+      RunOrder order,
       Scheduler loop,
       Machine machine,
       Function<ResidentShard, Outcome> runner) {
     this.view = view;
-    this.stage = stage;
+    this.order = order;
+    stage = order.number();
     this.loop = loop;
     this.machine = machine;
     this.runner = runner;
@@ -228,7 +231,7 @@ final class Lender {
     }
     Task task = endLoan(result.shard());
     if (task != null) {
-      task.shard.storeResult(result);
+      task.shard.storeResult(order, result);
       task.outcome.complete(runner.apply(task.shard));
     }
   }

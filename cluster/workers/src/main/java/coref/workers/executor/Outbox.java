@@ -5,9 +5,9 @@ import coref.rpc.RpcMethod;
 import coref.workers.protocol.Failure;
 import coref.workers.protocol.Mail;
 import coref.workers.protocol.Outcome;
+import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.View;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Queue;
@@ -28,8 +28,7 @@ import java.util.concurrent.Executor;
 final class Outbox {
   private final Peers peers;
   private final View view;
-  private final int stage;
-  private final BitSet recipients;
+  private final RunOrder order;
   private final Mail.Visitor local;
   private final Executor mailThread;
   private final ByteWriter[] batches;
@@ -42,14 +41,12 @@ final class Outbox {
   private boolean flushed;
 
   /**
-   * @param recipients the shards that need this stage's mail, or none for all
    * @param local takes the mail for this node's own shards
    */
-  Outbox(Peers peers, int stage, BitSet recipients, Mail.Visitor local, Executor mailThread) {
+  Outbox(Peers peers, RunOrder order, Mail.Visitor local, Executor mailThread) {
     this.peers = peers;
     this.view = peers.view();
-    this.stage = stage;
-    this.recipients = recipients;
+    this.order = order;
     this.local = local;
     this.mailThread = mailThread;
     batches = new ByteWriter[view.nodes.size()];
@@ -106,7 +103,7 @@ final class Outbox {
   }
 
   private void add(int shard, byte[] bytes, int from, int length) {
-    if (!recipients.isEmpty() && !recipients.get(shard)) {
+    if (!order.isFor(shard)) {
       return;
     }
     int node = view.runner(shard);
@@ -155,7 +152,7 @@ final class Outbox {
     unacknowledgedBytes += bytes;
     var unused =
         peers
-            .call(node, method, Mail.message(view, stage, packets))
+            .call(node, method, Mail.message(view, order.number(), packets))
             .thenAccept(
                 answer -> {
                   if (answer.failed()) {

@@ -11,12 +11,14 @@ import coref.dataflow.codec.ByteReader;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
 import coref.store.compression.WireCompression;
+import coref.workers.protocol.AttemptState;
 import coref.workers.protocol.Failure;
 import coref.workers.protocol.Heartbeat;
 import coref.workers.protocol.Mail;
-import coref.workers.protocol.ObjectCodec;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
+import coref.workers.protocol.RunOrder;
+import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.View;
 import java.io.IOException;
 import java.util.BitSet;
@@ -36,6 +38,9 @@ import org.slf4j.LoggerFactory;
 final class Participant {
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
 
+  /** The attempt in which its shards were opened, which may be an earlier distributor's. */
+  final long origin;
+
   private final Peers peers;
   private final Map<Integer, ResidentShard> shards;
   private final Scheduler loop;
@@ -44,6 +49,7 @@ final class Participant {
   private final Relay relay;
   private volatile boolean superseded;
   private volatile long renewedAt;
+  private AttemptState state;
   private Outbox outbox;
   private Lender lender;
   private Borrower borrower;
@@ -52,10 +58,14 @@ final class Participant {
 
   Participant(
       Peers peers,
+      AttemptState state,
+      long origin,
       Map<Integer, ResidentShard> shards,
       Scheduler loop,
       Machine machine,
       Borrower.ShardOpener opener) {
+    this.state = state;
+    this.origin = origin;
     this.opener = opener;
     this.peers = peers;
     this.shards = shards;
@@ -67,6 +77,26 @@ final class Participant {
 
   View.Id id() {
     return peers.view().id;
+  }
+
+  AttemptState state() {
+    return state;
+  }
+
+  /**
+   * Has the shards drop what the view's history disowns, and says how far each has come. The mail
+   * thread does it, after any mail of the last view that still waits there.
+   */
+  CompletableFuture<Outcome> rewindShards() {
+    StageHistory history = state.history();
+    Supplier<Outcome> rewind =
+        () -> {
+          Outcome outcome = new Outcome();
+          shards.forEach((index, shard) -> outcome.reached.put(index, shard.rewindTo(history)));
+          outcome.reached.values().removeIf(stage -> stage == 0);
+          return outcome;
+        };
+    return supplyAsync(rewind, machine.mailThread()).exceptionally(this::failed);
   }
 
   void renewLease() {
@@ -134,42 +164,42 @@ final class Participant {
 
   /** Completes once every shard has run the stage and its mail has left. */
   private CompletableFuture<Outcome> run(ByteReader in) {
-    int number = in.count();
-    BitSet recipients = BitSet.valueOf(in.bytes());
-    boolean waitsForStorage = in.count() == 1;
-    boolean needsMail = in.count() == 1;
+    RunOrder order = RunOrder.read(in);
+    int number = order.number();
+    state = state.with(order.history());
+    shards.values().forEach(shard -> shard.onOrder(number, order.fingerprint()));
+    boolean needsMail = order.stage().needsMail();
     List<ResidentShard> busy =
         shards.values().stream().filter(shard -> !needsMail || shard.mayHaveMail(number)).toList();
-    byte[] code = in.bytes();
     long began = loop.nanoTime();
     StageLog log = new StageLog(loop);
-    Supplier<Stage> stage = Suppliers.memoize(() -> ObjectCodec.read(code, Stage.class));
-    Outbox out = new Outbox(peers, number, recipients, delivery(number), machine.mailThread());
+    Supplier<Stage> stage = Suppliers.memoize(order.stage()::decode);
+    Outbox out = new Outbox(peers, order, delivery(number), machine.mailThread());
     outbox = out;
     cpuAtStart = machine.processCpuNanos();
     AtomicLong cpu = new AtomicLong();
     stopBorrowing();
-    Borrower next = new Borrower(peers, machine, opener, number, stage);
+    Borrower next = new Borrower(peers, machine, opener, order, stage);
     borrower = next;
     lender =
         new Lender(
             peers.view(),
-            number,
+            order,
             loop,
             machine,
             shard -> {
-              Outcome task = run(shard, number, stage, out, cpu);
+              Outcome task = run(shard, order, stage, out, cpu);
               next.forecast(task.taskNanos, busy.size());
               return task;
             });
     tasks = lender.run(busy);
     CompletableFuture<Outcome> ran = tasks;
-    if (waitsForStorage) {
+    if (order.stage().waitsForStorage()) {
       Lender current = lender;
       machine.mailThread().execute(() -> current.overlap(busy));
       ran = ran.thenApply(own -> countingOverlapsOnce(own, began));
     }
-    if (recipients.isEmpty()) {
+    if (order.ahead().isEmpty()) {
       var unused = ran.thenAccept(next::start);
     }
     OutcomeCollector all = new OutcomeCollector();
@@ -189,7 +219,7 @@ final class Participant {
   }
 
   private Outcome run(
-      ResidentShard shard, int number, Supplier<Stage> stage, Outbox out, AtomicLong cpu) {
+      ResidentShard shard, RunOrder order, Supplier<Stage> stage, Outbox out, AtomicLong cpu) {
     if (superseded || hasExpired()) {
       return Outcome.of(ended());
     }
@@ -197,7 +227,7 @@ final class Participant {
     long cpuBefore = machine.threadCpuNanos();
     Outcome outcome = new Outcome();
     try {
-      outcome.add(shard.run(number, stage.get(), out::send));
+      outcome.add(shard.run(order, stage.get(), out::send));
     } catch (RuntimeException | Error e) {
       return failed(e);
     }

@@ -9,19 +9,31 @@ import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
 import coref.workers.protocol.Mail;
 import coref.workers.protocol.Outcome;
+import coref.workers.protocol.RunOrder;
+import coref.workers.protocol.StageHistory;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * One shard during one attempt: its writes, the mail that waits for it, and all the mail that it
  * has sent. The last is what lets a lost shard be run again without any other being run again.
+ *
+ * <p>It remembers each stage's result under the stage's fingerprint. So it can be taken into any
+ * view of any distributor, and {@linkplain #rewindTo keeps} what that one's history agrees with.
  */
 final class ResidentShard {
   /** Runs a stage on the shard's rows. */
@@ -31,8 +43,10 @@ final class ResidentShard {
 
   private record Inbox(SpillBuffer chunks, ByteWriter last) {}
 
-  /** A stage that has been run, with the places of its mail in {@link #sent}. */
-  private record Done(Outcome outcome, int firstChunk, int endChunk) {}
+  /** A stage that has been run, with the places of its writes and its mail in their buffers. */
+  private record Done(Outcome outcome, int endWrite, int firstChunk, int endChunk) {}
+
+  private static final int NO_REWIND = Integer.MAX_VALUE;
 
   final int index;
   private final byte[] segments;
@@ -42,17 +56,22 @@ final class ResidentShard {
   private final SpillBuffer writes;
   private final SpillBuffer sent;
 
+  /** The fingerprints of the stages that were ordered. An order means that all mail has come. */
+  private final NavigableMap<Integer, Long> ordered = new ConcurrentSkipListMap<>();
+
   // Guarded by this.
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
   private final List<TableSet> tablesOfWrites = new ArrayList<>();
   private int nextStage;
   private volatile int lastMailedStage = -1;
+  private int rewoundTo = NO_REWIND;
   private boolean closed;
   private Thread running;
 
   // Guarded by oneTaskAtATime, since a new view repeats the order of a task that is under way.
   private final Object oneTaskAtATime = new Object();
-  private final Map<Integer, Done> done = new HashMap<>();
+  private final NavigableMap<Integer, Done> done = new TreeMap<>();
+  private final List<BitSet> recipientsOfChunks = new ArrayList<>();
   private RuntimeException failure;
 
   ResidentShard(
@@ -85,30 +104,83 @@ final class ResidentShard {
     }
   }
 
-  /** Runs the stage unless it has been run. Either way its mail goes to the sender. */
-  Outcome run(int number, Stage stage, Consumer<Iterator<byte[]>> sender) {
-    synchronized (oneTaskAtATime) {
-      if (!done.containsKey(number)) {
-        done.put(number, runOnce(number, stage));
+  boolean isBasedOn(byte[] segments) {
+    return Arrays.equals(this.segments, segments);
+  }
+
+  /** It takes no lock, since a spill may hold that for long. */
+  void onOrder(int stage, long fingerprint) {
+    ordered.put(stage, fingerprint);
+  }
+
+  /**
+   * Forgets the stages that are not in this history, and any mail that may be incomplete.
+   *
+   * @return the last stage for which it needs no mail
+   */
+  synchronized int rewindTo(StageHistory history) {
+    for (Map.Entry<Integer, Long> order : ordered.entrySet()) {
+      if (!history.has(order.getKey(), order.getValue())) {
+        // A task may be running, so the next one drops the results.
+        rewoundTo = Math.min(rewoundTo, order.getKey());
+        ordered.remove(order.getKey());
       }
-      Done result = done.get(number);
-      if (result.endChunk > result.firstChunk) {
-        sender.accept(sent.read(result.firstChunk, result.endChunk));
+    }
+    int reached = ordered.isEmpty() ? 0 : ordered.lastKey();
+    nextStage = Math.min(nextStage, reached + 1);
+    for (int stage : List.copyOf(inboxes.keySet())) {
+      if (stage > reached) {
+        inboxes.remove(stage).chunks.close();
+      }
+    }
+    return reached;
+  }
+
+  private synchronized void dropRewoundResults() {
+    if (rewoundTo != NO_REWIND) {
+      done.tailMap(rewoundTo, true).clear();
+      int firstWrite = done.values().stream().mapToInt(Done::endWrite).max().orElse(0);
+      int firstChunk = done.values().stream().mapToInt(Done::endChunk).max().orElse(0);
+      writes.truncate(firstWrite);
+      tablesOfWrites.subList(firstWrite, tablesOfWrites.size()).clear();
+      sent.truncate(firstChunk);
+      recipientsOfChunks.subList(firstChunk, recipientsOfChunks.size()).clear();
+    }
+    rewoundTo = NO_REWIND;
+  }
+
+  /**
+   * Runs the stage unless it has been run. Either way its mail goes to the sender, but for the
+   * chunks whose recipients are all ahead.
+   */
+  Outcome run(RunOrder order, Stage stage, Consumer<Iterator<byte[]>> sender) {
+    synchronized (oneTaskAtATime) {
+      Inbox inbox = beginStage(order);
+      if (!done.containsKey(order.number())) {
+        done.put(order.number(), runOnce(stage, inbox));
+      }
+      Done result = done.get(order.number());
+      int[] chunks =
+          IntStream.range(result.firstChunk, result.endChunk)
+              .filter(chunk -> recipientsOfChunks.get(chunk).stream().anyMatch(order::isFor))
+              .toArray();
+      if (chunks.length > 0) {
+        sender.accept(IntStream.of(chunks).mapToObj(sent::read).iterator());
       }
       return result.outcome;
     }
   }
 
   /** A task that has failed has used up its mail, so a repeated order fails in the same way. */
-  private Done runOnce(int number, Stage stage) {
-    if (failure != null) {
-      throw failure;
-    }
-    setRunning(Thread.currentThread());
+  private Done runOnce(Stage stage, Inbox inbox) {
     try {
-      List<Packet> received = takeMail(number);
+      List<Packet> received = packetsOf(inbox);
+      if (failure != null) {
+        throw failure;
+      }
+      setRunning(Thread.currentThread());
       return received.isEmpty() && stage.needsMail()
-          ? new Done(new Outcome(), 0, 0)
+          ? new Done(new Outcome(), 0, 0, 0)
           : compute(stage, received);
     } catch (RuntimeException e) {
       failure = e;
@@ -130,13 +202,16 @@ final class ResidentShard {
   }
 
   /** Returns its inbox, or null. Later mail for it is dropped. */
-  private synchronized Inbox beginStage(int stage) {
-    nextStage = Math.max(nextStage, stage + 1);
-    return inboxes.remove(stage);
+  private synchronized Inbox beginStage(RunOrder order) {
+    if (closed || !Objects.equals(ordered.get(order.number()), order.fingerprint())) {
+      throw new CancellationException("the order has been withdrawn");
+    }
+    dropRewoundResults();
+    nextStage = Math.max(nextStage, order.number() + 1);
+    return inboxes.remove(order.number());
   }
 
-  private List<Packet> takeMail(int stage) {
-    Inbox inbox = beginStage(stage);
+  private static List<Packet> packetsOf(Inbox inbox) {
     List<Packet> packets = new ArrayList<>();
     if (inbox == null) {
       return packets;
@@ -178,7 +253,7 @@ final class ResidentShard {
     }
     int firstChunk = sent.size();
     keep(result.packets(), outcome);
-    return new Done(outcome, firstChunk, sent.size());
+    return new Done(outcome, writes.size(), firstChunk, sent.size());
   }
 
   private void addWrites(byte[] bytes) {
@@ -189,8 +264,12 @@ final class ResidentShard {
     }
   }
 
-  /** Each packet can be collected as soon as it has been copied. */
+  /**
+   * By recipient, so that a lost shard's mail is in few chunks. Each shard begins with itself, or
+   * else all would send to the same node at once. A packet can be collected once it is copied.
+   */
   private void keep(List<Packet> packets, Outcome outcome) {
+    packets.sort(Comparator.comparingLong(packet -> Integer.toUnsignedLong(packet.to() - index)));
     ByteWriter chunk = new ByteWriter();
     for (int i = 0; i < packets.size(); i++) {
       Packet packet = packets.set(i, null);
@@ -201,9 +280,16 @@ final class ResidentShard {
         byte[] bytes = chunk.toBytes();
         chunk.clear();
         outcome.digest += Mail.checksum(bytes, 0);
-        sent.add(bytes);
+        addSent(bytes);
       }
     }
+  }
+
+  private void addSent(byte[] chunk) {
+    BitSet recipients = new BitSet();
+    Mail.forEach(chunk, (to, bytes, from, length) -> recipients.set(to));
+    sent.add(chunk);
+    recipientsOfChunks.add(recipients);
   }
 
   /**
@@ -234,6 +320,7 @@ final class ResidentShard {
             .toArray();
     if (stage < nextStage
         || closed
+        || rewoundTo != NO_REWIND
         || IntStream.of(needed).mapToLong(writes::length).sum() + mailBytes(stage) > maxBytes) {
       return Optional.empty();
     }
@@ -253,11 +340,12 @@ final class ResidentShard {
    *
    * @param tables those whose writes it was lent. If it reads any other, its result is worthless
    */
-  Loan runBorrowed(Loan task, Stage stage, TableSet tables, long maxBytes) {
+  Loan runBorrowed(Loan task, RunOrder order, Stage stage, TableSet tables, long maxBytes) {
     task.writes().forEach(this::addWrites);
     task.mail().forEach(chunk -> receive(task.stage(), chunk, 0, chunk.length));
     long bytesBefore = writes.bytes();
-    Outcome outcome = run(task.stage(), stage, chunks -> {});
+    onOrder(order.number(), order.fingerprint());
+    Outcome outcome = run(order, stage, chunks -> {});
     if (!tables.containsAll(outcome.tablesRead)
         || writes.bytes() - bytesBefore + sent.bytes() > maxBytes) {
       return task.refusal();
@@ -268,22 +356,22 @@ final class ResidentShard {
   }
 
   /** Stores a borrower's result as its own. If that fails, so does {@link #run}. */
-  void storeResult(Loan result) {
+  void storeResult(RunOrder order, Loan result) {
     synchronized (oneTaskAtATime) {
+      Inbox inbox = beginStage(order);
+      if (inbox != null) {
+        inbox.chunks.close();
+      }
       if (done.containsKey(result.stage()) || failure != null) {
         return;
       }
       try {
-        Inbox inbox = beginStage(result.stage());
-        if (inbox != null) {
-          inbox.chunks.close();
-        }
         result.writes().forEach(this::addWrites);
         int firstChunk = sent.size();
-        result.mail().forEach(sent::add);
+        result.mail().forEach(this::addSent);
         Outcome outcome = Outcome.of(result.head());
         outcome.times.addLent();
-        done.put(result.stage(), new Done(outcome, firstChunk, sent.size()));
+        done.put(result.stage(), new Done(outcome, writes.size(), firstChunk, sent.size()));
       } catch (RuntimeException e) {
         failure = e;
       }

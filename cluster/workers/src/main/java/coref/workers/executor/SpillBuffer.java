@@ -115,6 +115,15 @@ final class SpillBuffer {
     }
   }
 
+  /** Drops the arrays from this place on. Their part of the file is freed only with the rest. */
+  synchronized void truncate(int size) {
+    List<Chunk> dropped = chunks.subList(size, chunks.size());
+    dropped.stream()
+        .filter(it -> it.inHeap != null)
+        .forEach(it -> budget.left.addAndGet(it.length));
+    dropped.clear();
+  }
+
   private void requireOpen() {
     if (closed) {
       throw new CancellationException("the attempt has ended");
@@ -123,8 +132,7 @@ final class SpillBuffer {
 
   synchronized void close() {
     closed = true;
-    chunks.stream().filter(it -> it.inHeap != null).forEach(it -> budget.left.addAndGet(it.length));
-    chunks.clear();
+    truncate(0);
     try (FileChannel unused = file) {
       if (path != null) {
         Files.deleteIfExists(path);

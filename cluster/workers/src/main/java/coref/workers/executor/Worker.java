@@ -14,6 +14,7 @@ import coref.rpc.RpcServer;
 import coref.rpc.Scheduler;
 import coref.store.snapshot.Segment;
 import coref.store.worker.ShardTask;
+import coref.workers.protocol.AttemptState;
 import coref.workers.protocol.Failure;
 import coref.workers.protocol.Failure.Kind;
 import coref.workers.protocol.Heartbeat;
@@ -22,8 +23,10 @@ import coref.workers.protocol.OutcomeCollector;
 import coref.workers.protocol.Transport;
 import coref.workers.protocol.View;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -68,7 +71,7 @@ public final class Worker implements RpcServer.RpcHandler {
   private final SpillBuffer.Budget sentBudget;
   private final Map<Long, Participant> attempts = new TreeMap<>();
 
-  /** The attempt of each task that is running. The tasks' threads change it. */
+  /** The {@link Participant#origin} of each task that is running. The tasks' threads change it. */
   private final Multiset<Long> running = ConcurrentHashMultiset.create();
 
   private long term;
@@ -109,6 +112,7 @@ public final class Worker implements RpcServer.RpcHandler {
   public CompletableFuture<byte[]> answer(RpcMethod method, byte[] payload) {
     return switch (method) {
       case HEARTBEAT -> completedFuture(renew(Heartbeat.of(payload)).toBytes());
+      case RECALL -> completedFuture(newest().map(it -> it.state().toBytes()).orElse(new byte[0]));
       case VIEW, ROW_VIEW -> answerView(method, payload).thenApply(Outcome::toBytes);
       default -> answerInView(method, payload).thenApply(Outcome::toBytes);
     };
@@ -116,7 +120,7 @@ public final class Worker implements RpcServer.RpcHandler {
 
   private Heartbeat.Reply renew(Heartbeat heartbeat) {
     if (accept(heartbeat.term())) {
-      end(attempt -> heartbeat.hasEnded(attempt.id().attempt()));
+      end(attempt -> heartbeat.hasEnded(attempt.id()));
       heartbeat.open().stream()
           .filter(attempts::containsKey)
           .forEach(open -> attempts.get(open).renewLease());
@@ -129,13 +133,22 @@ public final class Worker implements RpcServer.RpcHandler {
         machine.coreCount());
   }
 
-  /** Whether to obey a distributor of this term. If it is a new one, the old one's work ends. */
+  private Optional<Participant> newest() {
+    return attempts.values().stream()
+        .filter(attempt -> attempt.state().outlivesDistributor() && !attempt.hasExpired())
+        .max(Comparator.comparing(Participant::state, AttemptState.OLDEST_FIRST));
+  }
+
+  /**
+   * Whether to obey a distributor of this term. If it is a new one, the old one's work ends, but
+   * for an attempt that the new one may continue.
+   */
   private boolean accept(long offered) {
     if (offered < term && loop.since(termHeardAt).compareTo(FENCE) < 0) {
       return false;
     }
     if (offered != term) {
-      end(all -> true);
+      end(attempt -> offered < term || !attempt.state().outlivesDistributor());
     }
     term = offered;
     termHeardAt = loop.nanoTime();
@@ -166,7 +179,9 @@ public final class Worker implements RpcServer.RpcHandler {
     return attempt.answer(method, in, payload);
   }
 
-  /** The distributor's version, the view, and then the segments of the shards that have moved. */
+  /**
+   * The distributor's version, the attempt, and then the segments of the shards that have moved.
+   */
   private CompletableFuture<Outcome> answerView(RpcMethod method, byte[] payload) {
     ByteReader in = new ByteReader(payload);
     String offered = in.string();
@@ -174,14 +189,15 @@ public final class Worker implements RpcServer.RpcHandler {
       return refuse(Kind.REFUSED, "it runs coref " + version + ", and not " + offered);
     }
     byte[] encoded = in.bytes();
-    View view = View.of(encoded);
+    AttemptState state = AttemptState.of(encoded);
+    View view = state.view();
     if (!accept(view.id.term())) {
       return deposed();
     }
     Peers peers = new Peers(view, view.nodes.indexOf(address), transport);
     CompletableFuture<Void> connected = connections.connect(peers);
     return method == RpcMethod.VIEW
-        ? adopt(peers, in)
+        ? adopt(peers, state, in)
             .thenCombine(
                 CompletableFuture.allOf(connected, endedTasksStopped(loop.nanoTime())),
                 (outcome, done) -> outcome)
@@ -193,7 +209,7 @@ public final class Worker implements RpcServer.RpcHandler {
    * own mentions would be blamed for that.
    */
   private CompletableFuture<Void> endedTasksStopped(long since) {
-    if (attempts.keySet().containsAll(running)
+    if (attempts.values().stream().map(attempt -> attempt.origin).toList().containsAll(running)
         || loop.since(since).compareTo(ENDED_TASKS_TIMEOUT) > 0) {
       return completedFuture(null);
     }
@@ -214,39 +230,70 @@ public final class Worker implements RpcServer.RpcHandler {
     return all.close();
   }
 
-  private CompletableFuture<Outcome> adopt(Peers peers, ByteReader segments) {
+  private CompletableFuture<Outcome> adopt(Peers peers, AttemptState state, ByteReader segments) {
     View view = peers.view();
     end(Participant::hasExpired);
     Participant before = attempts.get(view.id.attempt());
-    if (before != null && before.id().version() >= view.id.version()) {
+    if (before != null
+        && before.id().term() == term
+        && before.id().version() >= view.id.version()) {
       return refuse(Kind.REFUSED, "it knows a later view");
     }
-    Map<Integer, ResidentShard> shards = before == null ? new TreeMap<>() : before.supersede();
-    while (segments.hasMore()) {
-      int shard = segments.count();
-      shards.putIfAbsent(shard, open(view, shard, segments.bytes()));
+    if (before == null) {
+      before = newest().filter(attempt -> state.continues(attempt.state())).orElse(null);
     }
+    long origin = before == null ? view.id.attempt() : before.origin;
+    Map<Integer, ResidentShard> held = before == null ? new TreeMap<>() : before.supersede();
+    attempts.values().remove(before);
+    end(attempt -> attempt.id().term() != term);
+    Map<Integer, ResidentShard> shards = takeShards(peers, held, segments, origin);
+    held.values().forEach(shard -> machine.mailThread().execute(shard::close));
     Participant attempt =
-        new Participant(peers, shards, loop, machine, (shard, files) -> open(view, shard, files));
+        new Participant(
+            peers,
+            state,
+            origin,
+            shards,
+            loop,
+            machine,
+            (shard, files) -> open(view, origin, shard, files));
     attempts.put(view.id.attempt(), attempt);
     machine.setModelSource(view.parentInRow(peers.self()));
     if (!view.shardsOf(peers.self()).allMatch(shards::containsKey)) {
       end(attempt::equals);
       return refuse(Kind.REFUSED, "it has lost its shards, so it may have been restarted");
     }
-    return completedFuture(new Outcome());
+    return before == null ? completedFuture(new Outcome()) : attempt.rewindShards();
   }
 
-  private ResidentShard open(View view, int shard, byte[] segments) {
+  /** This node's shards in a view. Those that it can go on with are taken out of the held ones. */
+  private Map<Integer, ResidentShard> takeShards(
+      Peers peers, Map<Integer, ResidentShard> held, ByteReader segments, long origin) {
+    Map<Integer, ResidentShard> shards = new TreeMap<>();
+    while (segments.hasMore()) {
+      int shard = segments.count();
+      byte[] files = segments.bytes();
+      if (!held.containsKey(shard) || !held.get(shard).isBasedOn(files)) {
+        shards.put(shard, open(peers.view(), origin, shard, files));
+      }
+    }
+    peers
+        .view()
+        .shardsOf(peers.self())
+        .forEach(shard -> shards.computeIfAbsent(shard, held::remove));
+    return shards;
+  }
+
+  private ResidentShard open(View view, long origin, int shard, byte[] segments) {
     List<Segment> base = Segment.read(new ByteReader(segments));
     Sharding sharding = view.sharding();
     ResidentShard.Rows rows =
         (stage, earlier, mail) -> {
-          running.add(view.id.attempt());
+          running.add(origin);
           try {
             return machine.run(new ShardTask(stage, sharding, shard, base), earlier, mail);
           } finally {
-            running.remove(view.id.attempt());
+            running.remove(origin);
           }
         };
     return new ResidentShard(

@@ -11,12 +11,15 @@ import java.util.List;
  * attempts, and ends those whose end the worker has missed. Its layout and its reply's may only
  * grow at the end, since they are how two versions of coref recognize each other.
  *
- * @param nextAttempt ids rise, and this one has yet to be used
+ * @param nextAttempt ids rise, and this one has yet to be used. {@link #UNDECIDED} while a new
+ *     distributor may yet continue its predecessor's attempt
  * @param open the attempts that this worker still takes part in
  */
 public record Heartbeat(long term, long nextAttempt, List<Long> open) {
   /** A worker drops an attempt's rows and mail after so long without a word of it. */
   public static final Duration LEASE = Duration.ofSeconds(60);
+
+  public static final long UNDECIDED = 0;
 
   /**
    * @param version of the worker's coref
@@ -48,8 +51,10 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
   }
 
   /** An attempt that began after this was sent may have reached the worker before it. */
-  public boolean hasEnded(long attempt) {
-    return attempt < nextAttempt && !open.contains(attempt);
+  public boolean hasEnded(View.Id attempt) {
+    return attempt.term() == term
+        ? attempt.attempt() < nextAttempt && !open.contains(attempt.attempt())
+        : nextAttempt != UNDECIDED && open.isEmpty();
   }
 
   public byte[] toBytes() {

@@ -26,6 +26,9 @@ public final class Outcome {
   /** The nodes that hold mail for others. */
   public final BitSet relays = new BitSet();
 
+  /** In the answer to a view: by shard, the last stage for which it has its mail, unless 0. */
+  public final Map<Integer, Integer> reached = new HashMap<>();
+
   /** Of all writes and mail. A stage that is run again must give the same. */
   public long digest;
 
@@ -96,6 +99,7 @@ public final class Outcome {
     payloads.addAll(other.payloads);
     mailed.or(other.mailed);
     relays.or(other.relays);
+    reached.putAll(other.reached);
     digest += other.digest;
     bytesWritten += other.bytesWritten;
     tablesRead = tablesRead.union(other.tablesRead);
@@ -130,6 +134,8 @@ public final class Outcome {
     out.varint(slowestShardNanos).varint(slowestShard).varint(nodeNanos).varint(nodesRun);
     out.varint(lastNodeNanos).varint(lastNodeCpuNanos).varint(lastNode).varint(sums.size());
     sums.forEach((name, sum) -> out.string(name).signed(sum));
+    out.varint(reached.size());
+    reached.forEach((shard, stage) -> out.varint(shard).varint(stage));
     times.writeTo(out);
     out.bytes(loan);
     payloads.forEach(payload -> out.varint(payload.shard).bytes(payload.bytes));
@@ -163,6 +169,9 @@ public final class Outcome {
     outcome.lastNode = in.count();
     for (int left = in.items(); left > 0; left--) {
       outcome.sums.put(in.internedString(), in.signed());
+    }
+    for (int left = in.items(); left > 0; left--) {
+      outcome.reached.put(in.count(), in.count());
     }
     outcome.times.readFrom(in);
     outcome.loan = in.bytes();

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.dataflow.Stage;
+import coref.workers.protocol.RunOrder;
+import coref.workers.protocol.StageHistory;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -19,11 +22,16 @@ import org.junit.jupiter.api.io.TempDir;
 class ResidentShardTest {
   private static final Stage ANY = (shard, exchange, counters) -> {};
 
+  private static final RunOrder FIRST =
+      new RunOrder(0, StageHistory.EMPTY.followedBy(1), new BitSet(), null);
+
   @TempDir Path folder;
 
   private ResidentShard shard(ResidentShard.Rows rows) {
     SpillBuffer.Budget none = new SpillBuffer.Budget(new AtomicLong(), folder);
-    return new ResidentShard(0, new byte[0], rows, 1, none, none);
+    ResidentShard shard = new ResidentShard(0, new byte[0], rows, 1, none, none);
+    shard.onOrder(0, FIRST.fingerprint());
+    return shard;
   }
 
   @Test
@@ -41,7 +49,7 @@ class ResidentShardTest {
     CompletableFuture<Boolean> stillInterrupted =
         CompletableFuture.supplyAsync(
             () -> {
-              assertThatThrownBy(() -> shard.run(0, ANY, mail -> {}))
+              assertThatThrownBy(() -> shard.run(FIRST, ANY, mail -> {}))
                   .isInstanceOf(CancellationException.class);
               return Thread.interrupted();
             });
@@ -61,7 +69,7 @@ class ResidentShardTest {
               throw new ArithmeticException();
             });
     for (int order = 0; order < 2; order++) {
-      assertThatThrownBy(() -> shard.run(0, ANY, mail -> {}))
+      assertThatThrownBy(() -> shard.run(FIRST, ANY, mail -> {}))
           .isInstanceOf(ArithmeticException.class);
     }
     assertThat(runs).hasValue(1);

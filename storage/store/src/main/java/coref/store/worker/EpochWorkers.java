@@ -5,6 +5,7 @@ import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** The workers of one attempt at an epoch. Each stage is a {@link ShardTask} for every shard. */
@@ -13,6 +14,23 @@ public interface EpochWorkers extends Workers, AutoCloseable {
   interface Factory {
     /** Workers whose shards start as those of this snapshot, for about so many new mentions. */
     EpochWorkers begin(Manifest base, long mentions) throws IOException;
+
+    /**
+     * The input of the attempt that an earlier distributor has left unfinished. If the next attempt
+     * runs the same stages on the same base, the workers answer with the results that they have.
+     */
+    default Optional<EpochInput> unfinished() {
+      return Optional.empty();
+    }
+
+    /**
+     * The workers keep the next attempt for a successor, even once it is closed: until {@link
+     * #release}, or until another attempt runs more than one stage.
+     */
+    default void keepForSuccessor(EpochInput input) {}
+
+    /** The epoch is published, or has failed. */
+    default void release() {}
 
     /** How many tasks the workers can run at once, or 0 if that is not known. */
     default int cores() {

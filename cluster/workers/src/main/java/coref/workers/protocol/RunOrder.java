@@ -1,0 +1,38 @@
+package coref.workers.protocol;
+
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
+import java.util.BitSet;
+
+/**
+ * The order to run a stage. It is given only once every shard has its mail of the stage before.
+ *
+ * @param ahead the shards that have this stage's mail already. Empty unless the stage is replayed
+ */
+public record RunOrder(int number, StageHistory history, BitSet ahead, EncodedStage stage) {
+  public long fingerprint() {
+    return history.fingerprint(number);
+  }
+
+  /** Whether this shard is to be sent the stage's mail. */
+  public boolean isFor(int shard) {
+    return !ahead.get(shard);
+  }
+
+  public ByteWriter writeTo(ByteWriter out) {
+    return history
+        .writeTo(out.varint(number))
+        .bytes(ahead.toByteArray())
+        .varint(stage.waitsForStorage() ? 1 : 0)
+        .varint(stage.needsMail() ? 1 : 0)
+        .bytes(stage.code());
+  }
+
+  public static RunOrder read(ByteReader in) {
+    return new RunOrder(
+        in.count(),
+        StageHistory.read(in),
+        BitSet.valueOf(in.bytes()),
+        new EncodedStage(in.count() == 1, in.count() == 1, in.bytes()));
+  }
+}
