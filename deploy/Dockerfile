@@ -10,7 +10,7 @@ RUN groupadd --gid 7700 coref \
     && install --directory --owner coref --group coref --mode 700 /var/lib/coref
 
 COPY lib /opt/coref/lib
-COPY coref coref-spark.jar LICENSE /opt/coref/
+COPY coref* LICENSE /opt/coref/
 
 ENV PATH=/opt/coref:$PATH XDG_CACHE_HOME=/var/lib/coref/.cache
 USER 7700:7700

@@ -42,9 +42,13 @@ def dist(tmp_path_factory: pytest.TempPathFactory) -> Path:
 @pytest.fixture(scope="module")
 def home(dist: Path, tmp_path_factory: pytest.TempPathFactory) -> Path:
     folder = tmp_path_factory.mktemp("opt")
-    with tarfile.open(next(dist.glob("*.tar.gz"))) as archive:
-        archive.extractall(folder)
+    unpack(next(dist.glob("coref-*.tar.gz")), folder)
     return next(folder.iterdir())
+
+
+def unpack(file: Path, folder: Path) -> None:
+    with tarfile.open(file) as archive:
+        archive.extractall(folder)
 
 
 @pytest.fixture(scope="module")
@@ -65,9 +69,24 @@ def bare(tmp_path_factory: pytest.TempPathFactory) -> dict[str, str]:
     }
 
 
-def test_the_archive_resolves_a_file_in_one_process_and_on_spark(home: Path, bare: dict[str, str], tmp_path: Path):
-    resolve = [home / "coref", "resolve", home / "docs/officers.csv", *OFFICERS, "--shards", 2]
+def test_the_archive_resolves_a_file_in_one_process_and_with_the_second_archive_on_spark(
+    dist: Path, bare: dict[str, str], tmp_path: Path
+):
+    unpack(next(dist.glob("coref-*.tar.gz")), tmp_path)
+    [home] = tmp_path.iterdir()
+    resolve = [home / "coref", "resolve", home / "docs/officers.csv", *OFFICERS, "--shards", "2"]
     run(*resolve, "--out", "here.tsv", folder=tmp_path, environment=bare)
+    run(*resolve, "--out", "here.parquet", folder=tmp_path, environment=bare)
+    assert pq.read_table(tmp_path / "here.parquet").num_rows == 30
+    for codec in "snappy", "gzip", "lz4", "zstd":
+        table = pa.table({"id": ["1"], "type": ["person"], "name": ["Ada King"]})
+        pq.write_table(table, tmp_path / f"{codec}.parquet", compression=codec)
+        run(home / "coref", "resolve", f"{codec}.parquet", "--out", f"{codec}.tsv", folder=tmp_path, environment=bare)
+    on_spark = [*resolve, "--out", "spark.tsv", "--spark", "local[1]"]
+    refused = subprocess.run(on_spark, cwd=tmp_path, env=bare, capture_output=True, text=True)
+    assert refused.returncode == 1 and "spark-for-coref" in refused.stderr
+
+    unpack(next(dist.glob("spark-for-coref-*.tar.gz")), tmp_path)
     run(*resolve, "--out", "spark.tsv", "--spark", "local[1]", folder=tmp_path, environment=bare)
 
     assert (tmp_path / "here.tsv").read_text() == (tmp_path / "spark.tsv").read_text() != ""
@@ -91,7 +110,8 @@ def test_every_link_works_in_the_archive(home: Path):
 def test_the_archive_has_all_that_its_dockerfile_copies(home: Path):
     lines = [line.split() for line in (home / "deploy/Dockerfile").read_text().splitlines()]
     copied = [name for line in lines if line[:1] == ["COPY"] for name in line[1:-1]]
-    assert {"coref", "lib"} <= set(copied) <= set(os.listdir(home))
+    assert all(any(home.glob(name)) for name in copied)
+    assert {"coref", "lib"} <= {file.name for name in copied for file in home.glob(name)}
 
 
 def test_nodes_that_run_the_command_of_the_systemd_unit_form_a_cluster(

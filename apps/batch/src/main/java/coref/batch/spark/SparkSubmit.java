@@ -34,7 +34,9 @@ public final class SparkSubmit {
     }
     Path jar = Path.of(System.getProperty("coref.sparkJar", "apps/batch/target/coref-spark.jar"));
     if (!Files.isRegularFile(jar)) {
-      throw new IOException(jar + " is missing; build it with mvn package");
+      throw new IOException(
+          jar
+              + " is missing. Unpack spark-for-coref-VERSION.tar.gz over the release; in a checkout, run mvn package.");
     }
     Optional<Path> installed = installed();
     List<String> command =
