@@ -51,7 +51,7 @@ def test_a_bad_record_stops_the_feed_unless_it_is_kept(
     service.run(*ingest, "--rejects", tmp_path / "bad")
 
     assert ids_of(client, "mixed") == ["mixed:a", "mixed:f#1"]
-    assert [entry["line"] for entry in entries(tmp_path / "bad")] == [1, 2]
+    assert [entry["line"] for entry in entries(tmp_path / "bad")] == [1]
 
     broker.produce("mixed", [person("expired"), person("after")])
     for deletion in broker.admin.delete_records([TopicPartition("mixed", 0, 7)]).values():

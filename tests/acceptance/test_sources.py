@@ -12,7 +12,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from coref import Client, Conflict, File, Mention, Refused, batch, frames, inputs, jar
+from coref import BadInput, Client, Conflict, File, Mention, NotFound, Refused, batch, frames, inputs, jar
 from running import LAUNCHER, Service, coref
 
 # Sends a table as CSV, and returns its source.
@@ -223,3 +223,16 @@ def test_a_bad_row_of_a_long_frame_is_named_by_its_position(monkeypatch: pytest.
     monkeypatch.setattr(batch, "_ROWS_A_FILE", 2)
     with pytest.raises(ValueError, match=r'^row 3: "name" is missing'):
         batch.resolve(pd.DataFrame({"name": ["Ann Quill", "Bo Lee", "Cy Hart", None, "Di Moss"]}), type="person")
+
+
+def test_python_withdraws_mentions_until_they_are_sent_again(client: Client) -> None:
+    rows = [{"id": str(row), "type": "person", "name": f"Ilse {name}"} for row, name in enumerate(["Ahl", "Berg"])]
+    client.ingest(rows, source="leavers", wait=True)
+    assert client.withdraw(pd.Series([0, 7]), source="leavers", wait=True) == 1
+    with pytest.raises(NotFound):
+        client.mention("leavers:0")
+    assert client.mention("leavers:1").mention.name == "Ilse Berg"
+    with pytest.raises(BadInput, match="index 1"):
+        client.withdraw(["leavers:1", ""])
+    client.ingest(rows, source="leavers", wait=True)
+    assert client.mention("leavers:0").mention.name == "Ilse Ahl"

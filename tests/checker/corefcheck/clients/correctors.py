@@ -155,10 +155,14 @@ class Filing(Subject):
         self._send("/v1/mentions", {"doc": self._name, "revision": self._revision, "mentions": mentions})
 
 
-def correct_until(caller: Caller, prefix: str, is_over: Callable[[], bool]) -> None:
+def mentions_and_filings(caller: Caller, prefix: str) -> list:
+    return [kind(caller, f"{prefix}{kind.__name__}{n}") for kind in (Mention, Filing) for n in range(SUBJECTS)]
+
+
+def correct_until(caller: Caller, prefix: str, subjects_of: Callable[..., list], is_over: Callable[[], bool]) -> None:
     """Changes its subjects, waits until that is due, and reads them. The last reading begins after `is_over`."""
     followed, copy = _newest_epoch(caller), {}
-    subjects = [kind(caller, f"{prefix}{kind.__name__}{n}") for kind in (Mention, Filing) for n in range(SUBJECTS)]
+    subjects = subjects_of(caller, prefix)
     is_last = False
     while not is_last:
         is_last = is_over()

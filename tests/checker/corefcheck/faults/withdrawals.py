@@ -1,27 +1,33 @@
-"""Withdrawals and corrected filings, while nodes fail.
+"""Withdrawals, corrected filings, and sources that are replaced and dropped, while nodes fail.
 
 They come after the last snapshot was read, since the other judges let only an erasure take a mention away.
 """
 
 import random
+import subprocess
 import threading
 import time
+from functools import partial
 
-from ..clients.correctors import Caller, correct_until
+from ..clients.correctors import Caller, correct_until, mentions_and_filings
+from ..clients.registers import Register
 from ..waiting import spawn
-from . import storage
+from . import commands, storage
 from .injector import Injector
 from .outages import cut_node, kill_node, pause_node
 
 CLIENTS = 12
+REGISTERS = 2
 
 
 def withdraw_under_faults(injector: Injector) -> None:
     cluster, record, over = injector.cluster, injector.record, threading.Event()
     urls, clients = [node.url for node in cluster.nodes], []
-    for number in range(CLIENTS):
+    for number in range(CLIENTS + REGISTERS):
         caller = Caller(record, urls, cluster.token, injector.timeout, random.Random(injector.rng.random()))
-        clients.append(spawn(record, correct_until, caller, f"{injector.workload.prefix}c{number}-", over.is_set))
+        subjects_of = mentions_and_filings if number < CLIENTS else partial(_register, injector)
+        prefix = f"{injector.workload.prefix}c{number}-"
+        clients.append(spawn(record, correct_until, caller, prefix, subjects_of, over.is_set))
     try:
         _await_epochs(injector)
         for fail, role in ((kill_node, "distributor"), (pause_node, "distributor"), (cut_node, "zookeeper-leader")):
@@ -36,6 +42,21 @@ def withdraw_under_faults(injector: Injector) -> None:
     finally:
         over.set()
     injector.expect("the clients finish", lambda: not any(client.is_alive() for client in clients))
+
+
+def _register(injector: Injector, caller: Caller, prefix: str) -> list:
+    def run(*arguments: object, codes: tuple[int, ...]) -> None:
+        """One run in three is killed, and another follows."""
+        for seconds in [caller.rng.uniform(1, 5)] * (caller.rng.random() < 1 / 3) + [injector.timeout]:
+            with commands.start(injector, *arguments) as process:
+                try:
+                    process.communicate(timeout=seconds)
+                except subprocess.TimeoutExpired:
+                    process.kill()
+        if process.returncode not in codes:
+            raise RuntimeError(f"coref {arguments} exited {process.returncode}; see logs/commands.log")
+
+    return [Register(caller, f"{prefix}register", run, injector.cluster.folder)]
 
 
 def _await_epochs(injector: Injector) -> None:

@@ -11,6 +11,7 @@ import coref.cli.client.QuarantineCommand;
 import coref.cli.client.RestoreCommand;
 import coref.cli.client.SalvageCommand;
 import coref.cli.client.SearchCommand;
+import coref.cli.client.SourceCommand;
 import coref.cli.client.StatusCommand;
 import coref.cli.client.TokenCommand;
 import coref.cli.client.UserCommand;
@@ -65,6 +66,7 @@ public final class Main {
           TuneCommand.class,
           StatusCommand.class,
           QuarantineCommand.class,
+          SourceCommand.class,
           EraseCommand.class,
           PurgeCommand.class,
           ExportCommand.class,

@@ -61,7 +61,7 @@ public final class Barrier {
   }
 
   /** Returns the figures of a settled snapshot that holds it all. */
-  static JsonNode awaitSettled(CorefClient client, EpochFailureMonitor failures)
+  public static JsonNode awaitSettled(CorefClient client, EpochFailureMonitor failures)
       throws IOException, InterruptedException {
     JsonNode answer = await(client, failures, Set.of("settled"));
     if (isLost(answer)) {

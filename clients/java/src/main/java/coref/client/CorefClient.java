@@ -3,16 +3,13 @@ package coref.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -20,15 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
  * The calls of the HTTP API. A {@link RetryingSender} takes each to any of several gateways, and
  * this class checks that the answer is one of coref's. Thread-safe.
  */
 public final class CorefClient {
-  private static final int WITHDRAWALS_AT_ONCE = 5000;
-
   /** More than a user has rights, since each that is taken away can make a try fail. */
   private static final int MAX_REMOVAL_TRIES = 12;
 
@@ -156,22 +150,6 @@ public final class CorefClient {
     String run = response.headers().firstValue("Coref-Gateway").orElse("");
     return new Acknowledgement(
         new AcknowledgingGateway(gateway, run), answer.path("receipt").textValue());
-  }
-
-  /**
-   * Takes these mentions out of the snapshots, until they are sent again by a later command or with
-   * a higher revision. Returns once that is acknowledged.
-   */
-  public void withdraw(List<String> ids) throws IOException, InterruptedException {
-    // With one ticket for all tries, a late one cannot undo what was sent since.
-    String path = "/v1/withdrawals?ticket=" + beginLoad(new byte[0]).number();
-    for (List<String> some : Lists.partition(ids, WITHDRAWALS_AT_ONCE)) {
-      String lines =
-          some.stream()
-              .map(id -> JsonNodeFactory.instance.objectNode().put("id", id) + "\n")
-              .collect(Collectors.joining());
-      confirm(post(path, lines.getBytes(StandardCharsets.UTF_8)), "acknowledged");
-    }
   }
 
   /** Returns once the mention's erasure is acknowledged. */
@@ -309,6 +287,11 @@ public final class CorefClient {
     download(path, ResponseReceiver.toFile(file));
   }
 
+  /** The lines of a short stream. */
+  public List<String> lines(String path) throws IOException, InterruptedException {
+    return new String(download(path, ResponseReceiver.inMemory()), UTF_8).lines().toList();
+  }
+
   /** The length of an answer, of which nothing is kept. */
   public long sizeOf(String path) throws IOException, InterruptedException {
     ResponseReceiver counting = ResponseReceiver.counting();
@@ -316,7 +299,7 @@ public final class CorefClient {
     return counting.progress().getAsLong();
   }
 
-  private void download(String path, ResponseReceiver receiver)
+  private byte[] download(String path, ResponseReceiver receiver)
       throws IOException, InterruptedException {
     HttpResponse<byte[]> response = sender.send(path, HttpRequest.newBuilder(), receiver);
     boolean ours =
@@ -326,5 +309,6 @@ public final class CorefClient {
     if (!ours) {
       throw notOurs(response);
     }
+    return response.body();
   }
 }

@@ -48,7 +48,8 @@ public final class TableLoad implements AutoCloseable {
     return parameters;
   }
 
-  private long number() throws IOException, InterruptedException {
+  /** Waits until it is drawn. */
+  public long number() throws IOException, InterruptedException {
     try {
       return number.get();
     } catch (ExecutionException e) {

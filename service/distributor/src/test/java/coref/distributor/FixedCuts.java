@@ -111,7 +111,7 @@ final class FixedCuts {
     List<String> ids = pick(count).stream().map(Mention::id).toList();
     ids.forEach(sent::remove);
     LogEntry.of(ids.stream().map(Mention::tombstone).toList()).forEach(this::append);
-    storage.pointer().purges().countErasureRequest();
+    storage.pointer().purges().countErasureRequests(1);
   }
 
   private void decideOnPairs(Seen seen) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import coref.common.BadInputException;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.ResolutionState;
-import coref.inference.schema.Withdrawal;
 import coref.model.Model;
 import coref.model.mentions.Mention;
 import coref.query.index.EntityChange;
@@ -184,7 +183,7 @@ public final class SnapshotReader {
                     ? completedFuture(true)
                     : client
                         .query(new HighestRevisionQuery(id))
-                        .thenApply(revision -> revision != Withdrawal.NO_REVISION));
+                        .thenApply(HighestRevisionQuery.Answer::isStoredOrWithdrawn));
   }
 
   /** A page of the conflicts. The last page may be empty. */
@@ -273,6 +272,11 @@ public final class SnapshotReader {
   public CompletableFuture<LineChunk> lines(
       ExportFile kind, HandleRange slice, boolean withReplaced) {
     return client.query(new ExportLinesQuery(slice, shardEnd(slice.first()), kind, withReplaced));
+  }
+
+  /** The start of the slice's ids of one source, as the lines that would withdraw them. */
+  public CompletableFuture<LineChunk> idsOf(String source, HandleRange slice) {
+    return client.query(new ExportLinesQuery.IdsOfSource(slice, shardEnd(slice.first()), source));
   }
 
   private long shardEnd(long key) {

@@ -49,6 +49,7 @@ public record Orders(
   private static final String DIGITS = " \t\013\f\034\035\036\037";
 
   private static final int RECORD_BYTES = 16 << 10;
+  private static final int RECORDS_PER_WRITE = 16;
 
   /** In place of a salt, for orders that count whatever was restored or salvaged. */
   public static final long OWN = 0;
@@ -58,21 +59,35 @@ public record Orders(
     List<AuditRecord> readAudit(long from) throws IOException;
   }
 
-  /** The record for an entry of the log that holds one tombstone, or one decision event. */
-  public static byte[] recordOf(LogEntry entry) {
-    return recordsOf(partsOf(List.of(entry)), OWN).get(0);
+  /** Stores the orders in these entries of the log, as a gateway does. */
+  public static void keep(List<LogEntry> entries, AccessStore store) throws IOException {
+    append(partsOf(entries), OWN, store);
   }
 
-  /** Any number of such entries, in pieces for {@link #recordsOf}. */
+  /** Stores {@link #recordsOf} these parts. */
+  public static void append(List<byte[]> parts, long salt, AccessStore store) throws IOException {
+    List<byte[]> records = recordsOf(parts, salt);
+    for (int from = 0; from < records.size(); from += RECORDS_PER_WRITE) {
+      store.appendAllToAudit(
+          records.subList(from, Math.min(records.size(), from + RECORDS_PER_WRITE)));
+    }
+  }
+
+  /**
+   * Entries of the log that hold tombstones or a decision event, in pieces for {@link #recordsOf}.
+   */
   public static List<byte[]> partsOf(List<LogEntry> entries) {
+    List<LogEntry> single = new ArrayList<>();
+    for (LogEntry entry : entries) {
+      entry.forEach(
+          tombstone -> single.addAll(LogEntry.of(List.of(tombstone))),
+          event -> single.add(LogEntry.of(event.withoutText())));
+    }
     List<byte[]> parts = new ArrayList<>();
-    for (Iterator<LogEntry> left = entries.iterator(); left.hasNext(); ) {
+    for (Iterator<LogEntry> left = single.iterator(); left.hasNext(); ) {
       ByteWriter out = new ByteWriter();
       while (left.hasNext() && out.size() < RECORD_BYTES) {
-        LogEntry entry = left.next();
-        entry.forEach(
-            tombstone -> out.bytes(entry.bytes()),
-            event -> out.bytes(LogEntry.of(event.withoutText()).bytes()));
+        out.bytes(left.next().bytes());
       }
       parts.add(out.toBytes());
     }
@@ -212,6 +227,8 @@ public record Orders(
       String action = entry.path("action").asText();
       if (action.equals("erase") && details.path("mention").isTextual()) {
         requestedErasures.add(details.path("mention").textValue());
+      } else if (action.equals("erase")) {
+        details.path("mentions").forEach(id -> requestedErasures.add(id.asText()));
       } else if (action.equals("decide") || action.equals("revoke_decision")) {
         requestedDecisions.put(details.path("decision").asText(), action.equals("decide"));
       }

@@ -41,12 +41,12 @@ class OrdersTest {
   void aSalvagesCopiesAddToTheEarlierOrdersWhicheverRecordIsLost(int lost) throws IOException {
     List<byte[]> records =
         List.of(
-            Orders.recordOf(event(1)),
-            Orders.recordOf(event(2)),
+            recordOf(event(1)),
+            recordOf(event(2)),
             Orders.startOfSalvage(SALT),
-            Orders.recordOf(event(3)),
+            recordOf(event(3)),
             Orders.recordsOf(Orders.partsOf(List.of(event(2))), SALT).get(0),
-            Orders.recordOf(event(4)));
+            recordOf(event(4)));
     try (LocalStorage files = LocalStorage.open(folder, 1)) {
       for (int i = 0; i < records.size(); i++) {
         files
@@ -75,5 +75,9 @@ class OrdersTest {
     assertThat(recent.replacedBy(List.of(event(2), event(3))).entries())
         .extracting(LogEntry::bytes)
         .containsExactly(event(3).bytes(), event(2).bytes());
+  }
+
+  private static byte[] recordOf(LogEntry entry) {
+    return Orders.recordsOf(Orders.partsOf(List.of(entry)), Orders.OWN).get(0);
   }
 }

@@ -64,6 +64,11 @@ public interface InputTable extends Closeable {
     return Optional.empty();
   }
 
+  /** The id that the row last read says is gone, if it is the deletion of a delta file. */
+  default Optional<String> deletedId() {
+    return Optional.empty();
+  }
+
   /** For the user: which parts of the file are not read as rows. */
   default List<String> omissions() {
     return List.of();

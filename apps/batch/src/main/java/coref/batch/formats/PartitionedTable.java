@@ -97,6 +97,11 @@ public final class PartitionedTable implements InputTable {
   }
 
   @Override
+  public Optional<String> deletedId() {
+    return file.deletedId();
+  }
+
+  @Override
   public List<String> omissions() {
     return file.omissions();
   }

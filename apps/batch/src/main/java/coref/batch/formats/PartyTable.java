@@ -69,13 +69,18 @@ final class PartyTable implements InputTable {
   public Optional<String> flaw(boolean hasDefaultType) {
     if (party.isDeletion()) {
       return Optional.of(
-          "this is a delta's deletion (\"op\": \"DEL\") of %s, which a table cannot carry out; collect such rows with --rejects FILE, and send their ids to POST /v1/withdrawals"
+          "this is a delta's deletion (\"op\": \"DEL\") of %s, which only `coref ingest` carries out"
               .formatted(party.first("id")));
     }
     return party.first("type").isEmpty() && !hasDefaultType
         ? Optional.of(
             "this has no RECORD_TYPE, and may be a person or a company; give it one, or pass --type person or --type company for all such records")
         : Optional.empty();
+  }
+
+  @Override
+  public Optional<String> deletedId() {
+    return party.isDeletion() ? Optional.of(party.first("id")) : Optional.empty();
   }
 
   @Override

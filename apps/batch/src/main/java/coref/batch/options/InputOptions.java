@@ -16,6 +16,7 @@ import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
 import coref.inference.stages.admission.MentionInput;
 import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import coref.model.mentions.Source;
 import java.io.IOException;
 import java.io.Serializable;
@@ -139,6 +140,7 @@ public final class InputOptions implements Serializable {
   private MappingOptions mapping;
   private FileScopes encodingOf;
   private FileScopes sheetOf;
+  private boolean passesDeletions;
 
   /**
    * Finds out what each file is, and which options are for it. It comes before any reading. An
@@ -256,6 +258,15 @@ public final class InputOptions implements Serializable {
     lenient = true;
   }
 
+  public boolean leavesOutBadRows() {
+    return lenient;
+  }
+
+  /** Makes the deletions of a delta file good rows, for a command that carries them out. */
+  public void passDeletions() {
+    passesDeletions = true;
+  }
+
   public boolean sharesIds() {
     return sharedIds;
   }
@@ -349,6 +360,11 @@ public final class InputOptions implements Serializable {
     return source == null ? mention : new Source(source, sharedDocs).qualify(mention);
   }
 
+  /** The same for an id alone. */
+  public String inSource(String id) {
+    return source == null ? MentionJson.checkId(id) : new Source(source, sharedDocs).qualify(id);
+  }
+
   /** Gives each row of a table. */
   public void read(InputFile file, Consumer<String> notes, Consumer<Mention> consumer) {
     try (TableMentionReader table = open(file, notes)) {
@@ -372,6 +388,9 @@ public final class InputOptions implements Serializable {
             table(file, header -> mapping.of(file, header, numbered, prefixed || source != null)),
             lenient,
             notes);
+    if (passesDeletions) {
+      table.onDeletion(id -> {});
+    }
     return isProfiled(file) ? table.profiled() : table;
   }
 

@@ -11,6 +11,7 @@ import coref.common.BadInputException;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.JsonValues;
 import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import coref.model.mentions.Source;
 import coref.model.mentions.TypeWords;
 import java.util.ArrayList;
@@ -194,6 +195,15 @@ final class ColumnLayout {
   boolean namesNobody(InputTable.InputRow row) {
     return Stream.of("id", "name")
         .allMatch(field -> join(row, sources.getOrDefault(field, List.of())).isEmpty());
+  }
+
+  /** The id under which an earlier row with this one was stored. */
+  String storedId(String id, Source source) {
+    if (mapping.numbered() || !List.of(header.indexOf("id")).equals(sources.get("id"))) {
+      throw new BadInputException(
+          "a deletion names only the record's own id; leave out --number-rows and --map id");
+    }
+    return mapping.prefixed() ? source.qualify(id) : MentionJson.checkId(id);
   }
 
   /** The row as a mention, which is yet to be checked. An empty cell counts as absent. */

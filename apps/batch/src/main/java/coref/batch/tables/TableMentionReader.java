@@ -37,6 +37,8 @@ public final class TableMentionReader implements Closeable {
   private final Consumer<String> notes;
   private InputProfile profile;
   private BadRowConsumer badRows;
+  private Consumer<String> deletions;
+  private boolean hasDeletions;
   private Mention mention;
   private long skipped;
 
@@ -88,6 +90,11 @@ public final class TableMentionReader implements Closeable {
     badRows = consumer;
   }
 
+  /** Hands over the id of each deletion, which would else be a bad row. */
+  public void onDeletion(Consumer<String> consumer) {
+    deletions = consumer;
+  }
+
   /** Moves to the next mention, or returns false at the end. */
   public boolean next() throws IOException {
     try {
@@ -114,7 +121,7 @@ public final class TableMentionReader implements Closeable {
     if (skipped > 0) {
       notes.accept(file + ": rows left out: " + skipped);
     }
-    if (mention == null && !file.inFolder()) {
+    if (mention == null && !hasDeletions && !file.inFolder()) {
       throw new BadInputException(file + ": no row holds a mention");
     }
     if (profile != null) {
@@ -127,6 +134,11 @@ public final class TableMentionReader implements Closeable {
     try {
       if (table.isComputed() && layout.namesNobody(row)) {
         computed++;
+        return false;
+      }
+      if (deletions != null && table.deletedId().isPresent()) {
+        deletions.accept(layout.storedId(table.deletedId().get(), idPrefix));
+        hasDeletions = true;
         return false;
       }
       Optional<String> kind = table.hasOtherKinds() ? layout.otherKind(row) : Optional.empty();

@@ -11,6 +11,7 @@ import coref.client.CorefClient;
 import coref.client.EpochFailureMonitor;
 import coref.client.IngestClient;
 import coref.client.NumberedRowsCheck;
+import coref.client.TableLoad;
 import coref.common.BadInputException;
 import coref.feeds.s3.S3Store;
 import coref.inference.batch.InputFile;
@@ -35,14 +36,22 @@ final class FileIngest {
    * @param unchecked whether lines may be sent before all are checked
    * @param base whether the user has asked for a base
    * @param part null if this is the only client
+   * @param replacement null unless the files are all of their source
    */
-  record Options(boolean unchecked, boolean base, InputPart part, Duration failureTimeout) {}
+  record Options(
+      boolean unchecked,
+      boolean base,
+      InputPart part,
+      Duration failureTimeout,
+      SourceReplacement replacement) {}
 
   private final Options options;
   private final InputPart part;
   private final InputOptions input;
   private final CorefClient client;
   private final IngestClient ingestClient;
+  private final TableLoad load;
+  private final Deletions deletions;
   private final CommandLine command;
   private final List<InputFile> files = new ArrayList<>();
   private volatile String baseStep = "sending the mentions";
@@ -55,17 +64,22 @@ final class FileIngest {
       InputOptions input,
       CorefClient client,
       IngestClient ingestClient,
+      TableLoad load,
+      Deletions deletions,
       CommandLine command) {
     this.options = options;
     this.part = options.part;
     this.input = input;
     this.client = client;
     this.ingestClient = ingestClient;
+    this.load = load;
+    this.deletions = deletions;
     this.command = command;
   }
 
   /** Finds this client's files, and checks that the options fit them. */
   void list(List<String> names) throws IOException, InterruptedException {
+    input.passDeletions();
     Set<InputFile> all = new LinkedHashSet<>();
     for (String name : names) {
       if (name.startsWith(S3Store.SCHEME)) {
@@ -95,7 +109,7 @@ final class FileIngest {
   private String inputOptionsAsTyped() {
     return command.getCommandSpec().mixins().get("input").options().stream()
         .map(option -> option.originalStringValues().toString())
-        .collect(joining());
+        .collect(joining("", "", options.replacement == null ? "" : "replace"));
   }
 
   /** Those of its files that are on this machine. */
@@ -124,13 +138,47 @@ final class FileIngest {
           () -> ingestClient.acknowledged() == 0 ? baseStep : progress.describe(rejects));
       sendChecked(baseClient, progress);
     }
+    deletions.withdraw(load);
+  }
+
+  /** Of several parts, the one that sends the first share withdraws for all. */
+  private boolean replaces() {
+    return options.replacement != null && (part == null || part.sendsFirstShare());
+  }
+
+  /** Call it last, when all parts have sent their shares. */
+  void withdrawOthersOfSource(IngestProgress progress) throws IOException, InterruptedException {
+    if (replaces()) {
+      progress.setActivity("withdrawing the source's other mentions");
+      command.getOut().println(options.replacement.withdraw(load));
+    } else if (options.replacement != null) {
+      command
+          .getErr()
+          .printf("Part %d withdraws the source's other mentions.%n", part.firstShare());
+    }
+  }
+
+  /** Call it when the replacement has heard the files that are about to be sent. */
+  private void planReplacement(IngestProgress progress) throws IOException, InterruptedException {
+    if (part != null) {
+      progress.setActivity("reading the ids of the other shares");
+      List<InputFile> others = new ArrayList<>(part.allFiles());
+      others.removeAll(Set.copyOf(files));
+      input.check(part.allFiles());
+      FileLines lines = silentLines(options.replacement);
+      for (InputFile file : others) {
+        lines.read(file, (line, number) -> {});
+      }
+    }
+    progress.setActivity("listing what the source has");
+    options.replacement.plan(client, new EpochFailureMonitor(client, options.failureTimeout));
   }
 
   /** Call it after {@link #send}, if there are several parts. */
   void sendSharesOfAbsentParts(IngestProgress progress) throws IOException, InterruptedException {
     long own = ingestClient.acknowledged();
     progress.setActivity("waiting for the other parts to begin");
-    for (List<InputFile> share; !(share = part.claimShare()).isEmpty(); ) {
+    for (List<InputFile> share; !(share = part.claimShare(replaces())).isEmpty(); ) {
       files.clear();
       files.addAll(share);
       input.check(part.allFiles(), files);
@@ -152,9 +200,9 @@ final class FileIngest {
   }
 
   /** A further reading, which tells the user nothing and keeps no rejects. */
-  private FileLines silentLines() {
+  private FileLines silentLines(InputObserver observer) {
     return new FileLines(
-        input, client, rejects == null ? null : Rejects.DISCARDED, note -> {}, null);
+        input, client, rejects == null ? null : Rejects.DISCARDED, note -> {}, null, observer);
   }
 
   /** Null unless the files are to be sent as a base. */
@@ -189,7 +237,10 @@ final class FileIngest {
     try {
       // A file with a bad line gets that line's message alone.
       List<String> notes = new ArrayList<>();
-      FileLines lines = new FileLines(input, client, rejects, notes::add, checksIds() ? ids : null);
+      boolean plans = replaces() && !options.replacement.isPlanned();
+      InputObserver observer = plans ? deletions.and(options.replacement) : deletions;
+      FileLines lines =
+          new FileLines(input, client, rejects, notes::add, checksIds() ? ids : null, observer);
       if (baseClient != null) {
         baseClient.read(files, lines);
       } else if (!checksLinesFirst()) {
@@ -209,6 +260,9 @@ final class FileIngest {
         }
         ids.requireNoStrangers(client, command.getErr()::println);
       }
+      if (plans) {
+        planReplacement(progress);
+      }
     } catch (BadInputException e) {
       throw new BadInputException(
           e.getMessage()
@@ -225,7 +279,7 @@ final class FileIngest {
   private void requireNewNames() throws IOException, InterruptedException {
     NumberedRowsCheck earlier = new NumberedRowsCheck(client, input.namesSource());
     for (InputFile table : tables()) {
-      earlier.require(table, silentLines());
+      earlier.require(table, silentLines(InputObserver.NONE));
     }
   }
 
@@ -237,7 +291,7 @@ final class FileIngest {
         baseClient.send();
       } else {
         Consumer<String> notes = checksLinesFirst() ? note -> {} : command.getErr()::println;
-        FileLines lines = new FileLines(input, client, rejects, notes, null);
+        FileLines lines = new FileLines(input, client, rejects, notes, null, deletions);
         if (files.size() > 1) {
           lines.onFile(
               number -> progress.setPosition("at file %d of %d".formatted(number, files.size())));

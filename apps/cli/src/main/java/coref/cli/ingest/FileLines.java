@@ -25,6 +25,7 @@ final class FileLines implements IngestClient.LineFormat {
   private final Rejects rejects;
   private final Consumer<String> notes;
   private final TableIdCheck ids;
+  private final InputObserver observer;
   private final Map<InputFile, LineKind> kinds = new HashMap<>();
   private IntConsumer progress = number -> {};
   private int begun;
@@ -39,12 +40,14 @@ final class FileLines implements IngestClient.LineFormat {
       CorefClient client,
       Rejects rejects,
       Consumer<String> notes,
-      TableIdCheck ids) {
+      TableIdCheck ids,
+      InputObserver observer) {
     this.input = input;
-    this.mentions = new MentionLines(input, client, rejects);
+    this.mentions = new MentionLines(input, client, rejects, observer);
     this.rejects = rejects;
     this.notes = notes;
     this.ids = ids;
+    this.observer = observer;
   }
 
   /** Tells of each file that is begun, counted from 1. */
@@ -74,9 +77,11 @@ final class FileLines implements IngestClient.LineFormat {
                 rejects.add(
                     file.toString(), table.number(), reason, JSON.writeValueAsBytes(cells)));
       }
+      table.onDeletion(observer::deletion);
       kinds.put(file, table.hasRevisions() ? LineKind.ROWS_WITH_REVISIONS : LineKind.ROWS);
       while (table.next()) {
         rows.accept(table.mention());
+        observer.mention(table.mention());
         lines.accept(table.line(), table.number());
       }
     }

@@ -14,6 +14,7 @@ import coref.client.Receipts;
 import coref.client.TableLoad;
 import coref.common.BadInputException;
 import coref.feeds.kafka.TopicReader;
+import coref.model.mentions.Source;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -39,7 +40,8 @@ import picocli.CommandLine.Spec;
 public final class IngestCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-  private static final Set<String> FILE_OPTIONS = Set.of("--base", "--part", "--no-check");
+  private static final Set<String> FILE_OPTIONS =
+      Set.of("--base", "--part", "--no-check", "--replace");
   private static final Set<String> SOURCE_OPTIONS =
       Set.of("--source", "--shared-docs", "--shared-ids");
 
@@ -96,11 +98,22 @@ public final class IngestCommand implements Callable<Integer> {
           "The first load of an empty service, at its fastest: sorted by name on disk, with the model fitted first. It needs the admin right. Large files are sent so anyway.")
   boolean base;
 
+  @Option(
+      names = "--replace",
+      description =
+          "The files are now all of --source: once they are in, its other mentions are withdrawn.")
+  boolean replace;
+
+  @Option(names = "--yes", description = "Lets --replace withdraw over half of the source.")
+  boolean confirmed;
+
   @ArgGroup(exclusive = false)
   InputPart part;
 
   /** Null without --rejects. */
   private RejectsFile rejects;
+
+  private Deletions deletions;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -117,28 +130,30 @@ public final class IngestCommand implements Callable<Integer> {
             : parallel;
     OptionChecks.check("--parallel", requests, 1, 4096);
     requireFittingOptions();
+    requireWholeSource();
     CorefClient client = service.client(TIMEOUT);
     IngestClient ingestClient = new IngestClient(client, requests, InputPart.countOf(part));
     try (InputPart unused = part;
-        TableLoad load =
-            readsTopic() && !input.sharesIds() ? null : TableLoad.begin(client, input.sharesIds());
+        TableLoad load = readsTopic() ? null : TableLoad.begin(client, input.sharesIds());
+        SourceReplacement replacement =
+            replace ? new SourceReplacement(input.source(), confirmed) : null;
         Receipts receipts = await ? new Receipts() : null) {
       ingestClient.sendTablesAs(load);
       ingestClient.keepReceiptsIn(receipts);
-      return ingest(client, ingestClient, receipts);
+      deletions = new Deletions(client, spec.commandLine().getErr());
+      FileIngest.Options options =
+          new FileIngest.Options(
+              unchecked, base, part, Duration.ofSeconds(failureTimeout), replacement);
+      FileIngest files =
+          new FileIngest(options, input, client, ingestClient, load, deletions, spec.commandLine());
+      return ingest(files, client, ingestClient, receipts);
     }
   }
 
   /** Returns the exit code. */
-  private int ingest(CorefClient client, IngestClient ingestClient, Receipts receipts)
+  private int ingest(
+      FileIngest files, CorefClient client, IngestClient ingestClient, Receipts receipts)
       throws IOException, InterruptedException {
-    FileIngest files =
-        new FileIngest(
-            new FileIngest.Options(unchecked, base, part, Duration.ofSeconds(failureTimeout)),
-            input,
-            client,
-            ingestClient,
-            spec.commandLine());
     if (!readsTopic()) {
       files.list(names);
     }
@@ -157,6 +172,10 @@ public final class IngestCommand implements Callable<Integer> {
         if (part != null) {
           files.sendSharesOfAbsentParts(sending);
         }
+        if (deletions.acknowledged() > 0) {
+          out.println(deletions.acknowledged() + " deletions acknowledged.");
+        }
+        files.withdrawOthersOfSource(sending);
       }
       if (rejects != null) {
         out.println(rejects.count() + " bad lines are in " + rejectsPath + ".");
@@ -207,6 +226,24 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
+  /** A line that is not read would have its mention withdrawn. */
+  private void requireWholeSource() {
+    if (!replace) {
+      if (confirmed) {
+        throw new BadInputException("--yes is for --replace; leave it out.");
+      }
+      return;
+    }
+    if (!input.namesSource()) {
+      throw new BadInputException("--replace needs --source, to say what it replaces.");
+    }
+    Source.checkName(input.source());
+    if (unchecked || rejectsPath != null || input.leavesOutBadRows() || (base && part != null)) {
+      throw new BadInputException(
+          "--replace has to read every line of the source first; leave out --no-check, --rejects, --skip-bad-rows, and --base with --parts.");
+    }
+  }
+
   private boolean isOptionOf(String mixin, String name) {
     return spec.mixins().get(mixin).findOption(name) != null;
   }
@@ -238,10 +275,13 @@ public final class IngestCommand implements Callable<Integer> {
     progress.setActivity(() -> progress.describe(rejects));
     kafka.send(
         topic,
-        new MentionLines(input, client, rejects),
-        rejects,
-        ingestClient,
-        receipts,
+        new MentionLines(input, client, rejects, deletions),
+        new TopicIngest.Target(
+            ingestClient,
+            () -> TableLoad.begin(client, input.sharesIds()),
+            deletions,
+            rejects,
+            receipts),
         lag -> progress.setPosition(lag + " records behind"));
   }
 

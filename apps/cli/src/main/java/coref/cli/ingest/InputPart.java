@@ -40,6 +40,7 @@ final class InputPart implements AutoCloseable {
 
   private boolean isOfBase;
   private List<InputFile> allFiles;
+  private int firstShare;
 
   /** By part, the files that this client leaves to others so far. */
   private final ListMultimap<Integer, InputFile> otherShares = ArrayListMultimap.create();
@@ -63,10 +64,11 @@ final class InputPart implements AutoCloseable {
     all.forEach(file -> requireUnambiguous(file, base));
     Set<Integer> shares = new HashSet<>(Set.of(index));
     List<InputFile> divided = all.stream().filter(InputFile::inFolder).toList();
+    allFiles = List.copyOf(all);
+    firstShare = divided.stream().mapToInt(file -> partOf(file.shortName())).min().orElse(index);
     if (count > 1 && !divided.isEmpty()) {
       listings = new PartListings(client, this, divided, options);
       isOfBase = base;
-      allFiles = divided;
       if (base) {
         shares.addAll(listings.awaitOthers());
       }
@@ -82,17 +84,29 @@ final class InputPart implements AutoCloseable {
   /**
    * The files of a further part, which nobody else is known to send. Empty once there is none. Call
    * it when the last ones are sent.
+   *
+   * @param untilAllAreSent whether it is not enough that the other parts are sending
    */
-  List<InputFile> claimShare() throws IOException, InterruptedException {
+  List<InputFile> claimShare(boolean untilAllAreSent) throws IOException, InterruptedException {
     return listings == null
         ? List.of()
         : listings
-            .claimOneOf(otherShares.keySet(), isOfBase)
+            .claimOneOf(otherShares.keySet(), isOfBase, untilAllAreSent)
             .map(otherShares::removeAll)
             .orElse(List.of());
   }
 
-  /** Those of all parts, if {@link #claimShare} has given any. */
+  /** The lowest part that has any file. */
+  int firstShare() {
+    return firstShare;
+  }
+
+  /** Whether that share is this client's, from the start or since it has claimed it. */
+  boolean sendsFirstShare() {
+    return !otherShares.containsKey(firstShare);
+  }
+
+  /** Those of all parts. */
   List<InputFile> allFiles() {
     return allFiles;
   }

@@ -1,5 +1,8 @@
 package coref.cli.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
 import coref.batch.options.InputOptions;
 import coref.client.CorefClient;
 import coref.client.MentionCheck;
@@ -18,22 +21,25 @@ final class MentionLines {
   private final InputOptions input;
   private final MentionCheck service;
   private final Rejects rejects;
+  private final InputObserver observer;
 
   /**
    * @param rejects null if a bad line is to be refused
    */
-  MentionLines(InputOptions input, CorefClient client, Rejects rejects) {
-    this(input, new MentionCheck(client), rejects);
+  MentionLines(InputOptions input, CorefClient client, Rejects rejects, InputObserver observer) {
+    this(input, new MentionCheck(client), rejects, observer);
   }
 
-  private MentionLines(InputOptions input, MentionCheck service, Rejects rejects) {
+  private MentionLines(
+      InputOptions input, MentionCheck service, Rejects rejects, InputObserver observer) {
     this.input = input;
     this.service = service;
     this.rejects = rejects;
+    this.observer = observer;
   }
 
   MentionLines discardingRejects() {
-    return new MentionLines(input, service, Rejects.DISCARDED);
+    return new MentionLines(input, service, Rejects.DISCARDED, observer);
   }
 
   /** Lines that a gateway will take. A filing with a bad mention is left out whole. */
@@ -56,7 +62,7 @@ final class MentionLines {
         return rewritten(filing.orElseGet(() -> List.of(MentionJson.parse(line, 0, line.length))));
       }
       if (checks) {
-        service.check(MentionJson.parse(line, 0, line.length));
+        observer.mention(service.check(MentionJson.parse(line, 0, line.length)));
       }
       return List.of(line);
     } catch (BadInputException e) {
@@ -67,9 +73,13 @@ final class MentionLines {
 
   private List<byte[]> rewritten(List<Mention> mentions) throws IOException, InterruptedException {
     List<byte[]> lines = new ArrayList<>();
+    List<Mention> qualified = new ArrayList<>();
     for (Mention mention : mentions) {
-      lines.add(withinLimit(MentionJson.toBytes(input.inSource(service.check(mention)))));
+      Mention inSource = input.inSource(service.check(mention));
+      lines.add(withinLimit(MentionJson.toBytes(inSource)));
+      qualified.add(inSource);
     }
+    qualified.forEach(observer::mention);
     return lines;
   }
 
@@ -80,7 +90,24 @@ final class MentionLines {
     return line;
   }
 
-  void reject(String source, long number, String reason, byte[] text) throws IOException {
+  /** Takes the key of a record that has no value. It may be null. */
+  void tombstone(String source, long number, byte[] key) throws IOException {
+    try {
+      observer.deletion(input.inSource(idIn(key)));
+    } catch (BadInputException e) {
+      String reason = "the key of a tombstone has to be a mention's id: " + e.getMessage();
+      reject(source, number, reason, key == null ? new byte[0] : key);
+    }
+  }
+
+  private static String idIn(byte[] key) {
+    if (key == null || !Utf8.isWellFormed(key)) {
+      throw new BadInputException("it is missing, or not text in UTF-8");
+    }
+    return new String(key, UTF_8);
+  }
+
+  private void reject(String source, long number, String reason, byte[] text) throws IOException {
     if (rejects == null) {
       throw new BadInputException(source + ":" + number + ": " + reason);
     }

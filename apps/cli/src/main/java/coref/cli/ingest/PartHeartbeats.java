@@ -17,6 +17,9 @@ final class PartHeartbeats implements AutoCloseable {
   private static final String KEY_PREFIX = "h";
   private static final String FINISHED = "finished";
 
+  /** Begins the heartbeats of a run that has sent all that it has undertaken so far. */
+  private static final String WAITING = "w";
+
   /** A run's name, and then its count of heartbeats or {@link #FINISHED}. */
   private static final Pattern VALUE = Pattern.compile("(.+)\\.([^.]+)");
 
@@ -39,6 +42,12 @@ final class PartHeartbeats implements AutoCloseable {
   private final Duration interval;
   private final Thread renewer = new Thread(this::renew, "part-heartbeat");
 
+  /** Keeps a heartbeat from overtaking a change of {@link #isWaiting}. */
+  private final Object noting = new Object();
+
+  private boolean isWaiting;
+  private long beats;
+
   /** By run. */
   private Map<String, Heartbeat> latest;
 
@@ -51,23 +60,40 @@ final class PartHeartbeats implements AutoCloseable {
     this.run = run;
     // All parts write one document, which takes only so many writes a second.
     this.interval = Duration.ofMillis(3_000 + 100L * parts);
-    note("0");
+    beat();
     renewer.setDaemon(true);
     renewer.start();
   }
 
   private void renew() {
     try {
-      for (long count = 1; ; count++) {
+      while (true) {
         Thread.sleep(interval.toMillis());
         try {
-          note(Long.toString(count));
+          beat();
         } catch (IOException e) {
           // Another part may then send this share too, which only costs time.
         }
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private void beat() throws IOException, InterruptedException {
+    synchronized (noting) {
+      note((isWaiting ? WAITING : "") + beats++);
+    }
+  }
+
+  /** Two runs that wait until each other's shares are sent would otherwise wait for ever. */
+  void setWaiting(boolean waiting) throws IOException, InterruptedException {
+    synchronized (noting) {
+      boolean resumes = isWaiting && !waiting;
+      isWaiting = waiting;
+      if (resumes) {
+        beat();
+      }
     }
   }
 
@@ -105,6 +131,12 @@ final class PartHeartbeats implements AutoCloseable {
       return State.DEAD;
     }
     return last.seenToChange ? State.RELIABLE : State.UNKNOWN;
+  }
+
+  /** Whether all that the run has undertaken is acknowledged. */
+  synchronized boolean hasSentAll(String otherRun) {
+    Heartbeat last = latest.get(otherRun);
+    return last != null && (last.value.equals(FINISHED) || last.value.startsWith(WAITING));
   }
 
   /** Notes that all that this run undertook is acknowledged. */

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -207,15 +208,19 @@ final class PartListings implements AutoCloseable {
   /**
    * Undertakes to send the share of one of these parts that nobody else sends, even after a wait.
    * Empty if there is none, which ends this run. The parts of a base may name different files.
+   *
+   * @param untilAllAreSent whether it goes on until the other shares are acknowledged
    */
-  Optional<Integer> claimOneOf(Set<Integer> others, boolean base)
+  Optional<Integer> claimOneOf(Set<Integer> others, boolean base, boolean untilAllAreSent)
       throws IOException, InterruptedException {
+    Predicate<String> suffices =
+        untilAllAreSent ? heartbeats::hasSentAll : run -> heartbeats.stateOf(run) == State.RELIABLE;
     while (true) {
       read(client.notes(KIND));
       if (!base) {
         requireNoOtherFolder();
       }
-      if (others.stream().allMatch(this::hasReliableSender)) {
+      if (others.stream().allMatch(index -> senders.get(index).stream().anyMatch(suffices))) {
         heartbeats.finish();
         if (!base) {
           client.note(KIND, END + keyOf(part.index), versionsOf(part.index), /* replaces= */ true);
@@ -225,15 +230,15 @@ final class PartListings implements AutoCloseable {
       Optional<Integer> open =
           others.stream().filter(it -> !senders.containsKey(it)).min(Comparator.naturalOrder());
       if (open.isEmpty() || System.nanoTime() - begun < START_TIMEOUT.toNanos()) {
+        heartbeats.setWaiting(true);
         pause();
-      } else if (claim(open.get())) {
-        return open;
+      } else {
+        heartbeats.setWaiting(false);
+        if (claim(open.get())) {
+          return open;
+        }
       }
     }
-  }
-
-  private boolean hasReliableSender(int index) {
-    return senders.get(index).stream().anyMatch(run -> heartbeats.stateOf(run) == State.RELIABLE);
   }
 
   /** False if another part has been first. */

@@ -3,6 +3,7 @@ package coref.cli.ingest;
 import coref.client.CorefClient;
 import coref.client.IngestClient;
 import coref.client.Receipts;
+import coref.client.TableLoad;
 import coref.common.BadInputException;
 import coref.feeds.kafka.TopicReader;
 import coref.feeds.kafka.TopicReader.Delivery;
@@ -15,12 +16,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /**
  * Sends the records of a Kafka topic, a window at a time. A window's offsets are committed once its
  * mentions are acknowledged and its rejects are on disk. After a crash the window is sent again,
  * which changes nothing.
+ *
+ * <p>Each window has a ticket, and withdraws the ids whose last record in it is a tombstone. So the
+ * last record of a key decides whether its mention is there, wherever a run begins.
  */
 final class TopicIngest {
   static final String SCHEME = "kafka://";
@@ -62,6 +67,20 @@ final class TopicIngest {
     }
   }
 
+  /**
+   * Where the records go.
+   *
+   * @param loads draws a window's ticket
+   * @param rejects where bad records are put, or null
+   * @param receipts those that the topic was opened with, or null
+   */
+  record Target(
+      IngestClient client,
+      Supplier<TableLoad> loads,
+      Deletions deletions,
+      RejectsFile rejects,
+      Receipts receipts) {}
+
   @Option(
       names = "--group",
       paramLabel = "NAME",
@@ -92,6 +111,9 @@ final class TopicIngest {
   boolean fromOldest;
 
   private RemoteFedService service;
+
+  /** That of the last window that had a record. */
+  private TableLoad load;
 
   /** With {@code receipts}, records come again until a run has found them free of conflicts. */
   TopicReader open(
@@ -124,33 +146,35 @@ final class TopicIngest {
   }
 
   /**
-   * @param rejects where {@code mentions} puts bad records, or null
-   * @param receipts those that the topic was opened with, or null
    * @param lag is told how many records wait
    */
-  void send(
-      TopicReader topic,
-      MentionLines mentions,
-      RejectsFile rejects,
-      IngestClient client,
-      Receipts receipts,
-      LongConsumer lag)
+  void send(TopicReader topic, MentionLines mentions, Target target, LongConsumer lag)
       throws IOException, InterruptedException {
+    IngestClient client = target.client;
+    Receipts receipts = target.receipts;
+    TopicReader.WindowStart drawTicket =
+        () -> {
+          load = target.loads.get();
+          var unused = load.number();
+          client.sendTablesAs(load);
+        };
     do {
-      long acknowledged = client.acknowledged();
+      long acknowledged = client.acknowledged() + target.deletions.acknowledged();
       try {
         Replayed replayed = new Replayed();
         client.send(
-            "the records being sent", lines -> readWindow(topic, mentions, lines, replayed));
+            "the records being sent",
+            lines -> readWindow(topic, drawTicket, mentions, lines, replayed));
         replayed.send(client, receipts);
       } catch (BadInputException e) {
         throw new BadInputException(
             e.getMessage() + ". The group stays before this record; pass --rejects FILE to go on.");
       }
-      if (rejects != null) {
-        rejects.sync();
+      target.deletions.withdraw(load);
+      if (target.rejects != null) {
+        target.rejects.sync();
       }
-      if (client.acknowledged() > acknowledged) {
+      if (client.acknowledged() + target.deletions.acknowledged() > acknowledged) {
         service.renewBarrier();
       } else {
         service.checkBarrierIfDue();
@@ -164,19 +188,19 @@ final class TopicIngest {
   }
 
   private static void readWindow(
-      TopicReader topic, MentionLines unread, IngestClient.LineConsumer lines, Replayed replayed)
+      TopicReader topic,
+      TopicReader.WindowStart drawTicket,
+      MentionLines unread,
+      IngestClient.LineConsumer lines,
+      Replayed replayed)
       throws IOException, InterruptedException {
     // The run that committed a bad record has kept it.
     MentionLines repeated = unread.discardingRejects();
     TopicReader.RecordConsumer records =
-        (partition, offset, value, delivery) -> {
+        (partition, offset, key, value, delivery) -> {
           MentionLines mentions = delivery == Delivery.NEW ? unread : repeated;
           if (value == null) {
-            mentions.reject(
-                partition,
-                offset,
-                "the record has no value; to remove a mention, use coref erase",
-                new byte[0]);
+            mentions.tombstone(partition, offset, key);
             return;
           }
           for (byte[] mention : mentions.checked(partition, offset, value)) {
@@ -190,7 +214,7 @@ final class TopicIngest {
     long start = System.nanoTime();
     boolean more;
     do {
-      more = topic.poll(records);
+      more = topic.poll(drawTicket, records);
     } while (more
         && replayed.bytes < MAX_REPLAYED_BYTES
         && System.nanoTime() - start < MAX_WINDOW.toNanos());

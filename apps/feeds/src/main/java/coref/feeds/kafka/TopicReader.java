@@ -60,10 +60,20 @@ public final class TopicReader implements AutoCloseable {
   public interface RecordConsumer {
     /**
      * @param partition as messages name it: kafka://BROKER/TOPIC/NUMBER
+     * @param key null if it has none
      * @param value null for a tombstone
      */
-    void accept(String partition, long offset, byte[] value, Delivery delivery)
+    void accept(String partition, long offset, byte[] key, byte[] value, Delivery delivery)
         throws IOException, InterruptedException;
+  }
+
+  /**
+   * Runs before the first record between two commits, at a time when this member owns the
+   * partitions of all those records. So it runs later than it did for their earlier records, at any
+   * member.
+   */
+  public interface WindowStart {
+    void run() throws IOException, InterruptedException;
   }
 
   private final String address;
@@ -87,6 +97,9 @@ public final class TopicReader implements AutoCloseable {
   private FedService service;
   private OffsetValidator validator;
   private String topicId;
+
+  /** Whether a record has been given since the last {@link #commit()}. */
+  private boolean isInWindow;
 
   /** Whether an offset needs a new mark, and it is not known yet which are this member's. */
   private boolean awaitsAssignment;
@@ -204,8 +217,9 @@ public final class TopicReader implements AutoCloseable {
     }
   }
 
-  /** Gives the next records, and returns whether there were any. */
-  public boolean poll(RecordConsumer records) throws IOException, InterruptedException {
+  /** Gives the next records, and returns whether there were any. If not, it is time to commit. */
+  public boolean poll(WindowStart start, RecordConsumer records)
+      throws IOException, InterruptedException {
     ConsumerRecords<byte[], byte[]> polled;
     try {
       polled = consumer.poll(POLL_TIMEOUT);
@@ -220,12 +234,18 @@ public final class TopicReader implements AutoCloseable {
         commit(newlyAssigned, /* isUnconfirmed= */ true, /* withMarks= */ true);
       }
     }
+    boolean endsWindow = isInWindow && !newlyAssigned.isEmpty();
     newlyAssigned.clear();
+    if (!polled.isEmpty() && (endsWindow || !(isInWindow || beginWindow(start, polled)))) {
+      polled.partitions().forEach(it -> consumer.seek(it, polled.records(it).get(0).offset()));
+      return false;
+    }
     for (TopicPartition partition : polled.partitions()) {
       String name = address + "/" + partition.partition();
       PartitionProgress progress = assigned.get(partition);
       for (ConsumerRecord<byte[], byte[]> one : polled.records(partition)) {
-        records.accept(name, one.offset(), one.value(), progress.deliveryOf(one.offset()));
+        records.accept(
+            name, one.offset(), one.key(), one.value(), progress.deliveryOf(one.offset()));
       }
     }
     polled
@@ -238,14 +258,29 @@ public final class TopicReader implements AutoCloseable {
     return !polled.isEmpty();
   }
 
+  /**
+   * False if the partitions may have gone to another member. Only a commit proves that they have
+   * not.
+   */
+  private boolean beginWindow(WindowStart start, ConsumerRecords<byte[], byte[]> polled)
+      throws IOException, InterruptedException {
+    start.run();
+    TopicPartition any = polled.partitions().iterator().next();
+    commits.forget(any);
+    isInWindow = commit(Set.of(any), options.confirms(), /* withMarks= */ false);
+    return isInWindow;
+  }
+
   /** Marks all that was polled as done. Call it only once all of that is durable elsewhere. */
   public void commit() {
+    isInWindow = false;
     boolean marksAreDue = System.nanoTime() - markedAt > MARK_INTERVAL.toNanos();
     markedAt = marksAreDue ? System.nanoTime() : markedAt;
     commit(assigned.keySet(), options.confirms(), marksAreDue);
   }
 
-  private void commit(Set<TopicPartition> partitions, boolean isUnconfirmed, boolean withMarks) {
+  /** False if the group has refused it. */
+  private boolean commit(Set<TopicPartition> partitions, boolean isUnconfirmed, boolean withMarks) {
     String barrier = service.barrier();
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     assigned.forEach(
@@ -259,13 +294,15 @@ public final class TopicReader implements AutoCloseable {
               + " was deleted and created again. Send what was unread of the old topic from another source, and pass --from-oldest once to read the new one.");
     }
     if (changed.isEmpty()) {
-      return;
+      return true;
     }
     try {
       consumer.commitSync(changed);
       commits.noteCommitted(changed);
+      return true;
     } catch (CommitFailedException | RebalanceInProgressException reassigned) {
       // The next commit covers the partitions that stay. The others' new owners read them again.
+      return false;
     }
   }
 

@@ -655,7 +655,7 @@ class ClusterStorageTest extends StorageContract {
           repeatWhileBreaking(
               (ZooKeeper) session.get(ledgers.zooKeeper()),
               () -> {
-                tracker.countErasureRequest();
+                tracker.countErasureRequests(1);
                 return null;
               });
 

@@ -22,7 +22,10 @@ import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 
-/** The counts of erasures as znodes. A count of requests is the version of its znode. */
+/**
+ * The counts of erasures as znodes. A count of requests is the version of its znode, so that they
+ * never contend. The erasures that came in bulk are added up in the data of the root.
+ */
 public final class ZooKeeperPurgeTracker implements PurgeTracker {
   /** The last purge that the shared storage has finished: no blob before its epoch is needed. */
   public record Collected(long erasures, long epoch) {
@@ -56,13 +59,44 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
   }
 
   @Override
-  public void countErasureRequest() throws IOException {
-    count(ERASURE_REQUESTS);
+  public void countErasureRequests(int erasures) throws IOException {
+    if (erasures == 1) {
+      count(ERASURE_REQUESTS);
+    } else {
+      ZooKeeperClients.callRepeatable(() -> addToBulk(erasures));
+    }
+  }
+
+  private long addToBulk(int erasures) throws Exception {
+    while (true) {
+      Stat stat = new Stat();
+      long sum = bulkIn(session().getData(ROOT, false, stat)) + erasures;
+      byte[] data = new ByteWriter().varint(sum).toBytes();
+      try {
+        ledgers.call().commitOnThreeDisks(Op.setData(ROOT, data, stat.getVersion()));
+        return sum;
+      } catch (IOException e) {
+        if (!(e.getCause() instanceof KeeperException.BadVersionException)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static long bulkIn(byte[] root) {
+    return root == null || root.length == 0 ? 0 : new ByteReader(root).varint();
   }
 
   @Override
   public long erasureRequests() throws IOException {
-    return ZooKeeperClients.call(() -> session().exists(ERASURE_REQUESTS, false)).getVersion();
+    List<OpResult> read =
+        ZooKeeperClients.call(
+            () -> session().multi(List.of(Op.getData(ERASURE_REQUESTS), Op.getData(ROOT))));
+    if (read.get(0) instanceof OpResult.GetDataResult single
+        && read.get(1) instanceof OpResult.GetDataResult bulk) {
+      return single.getStat().getVersion() + bulkIn(bulk.getData());
+    }
+    throw new IOException("ZooKeeper has no count of erasures under " + ROOT);
   }
 
   @Override

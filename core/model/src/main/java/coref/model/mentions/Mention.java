@@ -264,6 +264,12 @@ public record Mention(
     return (in.skipBytes().count() & 1) == 0 ? Type.PERSON : Type.COMPANY;
   }
 
+  /** The revision in the binary form, without decoding the rest. */
+  public static long revisionOf(ByteReader in) {
+    in.skipBytes().count();
+    return in.signed();
+  }
+
   /** The id, type and name in the binary form, as a mention that has nothing else. */
   public static Mention readHead(ByteReader in) {
     String id = in.string();

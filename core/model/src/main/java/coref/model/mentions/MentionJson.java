@@ -174,12 +174,13 @@ public final class MentionJson {
   }
 
   /**
-   * Parses a line that withdraws an "id", perhaps up to a "revision". Without one it has the
-   * revision {@code unknown} and the given ticket.
+   * Parses a line that withdraws an "id", perhaps up to a "revision". Without one it has the given
+   * ticket, and its "seen_revision" or else {@code unknown}.
    */
   public static Mention parseWithdrawal(byte[] line, long unknown, long ticket) {
     String id = null;
     Long revision = null;
+    Long seen = null;
     try (JsonParser json = JSON.createParser(decode(line, 0, line.length).toString())) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw new BadInputException("the line is not a JSON object; expected {\"id\":...}");
@@ -189,10 +190,11 @@ public final class MentionJson {
           switch (field) {
             case "id" -> id = stringOrInteger(json, field);
             case "revision" -> revision = revision(json);
+            case "seen_revision" -> seen = revision(json);
             default ->
                 throw new BadInputException(
                     quote(field)
-                        + " is unknown; a withdrawal has an \"id\", and perhaps a \"revision\"");
+                        + " is unknown; a withdrawal has an \"id\", and perhaps a \"revision\" or a \"seen_revision\"");
           }
         }
       }
@@ -202,8 +204,11 @@ public final class MentionJson {
     } catch (IOException e) {
       throw new BadInputException("broken JSON; expected one JSON object on each line, in UTF-8");
     }
+    if (revision != null && seen != null) {
+      throw new BadInputException("it has a \"revision\" and a \"seen_revision\"; give only one");
+    }
     return revision == null
-        ? Mention.withdrawal(checkId(id), unknown, ticket)
+        ? Mention.withdrawal(checkId(id), seen == null ? unknown : seen, ticket)
         : Mention.withdrawal(checkId(id), revision, Mention.LAST_TICKET);
   }
 

@@ -1,5 +1,6 @@
 package coref.model.mentions;
 
+import coref.common.BadInputException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,8 +11,22 @@ import java.util.List;
  * @param sharesDocs whether its filings are those of other sources too, and so keep their ids
  */
 public record Source(String name, boolean sharesDocs) {
+  /** Refuses a name that is the {@link Mention#feed} of no id, and so would select nothing. */
+  public static String checkName(String name) {
+    if (name.isBlank() || !Mention.feedOf(name + ":").equals(name)) {
+      throw new BadInputException(
+          "The source is \"%s\"; expected what its ids have before their first colon, of up to 128 characters"
+              .formatted(name));
+    }
+    return name;
+  }
+
+  public String qualify(String id) {
+    return MentionJson.checkId(name + ":" + MentionJson.checkId(id));
+  }
+
   public Mention qualify(Mention mention) {
-    String id = MentionJson.checkId(name + ":" + MentionJson.checkId(mention.id()));
+    String id = qualify(mention.id());
     boolean keepsDoc = sharesDocs || !mention.hasFiling();
     return mention.withIds(id, keepsDoc ? mention.doc() : name + ":" + mention.doc());
   }

@@ -82,9 +82,7 @@ public record OrderKeeper(
           .forEach(CompletableFuture::join);
     }
     List<LogEntry> orders = revocations.stream().map(OrderKeeper::withoutText).toList();
-    for (byte[] record : Orders.recordsOf(Orders.partsOf(orders), Orders.OWN)) {
-      storage.access().appendAudit(record);
-    }
+    Orders.keep(orders, storage.access());
     return orders;
   }
 
@@ -104,9 +102,7 @@ public record OrderKeeper(
   private List<LogEntry> copy(Manifest next, Stage listing, long salt) throws IOException {
     try (EpochWorkers running = workers.begin(next, settings.sliceMentions())) {
       List<byte[]> parts = running.run(listing).reports(PARTS);
-      for (byte[] record : Orders.recordsOf(parts, salt)) {
-        storage.access().appendAudit(record);
-      }
+      Orders.append(parts, salt, storage.access());
       return Orders.entriesIn(parts);
     }
   }

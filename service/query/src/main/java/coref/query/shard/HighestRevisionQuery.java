@@ -6,11 +6,16 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 
-/**
- * The highest revision of a mention, even if that is withdrawn. It is {@link
- * Withdrawal#NO_REVISION} for an unknown or erased id.
- */
-public record HighestRevisionQuery(String id) implements ShardQuery.ByMentionId<Long> {
+/** The highest revision of a mention, even if that is withdrawn. */
+public record HighestRevisionQuery(String id)
+    implements ShardQuery.ByMentionId<HighestRevisionQuery.Answer> {
+  /** {@code revision} is {@link Withdrawal#NO_REVISION} for an unknown or erased id. */
+  public record Answer(long revision, boolean isErased) {
+    public boolean isStoredOrWithdrawn() {
+      return revision != Withdrawal.NO_REVISION;
+    }
+  }
+
   @Override
   public Kind kind() {
     return Kind.HIGHEST_REVISION;
@@ -35,10 +40,11 @@ public record HighestRevisionQuery(String id) implements ShardQuery.ByMentionId<
                     .mapToLong(Mention::revision)
                     .max()
                     .orElse(Withdrawal.NO_REVISION));
+    out.varint(best == null && shard.isErased(handle) ? 1 : 0);
   }
 
   @Override
-  public Long readAnswer(ByteReader in) {
-    return in.signed();
+  public Answer readAnswer(ByteReader in) {
+    return new Answer(in.signed(), in.count() == 1);
   }
 }

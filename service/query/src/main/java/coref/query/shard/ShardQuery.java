@@ -26,6 +26,7 @@ interface ShardQuery<A> {
     ENTITY_PREVIEW(EntityPreviewQuery::readFrom),
     CONFLICTS(ConflictsQuery::readFrom),
     EXPORT_LINES(ExportLinesQuery::readFrom),
+    IDS_OF_SOURCE(ExportLinesQuery.IdsOfSource::readFrom),
     DECISIONS(DecisionsQuery::readFrom),
     CHANGE_HISTORY(ChangeLogQueries.FeedRow::readFrom),
     CHANGED_LINES(ChangeLogQueries.Lines::readFrom),

@@ -108,7 +108,7 @@ public final class Gateway implements AutoCloseable {
     queries = new QueryEndpoints(deployment, epochs, metrics);
     ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics, audit, queries);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
-    erasures = new ErasureEndpoints(deployment, epochs, ingest, queries, audit);
+    erasures = new ErasureEndpoints(deployment, epochs, uploads, ingest, queries, audit);
     scoringExecutor = new ScoringExecutor(deployment.storage().blobs(), queries);
     ExplanationEndpoint explanations = new ExplanationEndpoint(epochs, queries, scoringExecutor);
     ReconciliationEndpoint reconciliation =
@@ -166,6 +166,7 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/withdrawals", INGEST, ingest::withdrawals),
             Route.post("/v1/loads", INGEST, ingest::beginLoad),
             Route.delete("/v1/mentions/{id}", ERASE, erasures::erase),
+            Route.post("/v1/erasures", ERASE, erasures::eraseAll),
             Route.post("/v1/purge", ERASE, erasures::purge),
             Route.post("/v1/decisions", DECIDE, decisions::create),
             Route.get("/v1/decisions", READ, decisions::list),
@@ -202,6 +203,7 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/snapshots/{epoch}/loaded", READ, snapshots.lines(ExportFile.LOADED)),
             Route.get("/v1/snapshots/{epoch}/erasures", READ, snapshots.lines(ExportFile.ERASURES)),
             Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),
+            Route.get("/v1/snapshots/{epoch}/ids", INGEST, snapshots::ids),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", ANY, operations::status),
             Route.get("/v1/status/epochs", ANY, operations::epochStatus),

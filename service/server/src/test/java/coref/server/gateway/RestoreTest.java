@@ -90,7 +90,7 @@ class RestoreTest {
       old.client().delete("/v1/decisions/" + decide(old, "different", "m40", "m41"));
       old.client().erase("erased");
       old.client().ingest(GatewayFixture.mention("withdrawn", "Una Gone").getBytes(UTF_8));
-      old.client().withdraw(List.of("withdrawn"));
+      old.client().post("/v1/withdrawals", "{\"id\":\"withdrawn\"}");
       long load = old.client().post("/v1/loads", "").path("load").asLong();
       old.client().post("/v1/mentions?load=" + load, GatewayFixture.mentions(100, 20));
       old.resolve(GatewayFixture.mention("last", "Grace Hopper"));

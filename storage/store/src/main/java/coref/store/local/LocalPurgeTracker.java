@@ -32,8 +32,8 @@ final class LocalPurgeTracker implements PurgeTracker {
   }
 
   @Override
-  public synchronized void countErasureRequest() throws IOException {
-    write(ERASURE_REQUESTS, erasureRequests() + 1);
+  public synchronized void countErasureRequests(int erasures) throws IOException {
+    write(ERASURE_REQUESTS, erasureRequests() + erasures);
   }
 
   @Override

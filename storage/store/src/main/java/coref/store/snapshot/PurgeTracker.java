@@ -16,8 +16,8 @@ public interface PurgeTracker {
    */
   record Pending(long erasures, List<String> waitingFor, long purged, int failures) {}
 
-  /** Counts an erasure that the log has confirmed, before it is acknowledged. Any node may. */
-  void countErasureRequest() throws IOException;
+  /** Counts erasures that the log has confirmed, before they are acknowledged. Any node may. */
+  void countErasureRequests(int erasures) throws IOException;
 
   /** How many were ever counted. It may lag. */
   long erasureRequests() throws IOException;

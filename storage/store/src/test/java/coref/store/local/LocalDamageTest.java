@@ -51,7 +51,7 @@ class LocalDamageTest {
       storage.access().replaceUsers(storage.access().readUsers(), USERS, USERS);
       storage.pointer().tickets().nextTicket();
       storage.pointer().purges().requestPurge();
-      storage.pointer().purges().countErasureRequest();
+      storage.pointer().purges().countErasureRequests(1);
     }
     long lastTicket = 1;
     try (Stream<Path> all = Files.walk(folder)) {

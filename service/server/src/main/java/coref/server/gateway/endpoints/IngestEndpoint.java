@@ -29,6 +29,7 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -202,15 +203,22 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   public CompletableFuture<ApiResponse> withdrawals(ApiRequest request) {
-    requireEpochsLeft(EpochNumbers.LAST_FOR_MENTIONS);
     return withdrawals
         .read(request)
-        .thenCompose(body -> parsers.call(() -> requireNoRestore(body, "Nothing was stored.")))
+        .thenCompose(read -> storeInBulk(read.lines(), read.reply()))
+        .whenComplete((stored, failure) -> deployment.wake());
+  }
+
+  /** Stores withdrawals or erasures, which share the backlog of mentions, and gives the reply. */
+  CompletableFuture<ApiResponse> storeInBulk(ValidatedMentions lines, ApiResponse reply) {
+    requireEpochsLeft(EpochNumbers.LAST_FOR_MENTIONS);
+    return parsers
+        .call(() -> requireNoRestore(lines, "Nothing was stored."))
         .thenCompose(
             body ->
                 epochs
                     .failIfPartitioned(
-                        append(body).thenApply(count -> acknowledgement(count, null)))
+                        append(body).thenApply(count -> reply.withHeader(GATEWAY, gateway)))
                     .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS));
   }
 
@@ -273,16 +281,16 @@ public final class IngestEndpoint implements AutoCloseable {
     requireEpochsLeft(EpochNumbers.LAST_FOR_DECISIONS);
     long room = deployment.mentionCapacity() + DiskReserve.MENTIONS_FOR_ORDERS;
     return admit(ValidatedMentions.of(batch), backlogLimit() + DECISION_HEADROOM, room)
-        .thenCompose(stored -> keepAsOrder(batch))
+        .thenCompose(stored -> keepAsOrders(List.of(batch)))
         .thenCompose(this::requireNoRestoreAfterAppend)
         .thenApply(kept -> reply.withHeader(GATEWAY, gateway));
   }
 
-  /** Has an erasure or a decision event that is certain to take effect outlast a salvage. */
-  CompletableFuture<Void> keepAsOrder(LogEntry batch) {
+  /** Has erasures or a decision event that are certain to take effect outlast a salvage. */
+  CompletableFuture<Void> keepAsOrders(List<LogEntry> batches) {
     return orders.call(
         () -> {
-          deployment.access().appendAudit(Orders.recordOf(batch));
+          Orders.keep(batches, deployment.access());
           return null;
         });
   }

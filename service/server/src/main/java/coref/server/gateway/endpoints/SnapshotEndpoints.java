@@ -7,6 +7,7 @@ import com.google.common.collect.Multiset;
 import coref.common.BadInputException;
 import coref.inference.schema.ResolutionState;
 import coref.model.mentions.Revisions;
+import coref.model.mentions.Source;
 import coref.query.SnapshotReader;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
@@ -119,6 +120,19 @@ public final class SnapshotEndpoints {
           "This command is older than the service, so its export would lack files. Use the service's version of coref. Any other program has to pass export_format="
               + ExportFolder.FORMAT);
     }
+  }
+
+  /** A feed that may not read can still list its own source, in order to replace it. */
+  public CompletableFuture<ApiResponse> ids(ApiRequest request) {
+    String source = Source.checkName(request.parameters().getOrDefault("source", ""));
+    if (!request.caller().rights().contains(Right.READ)
+        && !source.equals(request.caller().source())) {
+      throw new ProblemException(
+          403,
+          "Listing the ids of \"%s\" needs the right \"read\" too, or a token for that source."
+              .formatted(source));
+    }
+    return stream(request, NDJSON, slice(request), (reader, rest) -> reader.idsOf(source, rest));
   }
 
   public CompletableFuture<ApiResponse> decisions(ApiRequest request) {

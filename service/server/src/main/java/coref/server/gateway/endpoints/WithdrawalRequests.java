@@ -2,20 +2,20 @@ package coref.server.gateway.endpoints;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.collect.Lists;
 import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.model.mentions.Revisions;
 import coref.query.SnapshotReader;
-import coref.query.shard.HighestRevisionQuery;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.ingest.RequestSource;
+import coref.server.gateway.ingest.StoredIds;
 import coref.server.gateway.ingest.WaitingMentions;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
@@ -33,9 +33,11 @@ import java.util.concurrent.CompletableFuture;
  * order, so a line without a revision gets the highest that its id has been acknowledged with.
  */
 final class WithdrawalRequests implements AutoCloseable {
-  private static final int MAX_LINES = 10_000;
-  private static final int MAX_BYTES = 4 << 20;
-  private static final int CONCURRENT_LOOKUPS = 256;
+  /** The revisions without a body, and the answer once they are stored. */
+  record Read(ValidatedMentions lines, ApiResponse reply) {}
+
+  static final int MAX_LINES = 10_000;
+  static final int MAX_BYTES = 4 << 20;
   private static final int TIMEOUT_SECONDS = 10;
   private static final Duration MAX_SEARCH = Duration.ofSeconds(8);
 
@@ -56,7 +58,7 @@ final class WithdrawalRequests implements AutoCloseable {
     this.loads = loads;
   }
 
-  CompletableFuture<ValidatedMentions> read(ApiRequest request) {
+  CompletableFuture<Read> read(ApiRequest request) {
     RequestSource source = RequestSource.of(request);
     long given = LoadEndpoint.numberIn(request, "ticket");
     return uploads
@@ -71,8 +73,7 @@ final class WithdrawalRequests implements AutoCloseable {
     return given == 0 ? loads.draw() : loads.requireGiven(given).thenApply(checked -> given);
   }
 
-  private ValidatedMentions read(byte[] body, RequestSource source, long ticket)
-      throws IOException {
+  private Read read(byte[] body, RequestSource source, long ticket) throws IOException {
     Manifest snapshot = latest();
     if (ticket <= snapshot.provenance().ticketOffset()) {
       throw new ProblemException(
@@ -95,17 +96,28 @@ final class WithdrawalRequests implements AutoCloseable {
         });
     Map<String, Long> highest = new HashMap<>();
     lines.stream()
-        .filter(line -> line.ticket() == ticket)
+        .filter(WithdrawalRequests::lacksRevision)
         .forEach(line -> highest.put(line.id(), Withdrawal.NO_REVISION));
     if (!highest.isEmpty()) {
       raiseToAcknowledged(highest, snapshot);
     }
     lines.replaceAll(
         line ->
-            line.ticket() == ticket
+            lacksRevision(line)
                 ? Mention.withdrawal(line.id(), highest.get(line.id()), ticket)
                 : line);
-    return new ValidatedMentions(LogEntry.of(lines));
+    long unknown = lines.stream().filter(WithdrawalRequests::lacksRevision).count();
+    return new Read(
+        new ValidatedMentions(LogEntry.of(lines)),
+        ApiResponse.object(
+            json -> {
+              json.writeNumberField("acknowledged", lines.size());
+              json.writeNumberField("unknown", unknown);
+            }));
+  }
+
+  private static boolean lacksRevision(Mention line) {
+    return line.ticket() != Mention.LAST_TICKET && line.revision() == Withdrawal.NO_REVISION;
   }
 
   private void raiseToAcknowledged(Map<String, Long> highest, Manifest snapshot)
@@ -119,16 +131,8 @@ final class WithdrawalRequests implements AutoCloseable {
     // What was trimmed from the log meanwhile is in a newer snapshot.
     Manifest newest = latest();
     var shards = new SnapshotReader(newest, deployment.shards(newest, /* bulk= */ true)).shards();
-    for (List<String> ids : Lists.partition(List.copyOf(highest.keySet()), CONCURRENT_LOOKUPS)) {
-      List<Long> stored =
-          shards
-              .queryAll(ids.stream().map(HighestRevisionQuery::new).toList())
-              .orTimeout(TIMEOUT_SECONDS, SECONDS)
-              .join();
-      for (int i = 0; i < ids.size(); i++) {
-        highest.merge(ids.get(i), stored.get(i), Math::max);
-      }
-    }
+    StoredIds.read(highest.keySet(), shards)
+        .forEach((id, stored) -> highest.merge(id, stored.revision(), Math::max));
   }
 
   private Manifest latest() {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -47,6 +48,21 @@ public final class WaitingMentions {
     }
     searched.remove(id);
     return found[0] ? Outcome.FOUND : Outcome.ABSENT;
+  }
+
+  /**
+   * Removes the ids that wait. It may fail or miss one as {@link #search} may. Returns false if the
+   * time is up.
+   */
+  public static boolean removeFrom(
+      Set<String> ids, IngestLog log, Cut published, long giveUpAtNanos) throws IOException {
+    Consumer<Mention> remove =
+        mention -> {
+          if (!mention.isWithdrawal()) {
+            ids.remove(mention.id());
+          }
+        };
+    return read(log, published, new HashMap<>(), giveUpAtNanos, remove, ids::isEmpty);
   }
 
   /**

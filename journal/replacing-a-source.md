@@ -1,0 +1,33 @@
+# Replacing and dropping a source
+
+## The problem
+
+A row that a new list lacked stayed for good, so a person who left a sanctions list stayed on it. [Withdrawals](withdrawals.md) existed, but a user had to work out the ids. A Kafka tombstone and a delta file's `DEL` were bad records. Erasure took one request for each id: 17 a second on a million mentions.
+
+## Who finds the mentions that a load lacks
+
+| option | |
+| --- | --- |
+| The epoch withdraws every mention of the source with a ticket below the load's | A row that loses to a higher revision leaves no ticket, so an analyst's correction would be withdrawn. Exports have no tickets. It needs a scan inside an epoch, which holds up all other feeds, and a new kind of entry in the log, in replays and in salvages |
+| An index from each source to its mentions | Every mention of every day would pay for one more row |
+| **The client lists the source in a snapshot, subtracts its files, and sends ordinary withdrawals** | Chosen. The engine does not change, and the guard against withdrawing over half can refuse before anything is sent |
+
+The first two were weighed on paper. The price of the third is that listing reads the id of every mention, and that a mention which arrives during the command stays.
+
+The withdrawals carry the ticket that the command drew when it began, so a later command wins over a late try. Each line has the revision that was listed, as `seen_revision`. Without it the gateway looks up each id, and searches the whole backlog for each request.
+
+The client keeps 64-bit hashes of its ids. A collision would keep one mention that should go: for a million of each, once in 18 million runs.
+
+## Several parts
+
+Parts relied on any other run that was alive. A replacement has to know that the others are *done*, so the part with the first share waits for that, and takes over the share of one that dies. Two runs can both hold the first share, and would wait for each other. So a heartbeat now says whether its run has sent all that it has undertaken.
+
+## Tombstones
+
+A topic used to send no ticket. Then a key that is deleted and inserted again would stay out, and a tombstone that is read again would withdraw a later revision. Now each window of records has a ticket, and withdraws the ids whose last record in it is a tombstone. Any replay ends in the state of each key's last record.
+
+That needs the tickets of a partition to rise across members. So a member draws the ticket at a window's first record, then commits, which proves that it still owns its partitions, and ends the window when it gets another. An idle topic draws none.
+
+## Erasing in bulk
+
+One request has one look-up for each 256 ids, one audit entry for each 100, and one count of pending erasures. That count was the version of a znode, so the bulk ones are added up beside it.
