@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -28,8 +29,18 @@ public record PartyId(String filing, int number) {
   /** The number under which admission notes that revision. No party has it. */
   public static final int EMPTY_LIST = 0;
 
+  /** The number under which a {@link #noteOfGap} is stored. No party has it. */
+  public static final int GAP_NOTE = -1;
+
+  /**
+   * Admission takes so many unused numbers in a row for a filing's end, unless a note says more.
+   */
+  public static final int UNUSED_IN_A_ROW = 6;
+
   /** A line has no room for more parties. */
-  private static final int MAX_DIGITS = 5;
+  public static final int MAX_NUMBER = 99_999;
+
+  private static final int MAX_DIGITS = Integer.toString(MAX_NUMBER).length();
 
   private static final Pattern MARKS = Pattern.compile("\\p{M}+");
   private static final Pattern SEPARATORS = Pattern.compile("[^\\p{L}\\p{N}]+");
@@ -66,7 +77,23 @@ public record PartyId(String filing, int number) {
 
   public String format() {
     // Senders who count from zero have DOC#0 as an id of their own.
-    return filing + '#' + (number == EMPTY_LIST ? "#" : number);
+    return filing + '#' + (number == GAP_NOTE ? "##" : number == EMPTY_LIST ? "#" : number);
+  }
+
+  /**
+   * Parties with ids of their own leave gaps among a filing's numbers. If one is long, this is the
+   * withdrawal whose first kept revision is the highest number, so that admission asks that far.
+   */
+  public static Optional<Mention> noteOfGap(String filing, SortedSet<Integer> inUse) {
+    int last = 0;
+    for (int number : inUse) {
+      if (number - last > UNUSED_IN_A_ROW) {
+        String id = new PartyId(filing, GAP_NOTE).format();
+        return Optional.of(Mention.withdrawal(id, inUse.last() - 1L, Mention.LAST_TICKET));
+      }
+      last = number;
+    }
+    return Optional.empty();
   }
 
   /** The name without regard to case, accents, punctuation and the order of its words. */

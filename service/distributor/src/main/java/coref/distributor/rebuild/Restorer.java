@@ -16,6 +16,7 @@ import coref.inference.stages.fitting.NewSourceDetector;
 import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.inference.stages.rebuild.MarkAmbiguousFilingsStage;
+import coref.inference.stages.rebuild.NoteFilingGaps;
 import coref.inference.stages.refit.CorpusSize;
 import coref.model.Model;
 import coref.model.tuning.Tuning;
@@ -128,6 +129,9 @@ final class Restorer {
     }
     if (!FormatVersions.namesSourcesOfFilings(modelFormat)) {
       passes.run(workers -> workers.run(new MarkAmbiguousFilingsStage()));
+    }
+    if (!FormatVersions.notesGapsOfFilings(modelFormat)) {
+      passes.run(NoteFilingGaps::run);
     }
     ResolutionState restored;
     try {

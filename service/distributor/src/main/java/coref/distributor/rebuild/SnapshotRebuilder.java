@@ -8,6 +8,7 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.admission.DropCarriedSearchStage;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.inference.stages.rebuild.MarkAmbiguousFilingsStage;
+import coref.inference.stages.rebuild.NoteFilingGaps;
 import coref.model.Model;
 import coref.model.tuning.Tuning;
 import coref.query.index.QueryIndex;
@@ -150,6 +151,9 @@ public final class SnapshotRebuilder {
     }
     if (!FormatVersions.namesSourcesOfFilings(format.model())) {
       passes.run(workers -> workers.run(new MarkAmbiguousFilingsStage()));
+    }
+    if (!FormatVersions.notesGapsOfFilings(format.model())) {
+      passes.run(NoteFilingGaps::run);
     }
     // A salvage reads an older segment less well: it may lack landmarks, and it has no salt.
     passes.rewriteRecord();

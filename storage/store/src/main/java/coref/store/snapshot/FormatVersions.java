@@ -72,6 +72,11 @@ public record FormatVersions(
     return record >= 10;
   }
 
+  /** Whether long gaps among the numbers of a filing's parties were noted. */
+  public static boolean notesGapsOfFilings(int model) {
+    return model > 36;
+  }
+
   /** Whether a source's name went in front of its filings too, unless the sender shared them. */
   public static boolean namesSourcesOfFilings(int model) {
     return model > 32;

@@ -38,7 +38,7 @@ final class FilingRoster {
     for (PartySlot slot : inUse) {
       if (slot.number() == PartyId.EMPTY_LIST) {
         emptiedIn = slot.firstKept();
-      } else if (!slot.isGapMarker()) {
+      } else if (slot.number() != PartyId.GAP_NOTE) {
         slots.put(slot.number(), slot);
       }
     }
@@ -112,7 +112,7 @@ final class FilingRoster {
             out);
       }
     }
-    markGaps(out);
+    PartyId.noteOfGap(filing, slots.navigableKeySet()).ifPresent(out);
   }
 
   /** The revision is noted, since a lower one may still arrive. */
@@ -154,19 +154,6 @@ final class FilingRoster {
     return party.revision() >= slot.body().revision()
         || party.id().equals(slot.body().id())
         || !PartyMatching.contentOf(party).equals(PartyMatching.contentOf(slot.body()));
-  }
-
-  /** Lets {@link PartyNumbering} find the numbers behind many parties with ids of their own. */
-  private void markGaps(Consumer<Mention> out) {
-    int step = PartyNumbering.UNUSED_IN_A_ROW;
-    int last = 0;
-    for (int used : slots.keySet()) {
-      for (int number = last + step; number < used; number += step) {
-        String id = new PartyId(filing, number).format();
-        out.accept(Mention.withdrawal(id, PartySlot.GAP_MARKER - 1, Mention.LAST_TICKET));
-      }
-      last = used;
-    }
   }
 
   /** The revision of the whole filing. A single party may have been given a higher one. */

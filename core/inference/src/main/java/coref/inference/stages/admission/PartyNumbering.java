@@ -28,11 +28,10 @@ import java.util.TreeMap;
  * that has met any. They hand its other messages on, so the next stage sees only mentions with ids.
  *
  * <p>No table lists a filing's parties. Its numbers are dense, so the stages ask the ids {@code
- * FILING#1}, {@code FILING#2} and so on, until several in a row are unused.
+ * FILING#1}, {@code FILING#2} and so on, until several in a row are unused, or as far as a {@link
+ * PartyId#noteOfGap} says.
  */
 final class PartyNumbering {
-  /** Parties with ids of their own leave gaps. {@link FilingRoster} marks any that is so long. */
-  static final int UNUSED_IN_A_ROW = 6;
 
   /** About what a decoded slot takes beside its message. */
   private static final int SLOT_BYTES = 1024;
@@ -72,8 +71,8 @@ final class PartyNumbering {
     static final Channel<PartyId> REQUESTS =
         Channel.of(
             "slot_requests",
-            (it, out) -> out.string(it.filing()).varint(it.number()),
-            in -> new PartyId(in.string(), in.count()));
+            (it, out) -> out.string(it.filing()).signed(it.number()),
+            in -> new PartyId(in.string(), (int) in.signed()));
 
     static final Channel<FoundSlot> CHANNEL =
         Channel.of(
@@ -136,8 +135,8 @@ final class PartyNumbering {
         return;
       }
       int places = parties.stream().mapToInt(party -> party.id.number()).max().orElseThrow();
-      int lastUsed = slots.stream().mapToInt(PartySlot::number).max().orElse(0);
-      if (round > 0 && lastUsed + UNUSED_IN_A_ROW <= reach(places, round - 1)) {
+      long lastUsed = slots.stream().mapToLong(PartySlot::highestNumber).max().orElse(0);
+      if (round > 0 && lastUsed + PartyId.UNUSED_IN_A_ROW <= reach(places, round - 1)) {
         number(new FilingRoster(filing, slots), parties, exchange);
         return;
       }
@@ -146,7 +145,7 @@ final class PartyNumbering {
         exchange.send(
             SentBody.PARTIES, ShardLookup.keyOf(filing), new SentBody(party.epoch, party.row));
       }
-      for (int number = PartyId.EMPTY_LIST; number <= reach(places, round); number++) {
+      for (int number = PartyId.GAP_NOTE; number <= reach(places, round); number++) {
         PartyId id = new PartyId(filing, number);
         exchange.send(FoundSlot.REQUESTS, ShardLookup.keyOf(id.format()), id);
       }
@@ -156,7 +155,7 @@ final class PartyNumbering {
      * How many numbers a round asks for. The first leaves room for a few parties that have left.
      */
     private static long reach(int places, int round) {
-      return (long) (places + UNUSED_IN_A_ROW + 2) << (2 * round);
+      return (long) (places + PartyId.UNUSED_IN_A_ROW + 2) << (2 * round);
     }
 
     /** A replay follows the order of the first epochs, each of which numbered before it erased. */

@@ -18,8 +18,6 @@ import java.util.Optional;
  * @param erased null unless the party is erased
  */
 record PartySlot(int number, Mention body, long firstKept, ErasedId erased) {
-  /** The {@code firstKept} of a number that only shows that higher ones are in use. */
-  static final long GAP_MARKER = Withdrawal.NO_REVISION + 1;
 
   static Optional<PartySlot> find(PartyId id, ShardLookup lookup) {
     long handle = lookup.handleOf(id.format());
@@ -41,8 +39,9 @@ record PartySlot(int number, Mention body, long firstKept, ErasedId erased) {
     return erased == null ? null : erased.fingerprint();
   }
 
-  boolean isGapMarker() {
-    return body == null && firstKept == GAP_MARKER;
+  /** The highest number that this shows to be in use. */
+  long highestNumber() {
+    return number == PartyId.GAP_NOTE ? Math.min(firstKept, PartyId.MAX_NUMBER) : number;
   }
 
   /** Whether it has a body that no revision of the filing has left out. */
@@ -62,7 +61,7 @@ record PartySlot(int number, Mention body, long firstKept, ErasedId erased) {
   }
 
   void writeTo(ByteWriter out) {
-    out.varint(number).signed(firstKept).bytes(erased == null ? new byte[0] : erased.toRow());
+    out.signed(number).signed(firstKept).bytes(erased == null ? new byte[0] : erased.toRow());
     out.varint(body == null ? 0 : 1);
     if (body != null) {
       body.writeTo(out);
@@ -70,7 +69,7 @@ record PartySlot(int number, Mention body, long firstKept, ErasedId erased) {
   }
 
   static PartySlot readFrom(ByteReader in) {
-    int number = in.count();
+    int number = (int) in.signed();
     long firstKept = in.signed();
     byte[] row = in.bytes();
     ErasedId erased = row.length == 0 ? null : ErasedId.fromRow(row);

@@ -11,6 +11,7 @@ import coref.inference.schema.ErasedId;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.rebuild.NoteFilingGaps;
 import coref.model.mentions.FilingJson;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
@@ -275,6 +276,20 @@ final class PartyNumberingTest {
     assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 3, "Cy Fox", 40, "Bob Day"));
     admit(line(2, "Ann Lee"));
     assertThat(served()).isEqualTo(Map.of(1, "Ann Lee"));
+  }
+
+  @Test
+  void anUpgradeNotesTheGapsThatAnEarlierVersionLeft() {
+    List<Mention> parties = line(0, "Ann Lee", "Bob Day", "Cy Fox");
+    admit(
+        List.of(
+            parties.get(0).without(PartyId.MARK),
+            parties.get(1).without(PartyId.MARK).withIds("f#22", "f"),
+            parties.get(2).without(PartyId.MARK).withIds("f#400", "f")));
+    NoteFilingGaps.run(workers);
+
+    admit(line(1, "Ann Lee", "Bob Day"));
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 22, "Bob Day"));
   }
 
   @Test
