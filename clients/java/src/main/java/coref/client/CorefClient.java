@@ -30,7 +30,7 @@ public final class CorefClient {
   public record AcknowledgingGateway(URI url, String gateway) {}
 
   /** {@code receipt} is null unless the request asked for one. */
-  record Acknowledgement(AcknowledgingGateway from, String receipt) {}
+  record Acknowledgement(AcknowledgingGateway from, String receipt, long mentions) {}
 
   /**
    * @param erased how many of the sample's ids are erased
@@ -149,7 +149,9 @@ public final class CorefClient {
     }
     String run = response.headers().firstValue("Coref-Gateway").orElse("");
     return new Acknowledgement(
-        new AcknowledgingGateway(gateway, run), answer.path("receipt").textValue());
+        new AcknowledgingGateway(gateway, run),
+        answer.path("receipt").textValue(),
+        answer.path("acknowledged").asLong());
   }
 
   /** Returns once the mention's erasure is acknowledged. */

@@ -70,6 +70,7 @@ public final class IngestClient {
   private final int parallel;
   private final int requestBytes;
   private final AtomicLong acknowledged = new AtomicLong();
+  private final AtomicLong mentions = new AtomicLong();
 
   /** Those that {@link #isWaitingAt} has to ask. A silent one is to hold it up only once. */
   private final Set<AcknowledgingGateway> perhapsWaiting = ConcurrentHashMap.newKeySet();
@@ -146,7 +147,12 @@ public final class IngestClient {
     }
   }
 
-  /** How many mentions have been acknowledged so far. Any thread may ask. */
+  /** How many mentions the service has counted so far. A filing that names nobody adds none. */
+  public long acknowledgedMentions() {
+    return mentions.get();
+  }
+
+  /** How many lines have been acknowledged so far. Any thread may ask. */
   public long acknowledged() {
     return acknowledged.get();
   }
@@ -224,6 +230,7 @@ public final class IngestClient {
     }
     try {
       CorefClient.Acknowledgement answer = client.ingest(batch.body(), parameters);
+      mentions.addAndGet(answer.mentions());
       perhapsWaiting.add(answer.from());
       firstReceipt.compareAndSet(null, answer.receipt());
       if (receipts != null) {

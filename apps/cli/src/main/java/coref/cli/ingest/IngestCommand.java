@@ -168,7 +168,7 @@ public final class IngestCommand implements Callable<Integer> {
         } else {
           files.send(rejects, sending);
         }
-        out.println(ingestClient.acknowledged() + " mentions acknowledged.");
+        out.println(ingestClient.acknowledgedMentions() + " mentions acknowledged.");
         if (part != null) {
           files.sendSharesOfAbsentParts(sending);
         }
