@@ -14,6 +14,22 @@ import java.util.Optional;
  * @param wasDisplaced whether the loser had been resolved until that winner came
  */
 public record ConflictCause(long winner, boolean wasDisplaced) {
+  /**
+   * The further field of a conflict that is a copy of the resolved body. It says that its filing
+   * was sent with other parties under the same revision, and has the {@link #otherLineOf} that
+   * line.
+   */
+  public static final String OTHER_LINE = "_filing_sent_with_other_parties";
+
+  /** The fingerprint of the line's party in the conflict's place, as JSON. */
+  public static String otherLineOf(Mention party) {
+    return otherLineOf(BodyFingerprint.of(party));
+  }
+
+  public static String otherLineOf(long fingerprint) {
+    return '"' + Long.toHexString(fingerprint) + '"';
+  }
+
   public byte[] appendTo(byte[] body) {
     ByteWriter row = new ByteWriter();
     row.raw(body, 0, body.length);

@@ -85,7 +85,7 @@ public final class FilingJson {
       shared.put(OTHER_FIELDS, object(filing));
     }
     Optional<String> dateField = filing.keySet().stream().filter(Mention::isDateField).findFirst();
-    String mark = mark(list);
+    String mark = mark(doc, list);
     int number = 1;
     boolean namesNumberedParty = false;
     try (JsonParser json = MentionJson.parserAtStartOf(list)) {
@@ -138,22 +138,26 @@ public final class FilingJson {
   }
 
   /** The value of {@link PartyId#MARK}. */
-  private static String mark(String list) throws IOException {
+  private static String mark(String doc, String list) throws IOException {
     int unnumbered = 0;
     boolean hasOwnRevision = false;
+    boolean namesNumberedParty = false;
     try (JsonParser json = MentionJson.parserAtStartOf(list)) {
       while (json.nextToken() == JsonToken.START_OBJECT) {
         Set<String> own = new HashSet<>();
         for (String key; (key = json.nextFieldName()) != null; json.skipChildren()) {
           if (json.nextToken() != JsonToken.VALUE_NULL) {
             own.add(key);
+            namesNumberedParty |= key.equals("id") && json.getText().startsWith(doc + '#');
           }
         }
         unnumbered += own.contains("id") ? 0 : 1;
         hasOwnRevision |= !own.contains("id") && own.contains("revision");
       }
     }
-    return Integer.toString(hasOwnRevision ? -unnumbered : unnumbered);
+    return hasOwnRevision
+        ? Integer.toString(-unnumbered)
+        : namesNumberedParty ? "[" + unnumbered + "]" : Integer.toString(unnumbered);
   }
 
   /**

@@ -20,6 +20,7 @@ public record PartyId(String filing, int number) {
   /**
    * The further field that marks such a party until admission. It says how many the line has. That
    * is negative if any has a revision of its own, so that the line is no revision of the filing.
+   * Otherwise it is in brackets if the line also writes an id of this form itself.
    */
   public static final String MARK = "_coref_parties";
 
@@ -56,7 +57,7 @@ public record PartyId(String filing, int number) {
 
   /** Empty unless the mention still has to get its number. */
   public static Optional<PartyId> ofUnnumbered(Mention mention) {
-    String mark = mention.extra().get(MARK);
+    String mark = withoutBrackets(mention.extra().get(MARK));
     return mark != null
             && (mark.equals(NO_PARTIES) || isNumber(mark.substring(mark.startsWith("-") ? 1 : 0)))
         ? parse(mention.id())
@@ -66,6 +67,20 @@ public record PartyId(String filing, int number) {
   /** Whether it only tells admission that a revision has no such party. It is never stored. */
   public static boolean isEmptyList(Mention mention) {
     return NO_PARTIES.equals(mention.extra().get(MARK)) && parse(mention.id()).isPresent();
+  }
+
+  /** Whether the party's line has a numbered party that admission does not get with it. */
+  public static boolean isBesideNumberedParty(Mention party) {
+    return party.extra().get(MARK).startsWith("[");
+  }
+
+  /** The number in the {@link #MARK} of an unnumbered party, or 0 for a tombstone. */
+  public static int markOf(Mention party) {
+    return Integer.parseInt(withoutBrackets(party.extra().getOrDefault(MARK, NO_PARTIES)));
+  }
+
+  private static String withoutBrackets(String mark) {
+    return mark != null && mark.startsWith("[") ? mark.substring(1, mark.length() - 1) : mark;
   }
 
   private static boolean isNumber(String text) {

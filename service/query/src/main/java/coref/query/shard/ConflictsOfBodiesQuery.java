@@ -145,6 +145,14 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
     long lost = loser.fingerprint;
     boolean tied = winner.revision() == loser.body.revision();
     Optional<ConflictCause> standing = loser.cause.filter(cause -> cause.winner() == won);
+    String otherLine = loser.body.extra().get(ConflictCause.OTHER_LINE);
+    if (otherLine != null && (role == Role.LEFT_OUT || role == Role.TIED_LOSER)) {
+      return tied
+          && fingerprints
+              .longStream()
+              .mapToObj(ConflictCause::otherLineOf)
+              .anyMatch(otherLine::equals);
+    }
     return switch (role) {
       case WINNER, STANDING_WINNER ->
           tied && loser.cause.isEmpty()

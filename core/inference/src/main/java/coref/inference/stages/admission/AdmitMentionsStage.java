@@ -163,6 +163,9 @@ public record AdmitMentionsStage(int generation) implements Stage {
         && bodies.stream().anyMatch(body -> Objects.equals(body.mention().doc(), winner.doc()))) {
       shard.delete(InferenceTables.AMBIGUOUS_FILINGS, handle);
     }
+    if (winner != null) {
+      sent.forEach(one -> losers.listOtherLine(one.mention(), winner));
+    }
     boolean isOut = withdrawal != null && (winner == null || withdrawal.covers(winner));
     if (withdrawal != null && !withdrawal.with(isOut ? winner : null).equals(before)) {
       shard.put(

@@ -1,11 +1,13 @@
 package coref.inference.stages.admission;
 
 import coref.inference.schema.BodyFingerprint;
+import coref.inference.schema.ConflictCause;
 import coref.inference.schema.ErasedId;
 import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +58,7 @@ final class FilingRoster {
       omitAll(revision, out);
       return;
     }
-    int mark = Integer.parseInt(first.extra().get(PartyId.MARK));
+    int mark = PartyId.markOf(first);
     boolean isWhole = line.size() == Math.abs(mark);
     NavigableMap<Integer, Integer> numbers =
         new PartyMatching(filing, line, isWhole, slots).numbers();
@@ -86,6 +88,7 @@ final class FilingRoster {
             numbers.put(place, place);
           }
         });
+    boolean isOtherLine = isWhole && mark > 0 && !isOutdated && differsUnnoticed(line, numbers);
     int unused =
         1 + Math.max(slots.isEmpty() ? 0 : slots.lastKey(), taken.stream().reduce(0, Math::max));
     for (var party : line.entrySet()) {
@@ -112,7 +115,57 @@ final class FilingRoster {
             out);
       }
     }
+    if (isOtherLine) {
+      reportOtherLine(line, out);
+    }
     PartyId.noteOfGap(filing, slots.navigableKeySet()).ifPresent(out);
+  }
+
+  /**
+   * Whether the line leaves out or changes a party of its own revision, and yet none of its parties
+   * makes a conflict under the id of its place, which is where a receipt looks.
+   */
+  private boolean differsUnnoticed(
+      NavigableMap<Integer, Mention> line, Map<Integer, Integer> numbers) {
+    Mention first = line.firstEntry().getValue();
+    Map<Integer, Integer> places = new HashMap<>();
+    numbers.forEach((place, number) -> places.put(number, place));
+    boolean differs = false;
+    for (PartySlot slot : slots.values()) {
+      if (!slot.isListed() || slot.isWithdrawn() || slot.body().revision() != first.revision()) {
+        continue;
+      }
+      Integer place = places.get(slot.number());
+      if (place == null) {
+        differs |= !PartyId.isBesideNumberedParty(first);
+      } else if (first.load() == 0 && isRival(line.get(place), slot.body())) {
+        if (place == slot.number()) {
+          return false;
+        }
+        differs = true;
+      }
+    }
+    return differs;
+  }
+
+  private static boolean isRival(Mention party, Mention stored) {
+    return BodyFingerprint.of(party.withIds(stored.id(), party.doc()))
+        != BodyFingerprint.of(stored);
+  }
+
+  /** The withdrawal covers no revision. It only has admission list the conflict. */
+  private void reportOtherLine(NavigableMap<Integer, Mention> line, Consumer<Mention> out) {
+    line.keySet().stream()
+        .filter(place -> slots.containsKey(place) && slots.get(place).body() != null)
+        .findFirst()
+        .map(line::get)
+        .ifPresent(
+            party ->
+                out.accept(
+                    withdrawal(
+                        party.id(),
+                        Withdrawal.NO_REVISION,
+                        Map.of(ConflictCause.OTHER_LINE, ConflictCause.otherLineOf(party)))));
   }
 
   /** The revision is noted, since a lower one may still arrive. */
@@ -138,7 +191,7 @@ final class FilingRoster {
       ErasedId erased =
           new ErasedId(new PartyId(filing, number).format())
               .named(slot == null ? null : slot.body());
-      slots.put(number, new PartySlot(number, null, Withdrawal.NO_REVISION, erased));
+      slots.put(number, new PartySlot(number, null, Withdrawal.NO_REVISION, false, erased));
     }
   }
 
@@ -178,7 +231,7 @@ final class FilingRoster {
     slots.put(
         number,
         known == null
-            ? new PartySlot(number, numbered, Withdrawal.NO_REVISION, null)
+            ? new PartySlot(number, numbered, Withdrawal.NO_REVISION, false, null)
             : known.with(numbered));
     out.accept(numbered);
   }
@@ -190,9 +243,11 @@ final class FilingRoster {
         stranger == null
             ? Map.of()
             : Map.of(REPLACED_BY, Long.toString(BodyFingerprint.of(stranger)));
-    String id = new PartyId(filing, slot.number()).format();
-    out.accept(
-        new Mention(id, null, Mention.Type.PERSON, "", Map.of(), null, revision - 1, cause)
-            .withTicket(Mention.LAST_TICKET));
+    out.accept(withdrawal(new PartyId(filing, slot.number()).format(), revision - 1, cause));
+  }
+
+  private static Mention withdrawal(String id, long upToRevision, Map<String, String> cause) {
+    return new Mention(id, null, Mention.Type.PERSON, "", Map.of(), null, upToRevision, cause)
+        .withTicket(Mention.LAST_TICKET);
   }
 }

@@ -31,6 +31,7 @@ final class PartyMatching {
 
   private static final int MAX_ERASED_IN_A_ROW = 3;
 
+  private final boolean isWhole;
   private final NavigableMap<Integer, Mention> parties;
   private final NavigableMap<Integer, PartySlot> free;
   private final NavigableMap<Integer, Integer> numbers = new TreeMap<>();
@@ -41,6 +42,7 @@ final class PartyMatching {
       NavigableMap<Integer, Mention> line,
       boolean isWhole,
       NavigableMap<Integer, PartySlot> slots) {
+    this.isWhole = isWhole;
     parties = new TreeMap<>(line);
     free = new TreeMap<>(slots);
     long revision = line.firstEntry().getValue().revision();
@@ -98,9 +100,13 @@ final class PartyMatching {
     return numbers;
   }
 
-  /** Another body of the same revision is a conflict, and so has to be in the same place. */
-  private static boolean mayCorrect(Mention party, PartySlot slot) {
-    return slot.body().revision() != party.revision() || slot.body().id().equals(party.id());
+  /**
+   * Another body of the same revision is a conflict. Only a whole line can show that it has moved.
+   */
+  private boolean mayCorrect(Mention party, PartySlot slot) {
+    return isWhole
+        || slot.body().revision() != party.revision()
+        || slot.body().id().equals(party.id());
   }
 
   /** Pairs those that have one key and pass the test. Parties that have not moved choose first. */

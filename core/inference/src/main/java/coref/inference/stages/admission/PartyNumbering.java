@@ -165,7 +165,9 @@ final class PartyNumbering {
               Comparator.comparingLong(Party::epoch)
                   .thenComparing(it -> it.body.isTombstone())
                   .thenComparingLong(it -> it.body.revision())
-                  .thenComparing(it -> it.body.extra().getOrDefault(PartyId.MARK, "")));
+                  // The longest first, so that a shorter one of its revision is seen to leave
+                  // somebody out.
+                  .thenComparingInt(it -> -PartyId.markOf(it.body)));
       parties.forEach(
           party -> byVersion.computeIfAbsent(party, absent -> new ArrayList<>()).add(party));
       byVersion.forEach(

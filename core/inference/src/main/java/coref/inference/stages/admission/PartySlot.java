@@ -15,15 +15,16 @@ import java.util.Optional;
  *
  * @param body the best one, even if it is withdrawn. Null if it is erased
  * @param firstKept as in {@link Withdrawal}
+ * @param isWithdrawn whether it was so when the pass began, by a revision or by a request
  * @param erased null unless the party is erased
  */
-record PartySlot(int number, Mention body, long firstKept, ErasedId erased) {
+record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, ErasedId erased) {
 
   static Optional<PartySlot> find(PartyId id, ShardLookup lookup) {
     long handle = lookup.handleOf(id.format());
     if (lookup.isErased(handle)) {
       ErasedId erased = ErasedId.at(lookup.rows(), handle);
-      return Optional.of(new PartySlot(id.number(), null, Withdrawal.NO_REVISION, erased));
+      return Optional.of(new PartySlot(id.number(), null, Withdrawal.NO_REVISION, false, erased));
     }
     Mention body = lookup.bestBody(handle);
     if (body == null && !lookup.isWithdrawn(handle)) {
@@ -31,7 +32,8 @@ record PartySlot(int number, Mention body, long firstKept, ErasedId erased) {
     }
     Withdrawal withdrawal = Withdrawal.at(lookup.rows(), handle);
     long firstKept = withdrawal == null ? Withdrawal.NO_REVISION : withdrawal.firstKept();
-    return Optional.of(new PartySlot(id.number(), body, firstKept, null));
+    return Optional.of(
+        new PartySlot(id.number(), body, firstKept, lookup.isWithdrawn(handle), null));
   }
 
   /** Null unless the party is erased, and its erasure has kept one. */
@@ -50,19 +52,19 @@ record PartySlot(int number, Mention body, long firstKept, ErasedId erased) {
   }
 
   PartySlot omittedBy(long revision) {
-    return new PartySlot(number, body, revision, erased);
+    return new PartySlot(number, body, revision, isWithdrawn, erased);
   }
 
   /** After a body has been sent to it. */
   PartySlot with(Mention sent) {
     return body == null || body.revision() >= sent.revision()
         ? this
-        : new PartySlot(number, sent, firstKept, erased);
+        : new PartySlot(number, sent, firstKept, false, erased);
   }
 
   void writeTo(ByteWriter out) {
     out.signed(number).signed(firstKept).bytes(erased == null ? new byte[0] : erased.toRow());
-    out.varint(body == null ? 0 : 1);
+    out.varint(isWithdrawn ? 1 : 0).varint(body == null ? 0 : 1);
     if (body != null) {
       body.writeTo(out);
     }
@@ -73,6 +75,8 @@ record PartySlot(int number, Mention body, long firstKept, ErasedId erased) {
     long firstKept = in.signed();
     byte[] row = in.bytes();
     ErasedId erased = row.length == 0 ? null : ErasedId.fromRow(row);
-    return new PartySlot(number, in.count() == 0 ? null : Mention.readFrom(in), firstKept, erased);
+    boolean isWithdrawn = in.count() == 1;
+    return new PartySlot(
+        number, in.count() == 0 ? null : Mention.readFrom(in), firstKept, isWithdrawn, erased);
   }
 }

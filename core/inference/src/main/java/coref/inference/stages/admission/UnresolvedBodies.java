@@ -15,7 +15,9 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -143,6 +145,25 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
   /** Lists a body whose revision is lower than the winner's. */
   void keepOutdatedConflict(RankedBody loser, RankedBody winner, boolean wasDisplaced) {
     keepConflict(loser, new ConflictCause(BodyFingerprint.of(winner.mention()), wasDisplaced));
+  }
+
+  /** Does nothing unless what was sent is a withdrawal with {@link ConflictCause#OTHER_LINE}. */
+  void listOtherLine(Mention sent, Mention winner) {
+    if (sent.isWithdrawal() && sent.extra().containsKey(ConflictCause.OTHER_LINE)) {
+      Map<String, String> extra = new TreeMap<>(winner.extra());
+      extra.putAll(sent.extra());
+      keepConflict(
+          RankedBody.of(
+              new Mention(
+                  winner.id(),
+                  winner.doc(),
+                  winner.type(),
+                  winner.name(),
+                  winner.attrs(),
+                  winner.context(),
+                  winner.revision(),
+                  extra)));
+    }
   }
 
   void keepConflict(RankedBody body, ConflictCause cause) {

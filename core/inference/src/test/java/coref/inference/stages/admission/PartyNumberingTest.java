@@ -301,6 +301,50 @@ final class PartyNumberingTest {
   }
 
   @Test
+  void aLineThatLeavesOutAPartyOfItsOwnRevisionIsOneConflict() {
+    admit(line(0, "Ann Lee", "Bob Day"));
+    admit(line(0, "Bob Day"));
+    admit(line(0, "Bob Day"));
+    admit(line(0, "Bob Day", "Ann Lee"));
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Day"));
+    assertThat(conflicts).isEqualTo(1);
+  }
+
+  @Test
+  void suchLinesInOnePassAreAConflictToo() {
+    admit(
+        Stream.of(line(0, "Ann Lee"), line(0, "Ann Lee", "Bob Day"))
+            .flatMap(List::stream)
+            .toList());
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Day"));
+    assertThat(conflicts).isEqualTo(1);
+  }
+
+  @Test
+  void aPartyThatMovesAndChangesWithinARevisionGetsNoSecondNumber() {
+    admit(line(0, "Ann Lee", "Bob Day"));
+    admit(line(0, "Bob Day/1950-01-02", "Ann Lee"));
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Day"));
+    assertThat(conflicts).as("Bob's two bodies, and the line").isEqualTo(2);
+  }
+
+  @Test
+  void aLineNeedNotListAPartyThatIsWithdrawnOrThatItGivesAnId() {
+    admit(line(0, "Ann Lee", "Bob Day"));
+    admit(List.of(Mention.withdrawal("f#2", 0, 7)));
+    admit(line(0, "Ann Lee"));
+    List<Mention> withOwnId = line(1, "Ann Lee", "Cy Fox\",\"id\":\"f#3");
+    admit(withOwnId);
+    admit(withOwnId);
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 3, "Cy Fox"));
+    assertThat(conflicts).isZero();
+  }
+
+  @Test
   void aRevisionWithoutPartiesWithdrawsAllInAnyOrder() {
     List<List<Mention>> lines =
         new ArrayList<>(
