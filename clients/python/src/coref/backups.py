@@ -6,6 +6,7 @@ import os
 import time
 from dataclasses import dataclass
 from datetime import datetime, timedelta
+from typing import Literal
 
 from .errors import BackupFailed
 from .reading import Reader
@@ -95,18 +96,21 @@ class Backups(Reader):
         at: datetime | None = None,
         keep_shared_tokens: bool = False,
         ignore_branch: bool = False,
+        other_erasures: Literal["apply", "ignore"] | None = None,
         timeout: float | None = None,
     ) -> Snapshot:
         """Fills an empty service from a backup, as of the time `at` if that is given, or raises `BackupFailed`.
 
         It logs a warning with the times that the backup reaches. Personal tokens stay suspended until `confirm_tokens`.
         With `ignore_branch` it takes the target's own backup, although a copy of the service has gone on in a branch.
+        If only that other copy has erased some mentions, `other_erasures` has to say what becomes of them.
         """
         body = {
             "from": _address(target),
             "time": at and at.isoformat(),
             "keep_shared_tokens": keep_shared_tokens,
             "ignore_branch": ignore_branch,
+            "other_erasures": other_erasures,
         }
         asked = self._transport.send("POST", "/v1/backups/restore", body=json.dumps(body).encode()).confirm("state")
         deadline = Deadline(timeout)

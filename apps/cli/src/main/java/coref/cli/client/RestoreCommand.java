@@ -89,6 +89,13 @@ public final class RestoreCommand implements Callable<Integer> {
           "Restores the target's own backup, although a copy of the service has gone on in TARGET/branch.")
   boolean ignoreBranch;
 
+  @Option(
+      names = "--other-erasures",
+      paramLabel = "apply|ignore",
+      description =
+          "What to do with erasures that only another copy of the service has backed up, in the target or its branch. The restore asks if there are any.")
+  String otherErasures;
+
   // Frees the disk of an upload (not measured). Off, since the upload is then lost. Turn it on if
   // the wrong export was sent, or its other slices will not come. See journal/one-rebuild.md.
   @Option(names = "--abort", description = "Drops what has been uploaded, and restores nothing.")
@@ -126,13 +133,17 @@ public final class RestoreCommand implements Callable<Integer> {
                 .formatted(BackupCommand.addressOf(sources.get(0))));
       }
       JsonNode snapshot =
-          client.restoreBackup(BackupCommand.addressOf(sources.get(0)), time, above, ignoreBranch);
+          client.restoreBackup(
+              BackupCommand.addressOf(sources.get(0)), time, above, ignoreBranch, otherErasures);
       spec.commandLine().getOut().println("Restored. " + StatusCommand.describe(snapshot));
       return 0;
     }
-    if (time != null || ignoreBranch || sources.stream().anyMatch(LocalPaths::isUrl)) {
+    if (time != null
+        || ignoreBranch
+        || otherErasures != null
+        || sources.stream().anyMatch(LocalPaths::isUrl)) {
       throw new BadInputException(
-          "--time, --ignore-branch and s3:// are for one backup. An export is a folder, and has one snapshot.");
+          "--time, --ignore-branch, --other-erasures and s3:// are for one backup. An export is a folder, and has one snapshot.");
     }
     List<Path> folders = sources.stream().map(Path::of).toList();
     Runtime runtime = Runtime.getRuntime();

@@ -140,8 +140,10 @@ public final class RestoreClient {
    *
    * @param time null for all that the backup holds
    * @param ignoresBranch whether to take the target's own backup, also if it has a branch
+   * @param otherErasures "apply" or "ignore" for those that only a trunk or a branch has, or null
    */
-  public JsonNode restoreBackup(String target, String time, long above, boolean ignoresBranch)
+  public JsonNode restoreBackup(
+      String target, String time, long above, boolean ignoresBranch, String otherErasures)
       throws IOException, InterruptedException {
     JsonNode before = client.get(PATH, "state");
     if (before.path("state").asText().equals("restored")) {
@@ -155,13 +157,14 @@ public final class RestoreClient {
             .put("time", time)
             .put("above", above)
             .put("ignore_branch", ignoresBranch)
+            .put("other_erasures", otherErasures)
             .put("keep_shared_tokens", keepSharedTokens);
     JsonNode state = client.post("/v1/backups/restore", request.toString());
     CorefClient.confirm(state, "state");
     String taken = state.path("target").asText(target);
     if (!taken.equals(BackupTarget.normalize(target))) {
       progress.accept(
-          "The last backups went to the branch %s, which is restored. --ignore-branch would give what another copy of the service wrote before. Repeat the erasures that only that copy has had."
+          "The last backups went to the branch %s, which is restored. --ignore-branch would give what another copy of the service wrote before."
               .formatted(taken));
     }
     progress.accept("The service is copying the backup, and finishes also without this command.");

@@ -5,6 +5,7 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.model.mentions.Mention;
 import coref.store.Storage;
 import coref.store.backup.AccessRestore;
 import coref.store.backup.Backup;
@@ -34,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,6 +95,10 @@ public record BackupRestorer(
           submission.plus(access.stage(staging, newest.provenance(), plan.time(), requester)));
     }
     List<LogEntry> orders = new ArrayList<>(access.erasuresAndRevocations(newest.provenance()));
+    for (StagedChunk chunk : submission.chunksOf(StagedChunk.OTHER_ERASURES)) {
+      String[] ids = Backup.JSON.readValue(chunk.read(storage.blobs()), String[].class);
+      orders.addAll(LogEntry.of(Stream.of(ids).map(Mention::tombstone).toList()));
+    }
     new ReplayedDecisions(later, plan).of(newest).forEach(event -> orders.add(LogEntry.of(event)));
     Provenance.Replay replay =
         new Provenance.Replay(

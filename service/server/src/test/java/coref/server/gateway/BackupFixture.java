@@ -94,7 +94,8 @@ final class BackupFixture implements AutoCloseable {
   }
 
   JsonNode restore(Path target, String time) throws Exception {
-    return new RestoreClient(client, line -> {}).restoreBackup(target.toString(), time, 0, false);
+    return new RestoreClient(client, line -> {})
+        .restoreBackup(target.toString(), time, 0, false, null);
   }
 
   void restoreExport(Path export) throws Exception {

@@ -211,7 +211,7 @@ class BackupReplayTest {
 
     long first =
         new RestoreClient(fresh.client, said::add)
-            .restoreBackup(target.toString(), null, 0, false)
+            .restoreBackup(target.toString(), null, 0, false, null)
             .path("epoch")
             .asLong();
 

@@ -3,7 +3,12 @@ package coref.store.backup;
 import coref.store.backup.BackupCatalog.CommitId;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * The target of a service that has found its own target, the <em>trunk</em>, continued by a copy of
@@ -13,10 +18,12 @@ import java.util.Optional;
 public final class BackupBranch {
   private static final String NOTE = "branch.json";
 
+  private static final String FOLDER = "/branch";
+
   private BackupBranch() {}
 
   public static String addressIn(String trunk) {
-    return trunk + "/branch";
+    return trunk + FOLDER;
   }
 
   /** Leaves the note, unless the trunk has one. */
@@ -33,7 +40,7 @@ public final class BackupBranch {
    */
   public static Backup lastContinued(String address) throws IOException {
     Backup trunk = Backup.open(address);
-    Optional<CommitId> forkedAt = readNote(trunk);
+    Optional<CommitId> forkedAt = readNote(trunk.target());
     if (forkedAt.isEmpty() || !hasBackup(addressIn(address))) {
       return trunk;
     }
@@ -45,9 +52,59 @@ public final class BackupBranch {
     return lastContinued(addressIn(address));
   }
 
-  private static Optional<CommitId> readNote(Backup trunk) throws IOException {
+  /**
+   * The mentions that are erased in the backup's trunks or branches, and not in the backup itself.
+   * Nothing shows whether that was meant, or only tried on a clone.
+   */
+  public static SortedSet<String> erasedOnlyElsewhere(Backup backup) throws IOException {
+    SortedSet<String> erased = new TreeSet<>();
+    for (String address : relativesOf(backup.address())) {
+      try {
+        erased.addAll(erasuresIn(Backup.open(address)));
+      } catch (BackupRefusedException e) {
+        throw new BackupRefusedException(
+            "The erasures that another copy of the service has backed up to %s cannot be read. %s To restore without them, pass --other-erasures ignore."
+                .formatted(address, e.getMessage()),
+            e);
+      }
+    }
+    if (!erased.isEmpty()) {
+      erased.removeAll(erasuresIn(backup));
+    }
+    return erased;
+  }
+
+  private static List<String> relativesOf(String address) throws IOException {
+    List<String> relatives = new ArrayList<>();
+    for (String at = address; at.endsWith(FOLDER); ) {
+      at = at.substring(0, at.length() - FOLDER.length());
+      if (!hasNote(at)) {
+        break;
+      }
+      relatives.add(at);
+    }
+    for (String at = address; hasNote(at) && hasBackup(addressIn(at)); at = addressIn(at)) {
+      relatives.add(addressIn(at));
+    }
+    return relatives;
+  }
+
+  private static Set<String> erasuresIn(Backup backup) throws IOException {
+    Optional<PointName> newest = backup.catalog().newest();
+    return newest.isEmpty()
+        ? Set.of()
+        : new AccessRestore(backup, backup.point(newest.get()).auditEnd())
+            .orders(backup.manifest(newest.get().epoch()).provenance())
+            .erasures();
+  }
+
+  private static boolean hasNote(String address) throws IOException {
+    return readNote(BackupTarget.at(address)).isPresent();
+  }
+
+  private static Optional<CommitId> readNote(BackupTarget trunk) throws IOException {
     try {
-      return Optional.of(Backup.JSON.readValue(trunk.target().read(NOTE), CommitId.class));
+      return Optional.of(Backup.JSON.readValue(trunk.read(NOTE), CommitId.class));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }

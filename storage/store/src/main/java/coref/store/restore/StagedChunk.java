@@ -56,11 +56,14 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
   /** That backup's table of users. */
   public static final String USERS = "users";
 
+  /** A {@link coref.store.backup.BackupBranch#erasedOnlyElsewhere}, as a list in JSON. */
+  public static final String OTHER_ERASURES = "other-erasures";
+
   /** The kinds that the service stages itself. */
-  public static final List<String> OF_BACKUPS = List.of(BACKUP, REQUESTER, USERS);
+  public static final List<String> OF_BACKUPS = List.of(BACKUP, REQUESTER, USERS, OTHER_ERASURES);
 
   private static final List<String> STORED_AS_GIVEN =
-      List.of(MODEL, TRAIL, ORDERS, RESTRICTIONS, BACKUP, REQUESTER, USERS);
+      List.of(MODEL, TRAIL, ORDERS, RESTRICTIONS, BACKUP, REQUESTER, USERS, OTHER_ERASURES);
 
   /** About how much text a client should send in one. */
   public static final int TARGET_BYTES = 4 << 20;

@@ -3,6 +3,7 @@ package coref.server.gateway.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import coref.common.BadInputException;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.http.ApiRequest;
@@ -31,6 +32,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -62,7 +64,8 @@ public record BackupRestoreRequest(
             "time",
             "above",
             "keep_shared_tokens",
-            "ignore_branch");
+            "ignore_branch",
+            "other_erasures");
     long time = body.time("time").orElse(RestorePlan.NEWEST);
     long above = body.number("above").orElse(0);
     Set<String> revoked =
@@ -72,11 +75,13 @@ public record BackupRestoreRequest(
     RestorePlan plan;
     BackupPoint base;
     Instant lastHeard;
+    List<String> otherErasures;
     try {
       String from = body.target("from");
       Backup backup =
           body.flag("ignore_branch") ? Backup.open(from) : BackupBranch.lastContinued(from);
       plan = RestorePlan.of(backup, time);
+      otherErasures = otherErasures(backup, body);
       base = backup.point(plan.base());
       Manifest newest = backup.manifest(plan.newest().epoch());
       lastHeard = lastHeard(backup, plan.newest(), newest.provenance());
@@ -100,13 +105,17 @@ public record BackupRestoreRequest(
                 new String(
                     AuditTrail.entry(request, "revoke_token", Map.of("token", role)), UTF_8)));
     List<StagedChunk> chunks =
-        List.of(
+        Lists.newArrayList(
             staging.upload(StagedChunk.BACKUP, plan.toBytes()),
             staging.upload(StagedChunk.REQUESTER, new AccessRestore.Requester(importer).toBytes()),
             staging.upload(
                 StagedChunk.RESTRICTIONS,
                 new StagedRestrictions(new Restrictions(revoked, false), entries.toString())
                     .toBytes()));
+    if (!otherErasures.isEmpty()) {
+      chunks.add(
+          staging.upload(StagedChunk.OTHER_ERASURES, Backup.JSON.writeValueAsBytes(otherErasures)));
+    }
     RestoreSubmission submission = new RestoreSubmission(base.snapshot(), 0, 1, above, chunks);
     return new BackupRestoreRequest(
         submission,
@@ -115,6 +124,21 @@ public record BackupRestoreRequest(
             : Map.of("target", plan.address(), "time", Instant.ofEpochMilli(time).toString()),
         Instant.ofEpochMilli(Math.min(time, plan.newest().takenAt())),
         lastHeard);
+  }
+
+  /** Either guess could be wrong, and would then serve an erased mention or lose a living one. */
+  private static List<String> otherErasures(Backup backup, BodyFields body) throws IOException {
+    Optional<String> choice = body.choice("other_erasures", "apply", "ignore");
+    if (choice.equals(Optional.of("ignore"))) {
+      return List.of();
+    }
+    List<String> ids = List.copyOf(BackupBranch.erasedOnlyElsewhere(backup));
+    if (choice.isEmpty() && !ids.isEmpty()) {
+      throw new BackupRefusedException(
+          "Another copy of the service has erased mentions that %s has not: %d in all, such as \"%s\". Pass --other-erasures apply to erase them too, or --other-erasures ignore if that was only a trial. Nothing was changed."
+              .formatted(backup.address(), ids.size(), ids.get(0)));
+    }
+    return ids;
   }
 
   /** The last time at which the target is known to have been up to date with the audit trail. */

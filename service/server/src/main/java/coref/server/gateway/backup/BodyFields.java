@@ -9,6 +9,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** The fields of a small request's body. A field that is null counts as left out. */
@@ -48,6 +49,15 @@ record BodyFields(ObjectNode json) {
       throw new BadInputException("\"%s\" is not true or false".formatted(field));
     }
     return json.path(field).booleanValue();
+  }
+
+  Optional<String> choice(String field, String... allowed) {
+    if (json.hasNonNull(field) && !List.of(allowed).contains(json.path(field).asText())) {
+      throw new BadInputException(
+          "\"%s\" is %s; expected %s"
+              .formatted(field, json.path(field), String.join(" or ", allowed)));
+    }
+    return Optional.ofNullable(json.path(field).textValue());
   }
 
   /** In milliseconds since 1970. */
