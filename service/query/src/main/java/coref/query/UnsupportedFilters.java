@@ -1,17 +1,23 @@
 package coref.query;
 
 import coref.common.BadInputException;
+import coref.dataflow.Sharding;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import coref.query.index.AttributeTerms;
 import coref.query.names.NameSpelling;
+import coref.query.postings.AttributeKeyIndex;
+import coref.query.shard.PostingsQuery.HasAttributeKey;
+import coref.query.shard.ShardClient;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Refuses the filters of a search that ask for more than an attribute's equal value. Taken
@@ -58,6 +64,9 @@ public final class UnsupportedFilters {
   private static final String NO_PERIODS =
       "a date cannot be a range or a comparison; give one year, month or day, such as 1971-04";
 
+  /** Each round of {@link #requireKey} asks this many times as many shards as all before it. */
+  private static final int SHARDS_GROWTH = 15;
+
   private UnsupportedFilters() {}
 
   /** Throws {@link BadInputException} for a filter that no stored value could answer rightly. */
@@ -73,13 +82,54 @@ public final class UnsupportedFilters {
     check(attrs, UnsupportedFilters::worksOnlyLiterally);
   }
 
+  /**
+   * Also for an empty result: fails if no mention has one of the keys. A well-known key passes,
+   * since it is no mistake even if no source has it yet.
+   */
+  public static CompletableFuture<Void> checkKeys(Set<String> keys, ShardClient shards) {
+    CompletableFuture<Void> checked = CompletableFuture.completedFuture(null);
+    for (String key : keys) {
+      if (!AttributeKeys.isWellKnown(key)) {
+        checked = checked.thenCompose(earlier -> requireKey(key, 0, shards));
+      }
+    }
+    return checked;
+  }
+
+  /** Mentions lie on shards by chance, so the first shard has all but the rarest keys. */
+  private static CompletableFuture<Void> requireKey(
+      String key, int firstShard, ShardClient shards) {
+    Sharding sharding = shards.sharding();
+    if (firstShard == sharding.shards()) {
+      throw refusal(
+          key,
+          "no mention has that key among its attributes; check the spelling. A field beside \"attrs\" is not indexed, so send it within them");
+    }
+    int end = Math.min(sharding.shards(), firstShard + Math.max(1, SHARDS_GROWTH * firstShard));
+    int hash = AttributeKeyIndex.hashOf(key);
+    return shards
+        .queryAll(
+            IntStream.range(firstShard, end)
+                .mapToObj(shard -> new HasAttributeKey(sharding.firstKey(shard), hash))
+                .toList())
+        .thenCompose(
+            found ->
+                found.contains(true)
+                    ? CompletableFuture.completedFuture(null)
+                    : requireKey(key, end, shards));
+  }
+
+  private static BadInputException refusal(String key, String reason) {
+    return new BadInputException(
+        "cannot narrow by \"attr." + NameSpelling.shorten(key) + "\": " + reason);
+  }
+
   private static void check(Map<String, String> attrs, BinaryOperator<String> reasons) {
     attrs.forEach(
         (key, value) -> {
           String reason = reasons.apply(key, NameSpelling.shorten(value));
           if (reason != null) {
-            throw new BadInputException(
-                "cannot narrow by \"attr." + NameSpelling.shorten(key) + "\": " + reason);
+            throw refusal(key, reason);
           }
         });
   }

@@ -88,6 +88,9 @@ public final class IndexTables {
   /** A bucket of retired ids and an epoch to where those that it redirected had led before. */
   public static final Table REDIRECT_LOG = new Table(53, "redirect log", Kind.PACKED);
 
+  /** A shard's first key to hashes of the keys of its mentions' attributes. */
+  public static final Table ATTRIBUTE_KEYS = new Table(200, "attribute keys", Kind.PACKED);
+
   /** Those that tell of the past. They cannot be made again, so they belong to the record. */
   public static final List<Table> OF_THE_PAST =
       List.of(HISTORY, MENTION_LOG, ENTITY_LOG, EPOCH_SUMMARIES, REDIRECT_LOG);

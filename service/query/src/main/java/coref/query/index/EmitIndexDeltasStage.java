@@ -21,6 +21,7 @@ import coref.model.mentions.Mention;
 import coref.query.index.NamePostingList.NameDelta;
 import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
+import coref.query.postings.AttributeKeyIndex;
 import coref.query.postings.Posting;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -89,6 +90,7 @@ record EmitIndexDeltasStage(
     erasures.save(counters);
     resume(shard, lookup, combiner, counters);
     combiner.close();
+    combiner.keys.save(shard);
     if (pass == PassPosition.ONLY) {
       flows.send(exchange);
     }
@@ -108,6 +110,7 @@ record EmitIndexDeltasStage(
     if (change.before() == null) {
       mention = lookup.effectiveMention(handle);
       combiner.documents.send(handle, null, mention);
+      combiner.keys.note(mention);
     } else {
       long from = change.before().entity();
       byte[] postponed = shard.get(IndexTables.POSTPONED_MENTIONS, handle);
@@ -118,6 +121,9 @@ record EmitIndexDeltasStage(
       if (change.replaced() != null) {
         mention = now == null ? null : lookup.effectiveMention(handle);
         combiner.documents.send(handle, change.replaced(), mention);
+        if (mention != null) {
+          combiner.keys.note(mention);
+        }
         if (indexed != EntityIds.NONE) {
           combiner.add(indexed, ProfileDelta.removing(change.replaced()), true);
           indexed = EntityIds.NONE;
@@ -204,6 +210,7 @@ record EmitIndexDeltasStage(
     private final Exchange exchange;
     private final Sharding sharding;
     private final DocumentIndex documents;
+    private final AttributeKeyIndex keys = new AttributeKeyIndex();
     private final Long2IntOpenHashMap seen = new Long2IntOpenHashMap();
     private final Map<Key, ProfileDelta.Accumulator> sums = new LinkedHashMap<>();
 

@@ -5,6 +5,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.ShardLookup;
 import coref.query.index.NamePostingList;
+import coref.query.postings.AttributeKeyIndex;
 import coref.query.postings.ListPlace;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
@@ -24,6 +25,33 @@ public record PostingsQuery(
     implements ShardQuery<PostingsQuery.Answer> {
   /** {@code size} and {@code marked} are of the whole list. */
   public record Answer(PostingRange range, long size, boolean marked) {}
+
+  /** Asks the {@link AttributeKeyIndex} of the shard whose first key is {@code key}. */
+  public record HasAttributeKey(long key, int hash) implements ShardQuery<Boolean> {
+    @Override
+    public Kind kind() {
+      return Kind.ATTRIBUTE_KEY;
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+      out.fixed64(key).varint(hash);
+    }
+
+    static HasAttributeKey readFrom(ByteReader in) {
+      return new HasAttributeKey(in.fixed64(), in.count());
+    }
+
+    @Override
+    public void answer(ShardLookup shard, ByteWriter out) {
+      out.varint(AttributeKeyIndex.mayHave(shard.rows(), key, hash) ? 1 : 0);
+    }
+
+    @Override
+    public Boolean readAnswer(ByteReader in) {
+      return in.varint() == 1;
+    }
+  }
 
   public PostingsQuery(PostingTables tables, long key, ListPlace after, int limit) {
     this(tables, key, after, TermFilter.NONE, limit, /* bySize= */ false);

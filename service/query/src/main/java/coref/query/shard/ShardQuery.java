@@ -49,6 +49,7 @@ interface ShardQuery<A> {
     CONFLICTS_OF_BODIES(ConflictsOfBodiesQuery::readFrom),
     MOVE_OF_MENTION(ChangeLogQueries.MoveOfMention::readFrom),
     ENTITY_OF_ID(EntitySizeQueries.EntityOf::readFrom),
+    ATTRIBUTE_KEY(PostingsQuery.HasAttributeKey::readFrom),
     ENTITY_SIZE(EntitySizeQueries.SizeOf::readFrom),
     ENTITY_MENTIONS(EntitySizeQueries.MentionsOf::readFrom);
 

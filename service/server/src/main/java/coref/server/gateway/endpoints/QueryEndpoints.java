@@ -122,7 +122,11 @@ public final class QueryEndpoints {
               reader ->
                   withDateLayouts(query, snapshot)
                       .thenCompose(it -> reader.search(it, cursor))
-                      .thenApply(page -> cursor == null ? checked(page, query) : page)
+                      .thenCompose(
+                          page ->
+                              cursor == null
+                                  ? checked(page, query, snapshot, reader)
+                                  : CompletableFuture.completedFuture(page))
                       .thenApply(Optional::of);
           return reading(request, query.limit(), question, QueryEndpoints::writeHits)
               .apply(snapshot);
@@ -132,11 +136,16 @@ public final class QueryEndpoints {
         : epochs.readWholeAt(request, cursor.epoch(), reading);
   }
 
-  private static SearchPage checked(SearchPage first, SearchRequest query) {
-    if (first.results().isEmpty() && first.next() == null) {
-      UnsupportedFilters.checkEmptyResult(query.attrs());
+  private static CompletableFuture<SearchPage> checked(
+      SearchPage first, SearchRequest query, Manifest snapshot, SnapshotReader reader) {
+    if (!first.results().isEmpty() || first.next() != null) {
+      return CompletableFuture.completedFuture(first);
     }
-    return first;
+    UnsupportedFilters.checkEmptyResult(query.attrs());
+    return snapshot.resolution().mentions() == 0
+        ? CompletableFuture.completedFuture(first)
+        : UnsupportedFilters.checkKeys(query.attrs().keySet(), reader.shards())
+            .thenApply(known -> first);
   }
 
   /** A model that is being upgraded cannot be read, so dates may then be in either order. */
