@@ -21,4 +21,4 @@ A merge of entities that were too large together still got a 200, and was then c
 
 A bound mention counts its whole entity even if the merge binds little of that, so near the limit a `same` that would fit can be refused.
 
-A 200 cannot promise room in general: the epoch that reads a decision may read revisions that were sent after it. The answer says `pending`, and the listing then says `contradicted`, both truly. One form that the gateway could foresee is left to the epoch as well: a named mention that is unbound, but chained to a bound one (`same-chained-to-a-merge-is-contradicted`). Seeing that takes the entity's summary, which is too large for a query at these sizes.
+A 200 cannot promise room in general: the epoch that reads a decision may read revisions that were sent after it. The answer says `pending`, and the listing then says `contradicted`, both truly. A named mention may also be unbound, but chained to a bound one (`same-chained-to-a-merge-is-contradicted`). We thought that seeing that took the entity's summary, which is too large for a query. It takes only the chain's mentions, at most 10,001, and a look-up for each. The gateway does that once for a chain and a snapshot, and only if the entity fills a sixteenth of the limit.

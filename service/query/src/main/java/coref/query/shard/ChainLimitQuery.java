@@ -8,6 +8,7 @@ import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.model.Decision;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -23,6 +24,41 @@ public record ChainLimitQuery(List<Decision> decisions)
    * @param lastMade the ticket with which it was last made before its revocation, or 0
    */
   public record Link(Decision decision, long lastMade, ChainSize first, ChainSize second) {}
+
+  /** The mentions of one mention's chain. */
+  public record Members(String mention) implements ShardQuery<List<String>> {
+    @Override
+    public Kind kind() {
+      return Kind.CHAIN_MEMBERS;
+    }
+
+    @Override
+    public long key() {
+      return DecisionStore.FIRST_KEY;
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+      out.string(mention);
+    }
+
+    static Members readFrom(ByteReader in) {
+      return new Members(in.string());
+    }
+
+    @Override
+    public void answer(ShardLookup shard, ByteWriter out) {
+      Set<String> chain =
+          new DecisionStore(shard.rows()).chainOf(mention, ChainSize.MAX_DECISIONS + 1);
+      out.varint(chain.size());
+      chain.forEach(out::string);
+    }
+
+    @Override
+    public List<String> readAnswer(ByteReader in) {
+      return Stream.generate(in::string).limit(in.count()).toList();
+    }
+  }
 
   @Override
   public Kind kind() {

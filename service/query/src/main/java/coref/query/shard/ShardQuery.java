@@ -45,6 +45,7 @@ interface ShardQuery<A> {
     HIGHEST_REVISION(HighestRevisionQuery::readFrom),
     AMBIGUOUS_FILING(EntityOfMentionQuery.HasAmbiguousFiling::readFrom),
     CHAIN_LIMIT(ChainLimitQuery::readFrom),
+    CHAIN_MEMBERS(ChainLimitQuery.Members::readFrom),
     BINDINGS_OF_MENTION(DecisionsQuery.BindingsOf::readFrom),
     CONFLICTS_OF_BODIES(ConflictsOfBodiesQuery::readFrom),
     MOVE_OF_MENTION(ChangeLogQueries.MoveOfMention::readFrom),

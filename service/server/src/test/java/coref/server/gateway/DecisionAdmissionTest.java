@@ -243,6 +243,22 @@ final class DecisionAdmissionTest implements DecisionAdmission.Snapshots {
   }
 
   @Test
+  void soDoesAMentionThatIsChainedToABoundOne() throws Exception {
+    fixture.resolve(
+        IntStream.range(100, 104).mapToObj(DecisionAdmissionTest::withCodes).collect(joining()));
+    try (IngestLog.Appender appender = fixture.storage().log().appender()) {
+      appender.append(event(merge("100", "101"), false)).join();
+      appender.append(event(merge("102", "103"), false)).join();
+      appender.append(event(new Decision(Kind.SAME, "0", "101"), false)).join();
+    }
+    nextEpoch();
+    chainBytes = bytesOfEntity(100) + bytesOfEntity(102) - 1;
+
+    assertThat(statusOf(new Decision(Kind.SAME, "0", "102"), /* revokes= */ false, ticket))
+        .isEqualTo(409);
+  }
+
+  @Test
   void aDecisionOfAnUnloggedEpochIsNeverReadAfterItsRevocation() throws Exception {
     Decision merge = merge("0", "1");
     try (IngestLog.Appender appender = fixture.storage().log().appender()) {

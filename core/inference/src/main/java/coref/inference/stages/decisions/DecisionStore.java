@@ -9,11 +9,15 @@ import coref.inference.schema.InferenceTables;
 import coref.model.Decision;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -87,6 +91,21 @@ public record DecisionStore(RowReader rows) {
       }
     }
     return states;
+  }
+
+  /** The mention, and those that a standing "same" on pairs joins to it, up to about so many. */
+  public Set<String> chainOf(String mention, int most) {
+    Set<String> chain = new LinkedHashSet<>(List.of(mention));
+    for (Deque<String> open = new ArrayDeque<>(chain); !open.isEmpty() && chain.size() < most; ) {
+      for (DecisionState state : statesOn(open.remove()).values()) {
+        if (state.isActive()
+            && state.decision().kind() == Decision.Kind.SAME
+            && !state.decision().isOnEntities()) {
+          state.decision().mentions().stream().filter(chain::add).forEach(open::add);
+        }
+      }
+    }
+    return chain;
   }
 
   /** The state of this decision on two mentions, even if it is revoked. */

@@ -20,7 +20,8 @@ final class MergeLimit {
    *
    * @param bytes the length of its row
    * @param brought as much of that as the decision brings to the other side
-   * @param isWhole whether the decision is on the entity, or a "same" on entities binds its mention
+   * @param isWhole whether the decision is on the entity, or a "same" on entities binds a mention
+   *     of its chain
    */
   record Side(long entity, long bytes, long brought, boolean isWhole) {}
 

@@ -11,6 +11,7 @@ import coref.inference.stages.decisions.DecisionState;
 import coref.model.Decision;
 import coref.query.CompletableFutures;
 import coref.query.SnapshotReader;
+import coref.query.shard.ChainLimitQuery;
 import coref.query.shard.ChainLimitQuery.Link;
 import coref.query.shard.EntitySizeQueries;
 import coref.query.shard.EntitySizeQueries.EntitySize;
@@ -35,6 +36,11 @@ final class WaitingDecisions {
   private static final int TIMEOUT_SECONDS = 8;
   private static final int QUERIES_AT_ONCE = 256;
 
+  /** An entity that takes less of the limit is not worth a look-up for each mention of a chain. */
+  private static final int LARGE_SHARE = 16;
+
+  private final long largeBytes;
+  private final Map<Long, Set<Long>> boundByChain = new HashMap<>();
   private final SnapshotReader reader;
   private final ChainLimit chains;
   private final MergeLimit merges;
@@ -56,6 +62,7 @@ final class WaitingDecisions {
     this.chains = new ChainLimit(chainBytes);
     this.merges = new MergeLimit(chainBytes);
     this.reader = reader;
+    this.largeBytes = chainBytes / LARGE_SHARE;
   }
 
   long epoch() {
@@ -107,15 +114,35 @@ final class WaitingDecisions {
         link.lastMade(),
         new SizedLink(link, sizes.get(first.entity()), sizes.get(second.entity())),
         decision.kind() == Decision.Kind.SAME
-            ? List.of(sideOf(first, link.first()), sideOf(second, link.second()))
+            ? List.of(
+                sideOf(decision.first(), link.first()), sideOf(decision.second(), link.second()))
             : List.of());
   }
 
-  private Side sideOf(Membership mention, ChainSize chain) {
+  private Side sideOf(String id, ChainSize chain) {
+    Membership mention = memberships.get(id);
     EntitySize size = sizes.get(mention.entity());
-    return mention.isBound()
+    boolean isWorthSearching = chain.ends() > 0 && size.bytes() >= largeBytes;
+    return mention.isBound() || (isWorthSearching && isChainBound(id, chain))
         ? wholeSide(mention.entity())
         : new Side(mention.entity(), size.bytes(), ChainLimit.bytesOf(chain, size), false);
+  }
+
+  /** Whether a "same" on entities binds any mention of the chain that is in this one's entity. */
+  private boolean isChainBound(String id, ChainSize chain) {
+    Set<Long> entities =
+        boundByChain.computeIfAbsent(
+            chain.chain(),
+            absent -> {
+              List<String> members = await(reader.shards().query(new ChainLimitQuery.Members(id)));
+              locate(members.stream());
+              return members.stream()
+                  .map(memberships::get)
+                  .filter(Membership::isBound)
+                  .map(Membership::entity)
+                  .collect(toSet());
+            });
+    return entities.contains(memberships.get(id).entity());
   }
 
   private Side wholeSide(long entity) {
