@@ -4,6 +4,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.model.dates.FeedDateOrders;
 import coref.model.features.Features;
+import coref.model.features.MentionReading;
 import coref.model.features.ReadingRules;
 import coref.model.mentions.Mention;
 import coref.model.reading.ReadingRulesEstimator;
@@ -53,12 +54,14 @@ public final class FeatureReader {
   }
 
   public Features features(Mention mention) {
-    return Features.of(mention, rules(mention.type(), sources.of(mention)));
+    MentionReading reading = new MentionReading(mention);
+    return Features.of(reading, rules(mention.type(), sources.of(reading)));
   }
 
   /** The same with no fields, which are most of the work. */
   public Features withoutFields(Mention mention) {
-    return Features.withoutFields(mention, rules(mention.type(), sources.of(mention)));
+    MentionReading reading = new MentionReading(mention);
+    return Features.withoutFields(reading, rules(mention.type(), sources.of(reading)));
   }
 
   ReadingRules rules(Mention.Type type, int source) {

@@ -7,8 +7,9 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.model.features.AttributeKeys;
-import coref.model.features.AttributeLimit;
 import coref.model.features.MentionAttributes;
+import coref.model.features.MentionReading;
+import coref.model.features.MentionReading.Attribute;
 import coref.model.mentions.Mention;
 import coref.model.sources.SourceClustering;
 import coref.model.sources.SourceProfile;
@@ -108,7 +109,9 @@ public final class SourceClassifier {
     SourceClassifier sources = new SourceClassifier(keys);
     for (Mention.Type type : Mention.Type.values()) {
       List<Mention> mentions = sample.stream().filter(mention -> mention.type() == type).toList();
-      sources.addType(SourceClustering.profiles(mentions, sources::ownLayout, sources.feeds));
+      sources.addType(
+          SourceClustering.profiles(
+              mentions, it -> sources.ownLayout(new MentionReading(it)), sources.feeds));
     }
     return sources;
   }
@@ -129,14 +132,22 @@ public final class SourceClassifier {
 
   /** The number of the mention's source. */
   public int of(Mention mention) {
-    List<SourceProfile> candidates = profiles.get(mention.type().ordinal());
+    return count(mention.type()) == 1 ? 0 : of(new MentionReading(mention));
+  }
+
+  int of(MentionReading mention) {
+    List<SourceProfile> candidates = profilesOf(mention);
     return candidates.size() == 1 ? 0 : SourceProfile.likeliest(candidates, layout(mention));
   }
 
   /** Whether the sample had mentions with this layout, or with a less likely one. */
   boolean isFamiliar(Mention mention) {
+    return isFamiliar(new MentionReading(mention));
+  }
+
+  private boolean isFamiliar(MentionReading mention) {
     long layout = layout(mention);
-    List<SourceProfile> candidates = profiles.get(mention.type().ordinal());
+    List<SourceProfile> candidates = profilesOf(mention);
     int source = candidates.size() == 1 ? 0 : SourceProfile.likeliest(candidates, layout);
     return candidates.get(source).isFamiliar(layout);
   }
@@ -146,8 +157,10 @@ public final class SourceClassifier {
    * source that begins to give birth dates or identifiers is not a new one: its other values still
    * have their weights, and are what ties that late evidence to its earlier mentions.
    */
-  boolean isOfNewSource(Mention mention) {
-    return sampled >= MIN_SAMPLE && !isFamiliar(mention) && !isFamiliar(unidentified(mention));
+  boolean isOfNewSource(MentionReading mention) {
+    return sampled >= MIN_SAMPLE
+        && !isFamiliar(mention)
+        && !isFamiliar(unidentified(mention.mention()));
   }
 
   private static Mention unidentified(Mention mention) {
@@ -165,7 +178,7 @@ public final class SourceClassifier {
 
   /** Whether the sample had a mention with just this layout. */
   public boolean hasSeen(Mention mention) {
-    long layout = layout(mention);
+    long layout = layout(new MentionReading(mention));
     return profiles.get(mention.type().ordinal()).stream().anyMatch(source -> source.had(layout));
   }
 
@@ -179,27 +192,32 @@ public final class SourceClassifier {
   }
 
   /** A feed that the sample lacked is taken for the largest that has such mentions. */
-  private long layout(Mention mention) {
+  private long layout(MentionReading mention) {
     long layout = ownLayout(mention);
     if (feeds == 0 || (layout & feeds) != 0) {
       return layout;
     }
     for (long rest = feeds; rest != 0; rest &= rest - 1) {
       long inFeed = layout | Long.lowestOneBit(rest);
-      if (profiles.get(mention.type().ordinal()).stream().anyMatch(it -> it.isFamiliar(inFeed))) {
+      if (profilesOf(mention).stream().anyMatch(it -> it.isFamiliar(inFeed))) {
         return inFeed;
       }
     }
     return layout;
   }
 
-  private long ownLayout(Mention mention) {
+  private List<SourceProfile> profilesOf(MentionReading mention) {
+    return profiles.get(mention.mention().type().ordinal());
+  }
+
+  private long ownLayout(MentionReading reading) {
+    Mention mention = reading.mention();
     Integer feed = feeds == 0 ? null : bits.get(feedKey(mention));
     long layout = feed == null ? 0 : 1L << feed;
-    for (String key : AttributeLimit.apply(MentionAttributes.of(mention)).keySet()) {
-      Integer bit = bits.get(key);
+    for (Attribute attribute : reading.attributesWithinLimit()) {
+      Integer bit = bits.get(attribute.key().sent());
       layout |=
-          1L << (bit != null ? bit : bits.getOrDefault(AttributeKeys.identity(key), OTHER_KEY));
+          1L << (bit != null ? bit : bits.getOrDefault(attribute.key().identity(), OTHER_KEY));
     }
     int length = mention.context() == null ? 0 : mention.context().length();
     for (int i = 0; i < CONTEXT_LENGTHS.length && length >= CONTEXT_LENGTHS[i]; i++) {

@@ -5,11 +5,12 @@ import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.WeightedValue;
 import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
-import coref.model.features.ContactPoint;
 import coref.model.features.Features;
 import coref.model.features.IdentifierParser;
+import coref.model.features.MentionReading;
 import coref.model.features.ReadingRules;
 import coref.model.mentions.Mention;
+import coref.model.reading.ContactPoint;
 import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,10 +29,11 @@ import java.util.List;
 public record ValueOccurrence(long value, long entityHint, long expectedEntities) {
   /** The use of its identifier, if it has one, whether or not a model lists that as common. */
   public static List<ValueOccurrence> ofIdentifier(Mention mention, FeatureReader reader) {
-    ReadingRules rules = reader.rules(mention.type(), reader.sources().of(mention));
-    return Features.mayHaveIdentifier(mention, rules)
+    MentionReading reading = new MentionReading(mention);
+    ReadingRules rules = reader.rules(mention.type(), reader.sources().of(reading));
+    return Features.mayHaveIdentifier(reading, rules)
         ? ofIdentifier(
-            Features.withoutFields(mention, rules), mention.type() == Mention.Type.PERSON)
+            Features.withoutFields(reading, rules), mention.type() == Mention.Type.PERSON)
         : List.of();
   }
 
@@ -50,7 +52,10 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
     if (model == null) {
       return ofIdentifier(mention, FeatureReader.USUAL);
     }
-    Features features = model.reader().withoutFields(mention);
+    MentionReading reading = new MentionReading(mention);
+    int source = model.sources().of(reading);
+    Features features =
+        Features.withoutFields(reading, model.reader().rules(mention.type(), source));
     boolean person = mention.type() == Mention.Type.PERSON;
     CommonValues common = model.commonValues();
     List<ValueOccurrence> uses = new ArrayList<>(2);
@@ -59,7 +64,7 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
     if (identified) {
       uses.addAll(ofIdentifier(features, person));
     }
-    Weights weights = model.weights(mention);
+    Weights weights = model.weights(mention.type(), source);
     String code =
         features.birthDate() == null && identified && weights.identifiersAreStable()
             ? features.identifier()
@@ -68,7 +73,7 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
         code != null
             ? Hashes.of(code)
             : CommonValues.mayBeRole(features, person) && !features.name().isMissing()
-                ? ContactPoint.of(mention)
+                ? ContactPoint.of(reading)
                 : ContactPoint.NONE;
     if (hint != ContactPoint.NONE) {
       WeightedValue fitted = ValueWeighting.of(SingleValuedField.NAME, features, weights);

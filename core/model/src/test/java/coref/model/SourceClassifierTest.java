@@ -5,6 +5,7 @@ import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.comparison.FixedPoint;
+import coref.model.features.MentionReading;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -225,8 +226,8 @@ class SourceClassifierTest {
       stamped.add(new Mention(m.id(), null, m.type(), m.name(), attrs, m.context()));
     }
     SourceClassifier sources = TestRegister.sample(stamped).sources();
-    assertThat(stamped).noneMatch(sources::isOfNewSource);
-    assertThat(REGISTER).allMatch(sources::isOfNewSource);
+    assertThat(stamped).noneMatch(it -> sources.isOfNewSource(new MentionReading(it)));
+    assertThat(REGISTER).allMatch(it -> sources.isOfNewSource(new MentionReading(it)));
   }
 
   @Test
@@ -239,8 +240,10 @@ class SourceClassifierTest {
     Mention later = person("Zan Vexley", "org", "Acme", "dob", "1971-04-09", "ssn", "58203117");
 
     assertThat(sources.isFamiliar(later)).isFalse();
-    assertThat(sources.isOfNewSource(later)).isFalse();
-    assertThat(sources.isOfNewSource(person("Zan Vexley", "club", "Acme", "ssn", "58203117")))
+    assertThat(sources.isOfNewSource(new MentionReading(later))).isFalse();
+    assertThat(
+            sources.isOfNewSource(
+                new MentionReading(person("Zan Vexley", "club", "Acme", "ssn", "58203117"))))
         .isTrue();
   }
 

@@ -132,7 +132,7 @@ public final class DateLayout {
 
   /** False if the text is read alike in every order. */
   public static boolean dependsOnOrder(String text) {
-    return THREE_NUMBERS.matcher(text).lookingAt();
+    return !DateParser.isStandard(text) && THREE_NUMBERS.matcher(text).lookingAt();
   }
 
   /** The names of the orders and the layouts of short numbers that the source's dates show. */

@@ -77,7 +77,7 @@ public final class DateParser {
   }
 
   /** Whether it is yyyy, yyyy-mm or yyyy-mm-dd, as most are. */
-  private static boolean isStandard(String text) {
+  public static boolean isStandard(String text) {
     boolean standard = text.length() == 4 || text.length() == 7 || text.length() == 10;
     for (int i = 0; standard && i < text.length(); i++) {
       standard =
@@ -229,12 +229,13 @@ public final class DateParser {
   /** Whether {@link #digits} have a plausible year, and a month and a day within their ranges. */
   public static boolean isPossible(String date) {
     return isYear(date)
-        && (date.length() < 6 || isWithin(date.substring(4, 6), "12"))
-        && (date.length() < 8 || isWithin(date.substring(6, 8), "31"));
+        && (date.length() < 6 || isWithin(date, 4, 12))
+        && (date.length() < 8 || isWithin(date, 6, 31));
   }
 
-  private static boolean isWithin(String digits, String highest) {
-    return !digits.equals("00") && digits.compareTo(highest) <= 0;
+  private static boolean isWithin(String date, int at, int highest) {
+    int number = 10 * (date.charAt(at) - '0') + (date.charAt(at + 1) - '0');
+    return number > 0 && number <= highest;
   }
 
   private static boolean isUnknown(String digits) {

@@ -45,18 +45,13 @@ public final class AttributeKeys {
         .forEach((key, whom) -> IDENTIFYING.put(key.replace("_", ""), whom));
   }
 
-  private record KnownKey(String key, String identity) {}
-
-  /** By the keys' hashes. Threads share it without a lock, which is safe for immutable entries. */
-  private static final KnownKey[] RECENT = new KnownKey[1024];
-
-  private static final int MAX_RECENT_LENGTH = 64;
-
   private static final Set<String> ANY_IDENTIFIER =
       Stream.concat(Stream.of(ReadingRules.IDENTIFIER), IDENTIFYING.keySet().stream())
           .flatMap(
               stem -> Stream.concat(Stream.of(stem), WORDS_FOR_NUMBER.stream().map(stem::concat)))
-          .filter(key -> namesIdentifier(key, true) || namesIdentifier(key, false))
+          .filter(
+              key ->
+                  identifies(computeIdentity(key), true) || identifies(computeIdentity(key), false))
           .collect(Collectors.toUnmodifiableSet());
 
   private AttributeKeys() {}
@@ -66,7 +61,10 @@ public final class AttributeKeys {
    * mention, such as {@code ssn}. The fit finds the others by their values.
    */
   public static boolean namesIdentifier(String key, boolean person) {
-    String identity = identity(key);
+    return identifies(identity(key), person);
+  }
+
+  private static boolean identifies(String identity, boolean person) {
     String stem = WORD_FOR_NUMBER.matcher(identity).replaceFirst("");
     String whom = IDENTIFYING.getOrDefault(identity, IDENTIFYING.getOrDefault(stem, ""));
     return identity.equals(ReadingRules.IDENTIFIER)
@@ -112,16 +110,10 @@ public final class AttributeKeys {
 
   /** Equal for keys that mean the same: "ShareClass" and "share_class" both give shareclass. */
   public static String identity(String key) {
-    int slot = key.hashCode() & (RECENT.length - 1);
-    KnownKey known = RECENT[slot];
-    if (known == null || !known.key.equals(key)) {
-      known = new KnownKey(key, computeIdentity(key));
-      RECENT[slot] = key.length() <= MAX_RECENT_LENGTH ? known : null;
-    }
-    return known.identity;
+    return AttributeKey.of(key).identity();
   }
 
-  private static String computeIdentity(String key) {
+  static String computeIdentity(String key) {
     String canonical = canonical(key);
     if (WELL_KNOWN.containsKey(canonical)
         || canonical.indexOf('_') < 0

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToIntFunction;
 
 /**
  * How much of a mention's attributes the model reads. The training sample keeps just that, so that
@@ -26,8 +25,7 @@ public final class AttributeLimit {
    * others, by key, with the longest values cut short.
    */
   public static Map<String, String> apply(Map<String, String> attrs) {
-    // A character takes three bytes at most, which spares nearly all mentions the exact count.
-    if (fits(attrs, text -> 3 * text.length()) || fits(attrs, AttributeLimit::bytes)) {
+    if (fits(attrs)) {
       return attrs;
     }
     Map<String, String> kept = new TreeMap<>();
@@ -52,9 +50,14 @@ public final class AttributeLimit {
     return kept;
   }
 
-  private static boolean fits(Map<String, String> attrs, ToIntFunction<String> bytes) {
+  /** Whether keys and values of so many characters fit. A character takes three bytes at most. */
+  static boolean surelyFits(long characters) {
+    return 3 * characters <= KEY_BYTES + VALUE_BYTES;
+  }
+
+  private static boolean fits(Map<String, String> attrs) {
     long[] size = {0};
-    attrs.forEach((key, value) -> size[0] += 1L + bytes.applyAsInt(key) + bytes.applyAsInt(value));
+    attrs.forEach((key, value) -> size[0] += 1L + bytes(key) + bytes(value));
     return size[0] <= KEY_BYTES + VALUE_BYTES;
   }
 

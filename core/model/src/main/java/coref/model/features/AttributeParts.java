@@ -39,10 +39,20 @@ final class AttributeParts {
   /**
    * @param whole the well-known key of which {@code key} is a part, or null
    */
-  private record Part(String key, String whole, String name) {}
-
-  /** By the keys' hashes. Threads share it without a lock, which is safe for immutable entries. */
-  private static final Part[] RECENT = new Part[1024];
+  record Part(String key, String whole, String name) {
+    static Part of(String key) {
+      if (key.length() > MAX_KEY_LENGTH) {
+        return new Part(key, null, null);
+      }
+      String words = AttributeKeys.snakeCase(key);
+      int last = words.lastIndexOf('_');
+      boolean isPart =
+          last > 0
+              && !AttributeKeys.isWellKnown(key)
+              && AttributeKeys.isWellKnown(words.substring(0, last));
+      return new Part(key, isPart ? words.substring(0, last) : null, words.substring(last + 1));
+    }
+  }
 
   private static final int MAX_KEY_LENGTH = 64;
 
@@ -53,8 +63,9 @@ final class AttributeParts {
   static Map<String, String> joined(Map<String, String> attrs) {
     Map<String, String> joined = attrs;
     for (Map.Entry<String, String> attr : attrs.entrySet()) {
-      Part part = partOf(attr.getKey());
-      if (isDateAsList(attr.getKey(), attr.getValue())) {
+      AttributeKey key = AttributeKey.of(attr.getKey());
+      Part part = key.part;
+      if (isDateAsList(key, attr.getValue())) {
         joined = joined == attrs ? new TreeMap<>(attrs) : joined;
         joined.put(attr.getKey(), attr.getValue().replace("; ", "-"));
       } else if (holdsValue(part) && isFree(joined, part.whole)) {
@@ -67,10 +78,15 @@ final class AttributeParts {
     return joined;
   }
 
-  private static boolean isDateAsList(String key, String value) {
-    return value.startsWith(";", 4)
-        && DATE_AS_LIST.matcher(value).matches()
-        && AttributeKeys.identity(key).equals(BIRTH_DATE);
+  /** False if {@link #joined} leaves the attribute as it is, whatever the others are. */
+  static boolean isInParts(AttributeKey key, String value) {
+    return isDateAsList(key, value) || holdsValue(key.part);
+  }
+
+  private static boolean isDateAsList(AttributeKey key, String value) {
+    return key.kind == AttributeKey.Kind.BIRTH_DATE
+        && value.startsWith(";", 4)
+        && DATE_AS_LIST.matcher(value).matches();
   }
 
   private static boolean holdsValue(Part part) {
@@ -84,7 +100,7 @@ final class AttributeParts {
   /** A fax leaves room for a telephone, but one birth date leaves none for another. */
   private static boolean isFree(Map<String, String> attrs, String key) {
     String identity = AttributeKeys.identity(key);
-    return AttributeValue.CONTACT_KEYS.contains(identity)
+    return AttributeKey.of(key).isContact()
         ? !attrs.containsKey(key)
         : attrs.keySet().stream().map(AttributeKeys::identity).noneMatch(identity::equals);
   }
@@ -92,7 +108,7 @@ final class AttributeParts {
   private static String takeDate(Map<String, String> attrs, String whole) {
     Map<String, String> keys = new TreeMap<>();
     attrs.keySet().stream()
-        .map(AttributeParts::partOf)
+        .map(key -> AttributeKey.of(key).part)
         .filter(part -> whole.equals(part.whole))
         .forEach(part -> keys.put(part.name, part.key));
     StringJoiner date = new StringJoiner("-");
@@ -103,24 +119,5 @@ final class AttributeParts {
     return SHORT_YEAR
         .matcher(date.toString())
         .replaceFirst(year -> DateParser.withCentury(year.group()));
-  }
-
-  private static Part partOf(String key) {
-    if (key.length() > MAX_KEY_LENGTH) {
-      return new Part(key, null, null);
-    }
-    int slot = key.hashCode() & (RECENT.length - 1);
-    Part part = RECENT[slot];
-    if (part == null || !part.key.equals(key)) {
-      String words = AttributeKeys.snakeCase(key);
-      int last = words.lastIndexOf('_');
-      boolean isPart =
-          last > 0
-              && !AttributeKeys.isWellKnown(key)
-              && AttributeKeys.isWellKnown(words.substring(0, last));
-      part = new Part(key, isPart ? words.substring(0, last) : null, words.substring(last + 1));
-      RECENT[slot] = part;
-    }
-    return part;
   }
 }

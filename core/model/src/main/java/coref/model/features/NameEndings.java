@@ -17,7 +17,7 @@ public record NameEndings(Set<String> endings) {
    * These endings, and the beginning of each that ends in another. With "a" and "na" but no "n",
    * "Exxona" would lose a letter that "Exxon" keeps.
    */
-  static NameEndings of(Set<String> found) {
+  public static NameEndings of(Set<String> found) {
     Set<String> endings = new HashSet<>(found);
     for (boolean grew = true; grew; ) {
       grew = false;

@@ -97,6 +97,9 @@ public record ParsedName(
   }
 
   private static boolean isMissing(String text) {
+    if (!MissingValues.mayBeMissing(text)) {
+      return false;
+    }
     StringBuilder letters = new StringBuilder();
     for (int i = 0, c; i < text.length(); i += Character.charCount(c)) {
       c = text.codePointAt(i);

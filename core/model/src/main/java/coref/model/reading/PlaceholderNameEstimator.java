@@ -1,7 +1,7 @@
 package coref.model.reading;
 
 import coref.model.features.AttributeKeys;
-import coref.model.features.ContactPoint;
+import coref.model.features.MentionReading;
 import coref.model.features.ParsedName;
 import coref.model.mentions.Mention;
 import coref.model.text.RoleWords;
@@ -48,7 +48,7 @@ final class PlaceholderNameEstimator {
     }
     Name seen =
         names.computeIfAbsent(name.hash(), hash -> new Name(name.words(), new ArrayList<>(1)));
-    long contact = ContactPoint.of(mention);
+    long contact = ContactPoint.of(new MentionReading(mention));
     List<String> keys = new ArrayList<>(0);
     mention
         .attrs()

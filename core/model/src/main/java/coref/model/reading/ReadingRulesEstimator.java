@@ -4,7 +4,6 @@ import coref.model.dates.DateLayout;
 import coref.model.dates.FeedDateOrders;
 import coref.model.features.AttributeKeys;
 import coref.model.features.IdentifierParser;
-import coref.model.features.NameEndingEstimator;
 import coref.model.features.NameEndings;
 import coref.model.features.ParsedName;
 import coref.model.features.ReadingRules;

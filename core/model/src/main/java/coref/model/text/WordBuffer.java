@@ -29,6 +29,11 @@ public final class WordBuffer {
 
   private int count;
 
+  /** An ASCII letter or digit in lower case. 0 for any other character. */
+  static int lowerCase(char c) {
+    return c < LOWER_CASE.length ? LOWER_CASE[c] : 0;
+  }
+
   /** Reads the first {@code limit} words of a text. An apostrophe does not end a word. */
   public WordBuffer read(String text, int limit) {
     if (!readAscii(text, limit)) {

@@ -69,6 +69,16 @@ public final class WordNormalizer {
     return code;
   }
 
+  /** True only of a text that has a word. */
+  public static boolean hasAsciiLetterOrDigit(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (WordBuffer.lowerCase(text.charAt(i)) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public static boolean hasDigit(String word) {
     for (int i = 0; i < word.length(); i++) {
       if (isDigit(word.charAt(i))) {

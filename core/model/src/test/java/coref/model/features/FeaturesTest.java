@@ -20,8 +20,9 @@ class FeaturesTest {
 
   @Test
   void anItemIsTheSameAloneAndInAList() {
-    long alone = new FieldTokenizer().attribute("classes", "H04B").tokens()[0];
-    assertThat(new FieldTokenizer().attribute("classes", "G06K; h04b").tokens()).contains(alone);
+    long alone = new FieldTokenizer().attribute(AttributeKey.of("classes"), "H04B").tokens()[0];
+    assertThat(new FieldTokenizer().attribute(AttributeKey.of("classes"), "G06K; h04b").tokens())
+        .contains(alone);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package coref.query.names;
 
 import coref.model.features.DeclaredNames;
+import coref.model.features.MentionReading;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,9 +17,14 @@ public record NameSpelling(Mention.Type type, String text) {
 
   /** All by which a mention is found: its name, and then the aliases that it declares. */
   public static List<NameSpelling> allOf(Mention mention) {
+    return allOf(new MentionReading(mention));
+  }
+
+  public static List<NameSpelling> allOf(MentionReading reading) {
+    Mention mention = reading.mention();
     List<NameSpelling> all = new ArrayList<>(1);
     all.add(of(mention));
-    DeclaredNames.written(mention)
+    DeclaredNames.written(reading)
         .forEach(name -> all.add(new NameSpelling(mention.type(), shorten(name))));
     return all;
   }

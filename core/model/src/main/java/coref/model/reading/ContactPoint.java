@@ -1,11 +1,11 @@
-package coref.model.features;
+package coref.model.reading;
 
 import coref.dataflow.codec.Hashes;
-import coref.model.mentions.Mention;
+import coref.model.features.MentionReading;
+import coref.model.features.MentionReading.Attribute;
 import coref.model.text.MissingValues;
 import coref.model.text.WordNormalizer;
 import java.util.List;
-import java.util.Map;
 
 /** Where a mention's party is reached, as a hint at how many parties bear a name. */
 public final class ContactPoint {
@@ -20,14 +20,14 @@ public final class ContactPoint {
   private ContactPoint() {}
 
   /** A hash of the first of its website, e-mail address, phone number and address that it gives. */
-  public static long of(Mention mention) {
+  public static long of(MentionReading mention) {
     int best = KEYS.size();
     String value = null;
-    for (Map.Entry<String, String> attribute : MentionAttributes.of(mention).entrySet()) {
-      int rank = KEYS.indexOf(AttributeKeys.identity(attribute.getKey()));
-      if (rank >= 0 && rank < best && !MissingValues.isMissing(attribute.getValue())) {
+    for (Attribute attribute : mention.attributes()) {
+      int rank = KEYS.indexOf(attribute.key().identity());
+      if (rank >= 0 && rank < best && !MissingValues.isMissing(attribute.sent())) {
         best = rank;
-        value = attribute.getValue();
+        value = attribute.sent();
       }
     }
     return value == null ? NONE : Hashes.of(WordNormalizer.joined(value));

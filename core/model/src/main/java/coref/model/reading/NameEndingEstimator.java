@@ -1,5 +1,7 @@
-package coref.model.features;
+package coref.model.reading;
 
+import coref.model.features.NameEndings;
+import coref.model.features.ParsedName;
 import coref.model.mentions.Mention;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,7 +12,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Learns the {@link NameEndings} from words of one document's names that differ only in them. */
-public final class NameEndingEstimator {
+final class NameEndingEstimator {
   /** In letters: words that begin alike for so long may be forms of one. */
   private static final int SHARED_BEGINNING = 4;
 
@@ -33,7 +35,7 @@ public final class NameEndingEstimator {
   private NameEndingEstimator() {}
 
   /** Takes a uniform sample of so many mentions. */
-  public static NameEndings estimate(Stream<Mention> sample, long corpusSize) {
+  static NameEndings estimate(Stream<Mention> sample, long corpusSize) {
     NameEndingEstimator estimator = new NameEndingEstimator();
     sample.forEach(estimator::add);
     return estimator.endings(corpusSize);
