@@ -215,7 +215,7 @@ final class EpochBuilderTest {
   /** The larger part leaves over several passes, and the smaller is renamed in further ones. */
   @Test
   void anIdGoesToItsLargestPartThoughTheOtherIsTooLargeToMoveAtOnce() throws IOException {
-    Map<String, String> known = Map.of("identifier", "40417735", "city", "York");
+    Map<String, String> known = Map.of("identifier", "40417735", "trade", "Ink");
     build(
         230,
         i ->
@@ -226,11 +226,11 @@ final class EpochBuilderTest {
     assertThat(entitiesOf(230)).containsOnly(id);
 
     use(InferenceSettings.STANDARD.withTaskBytes(300_000).withFullMentions(10));
-    // A new name in the same city does not make them another party.
-    Map<String, String> city = Map.of("city", "York");
+    // A new name in the same trade does not make them another party.
+    Map<String, String> trade = Map.of("trade", "Ink");
     build(
         130,
-        i -> new Mention("m" + i, null, Mention.Type.COMPANY, "Vantrix", city, null, 1, Map.of()));
+        i -> new Mention("m" + i, null, Mention.Type.COMPANY, "Vantrix", trade, null, 1, Map.of()));
 
     List<String> after = entitiesOf(230);
     String renamed = after.get(130);
