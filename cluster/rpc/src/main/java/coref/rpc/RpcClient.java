@@ -146,6 +146,7 @@ public final class RpcClient {
     void call(RpcMethod call, byte[] payload, CompletableFuture<byte[]> reply) {
       Frame frame = new Frame(++lastId, call.code, payload);
       unanswered.put(frame.id(), reply);
+      RpcCounts.CALLS.increment();
       scheduleTick();
       if (trusted == null) {
         unsent.add(frame);

@@ -166,6 +166,7 @@ final class RpcConnection {
   }
 
   private synchronized Buffer takeUnwritten() {
+    RpcCounts.WRITES.increment();
     Buffer frames = unwritten;
     unwritten = null;
     return frames;

@@ -14,6 +14,7 @@ import coref.tools.bench.BenchResult;
 import coref.tools.bench.BenchResultPrinter;
 import coref.tools.bench.LocalNodes;
 import coref.tools.bench.MainJobBenchmark;
+import coref.tools.bench.QueryMix;
 import coref.tools.bench.ServiceUnderTest;
 import coref.tools.corpus.CorpusPart;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -85,6 +87,21 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Queries a second. Default: ${DEFAULT-VALUE}.")
   int queries = 2000;
+
+  @Option(
+      names = "--mix",
+      paramLabel = "MIX",
+      description =
+          "basic (the default): look-ups and exact searches. analysts: also what the pages send,"
+              + " misspelt and crowded names, and a personal token.")
+  String mix = "basic";
+
+  // Shows which kind of query is dear. Off, since it takes a minute. Turn it on after changing how
+  // queries are answered. See journal/cheaper-queries.md.
+  @Option(
+      names = "--query-costs",
+      description = "After the days, prints the calls, packets and CPU of each kind of query.")
+  boolean queryCosts;
 
   @Option(
       names = "--warm-up",
@@ -178,6 +195,12 @@ public final class BenchCommand implements Callable<Integer> {
       throw new BadInputException(
           "--pace times --pace-seconds is less than --parts; each client needs a mention to send.");
     }
+    if (!mix.equals("basic") && !mix.equals("analysts")) {
+      throw new BadInputException("--mix is \"" + mix + "\"; expected basic or analysts.");
+    }
+    if (queryCosts && (queries == 0 || parts > 1)) {
+      throw new BadInputException("--query-costs needs --queries above 0, and only one client.");
+    }
     if (parts > 1 && (nodes != null || quality || !unverified)) {
       throw new BadInputException(
           "--parts needs --url and --no-verify, and does not go with --quality. bench/ladder/check verifies in slices.");
@@ -190,7 +213,9 @@ public final class BenchCommand implements Callable<Integer> {
         pace,
         paceSeconds,
         !unverified,
-        quality);
+        quality,
+        QueryMix.Name.valueOf(mix.toUpperCase(Locale.ROOT)),
+        queryCosts);
   }
 
   private ServiceUnderTest startNodes(Path folder, Cleanup cleanup)

@@ -69,6 +69,9 @@ final class AnswerChecker {
           return Optional.of(checkLookUp(query, answer.epoch, body));
         }
         case ENTITY, LARGEST_ENTITY -> checkListing(answer.epoch, body);
+        case PROFILE -> require(!body.required("names").isEmpty(), "has no name");
+        case LINKS -> checkLinks(body);
+        case MISSPELT_SEARCH, UNKNOWN_SEARCH -> exactMatches(query, body.required("entities"));
         default -> checkSearch(query, answer.epoch, body.required("entities"));
       }
     } catch (IOException | IllegalArgumentException e) {
@@ -97,8 +100,22 @@ final class AnswerChecker {
     mentions.forEach(mention -> claim(epoch, mention.required("id").asText(), entity));
   }
 
+  private static void checkLinks(JsonNode body) {
+    Set<String> seen = new HashSet<>(Set.of(body.required("id").asText()));
+    for (JsonNode link : body.required("links")) {
+      require(seen.add(link.requiredAt("/entity/id").asText()), "links an entity twice, or itself");
+    }
+  }
+
   /** The mention's entity has to be among the results, unless namesakes fill the page. */
   private void checkSearch(BenchQuery query, long epoch, JsonNode entities) {
+    Set<String> exact = exactMatches(query, entities);
+    if (exact.size() < SEARCH_PAGE) {
+      claim(epoch, query.about().id(), exact);
+    }
+  }
+
+  private static Set<String> exactMatches(BenchQuery query, JsonNode entities) {
     Set<String> exact = new HashSet<>();
     for (JsonNode entity : entities) {
       require(
@@ -108,9 +125,7 @@ final class AnswerChecker {
         require(exact.add(entity.required("id").asText()), "lists an entity twice");
       }
     }
-    if (exact.size() < SEARCH_PAGE) {
-      claim(epoch, query.about().id(), exact);
-    }
+    return exact;
   }
 
   private void claim(long epoch, String mention, Set<String> entities) {

@@ -13,7 +13,13 @@ record BenchQuery(Kind kind, String path, Mention about) {
     MENTION,
     SEARCH,
     NARROWED_SEARCH,
+    CROWDED_SEARCH,
+    SIMILAR_SEARCH,
+    MISSPELT_SEARCH,
+    UNKNOWN_SEARCH,
     ENTITY,
+    PROFILE,
+    LINKS,
     HOTTEST_NAME,
     LARGEST_ENTITY;
 

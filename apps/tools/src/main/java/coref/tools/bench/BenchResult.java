@@ -23,6 +23,7 @@ public record BenchResult(
     CatchUpResult total,
     EpochBreakdown queued,
     Map<String, Percentiles> queries,
+    List<QueryCosts.Cost> queryCosts,
     EpochBreakdown epochs,
     FreshnessResult paced,
     List<QualityCheck.SliceScores> quality,

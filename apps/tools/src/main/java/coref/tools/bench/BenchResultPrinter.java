@@ -35,6 +35,12 @@ public final class BenchResultPrinter {
           result.paced().mentionsPerSecond(), summary(result.paced().freshness()));
       print("queries meanwhile", result.paced().queries());
     }
+    if (result.queryCosts() != null) {
+      line(
+          "%n%-24s %9s %9s %9s %9s %9s",
+          "one query, while idle", "calls", "packets", "CPU ms", "p50 ms", "p99");
+      result.queryCosts().forEach(this::print);
+    }
     if (result.quality() != null) {
       line(
           "%n%-10s %12s %10s %8s %8s %16s",
@@ -82,6 +88,17 @@ public final class BenchResultPrinter {
         result.queued().millis() / 1e3,
         result.queued().allStages().taskMillis() / 1e3,
         result.epochs().allStages().taskMillis() / 1e3);
+  }
+
+  private void print(QueryCosts.Cost cost) {
+    line(
+        "%-24s %9.1f %9.1f %9.2f %9.1f %9.1f",
+        cost.kind(),
+        cost.calls(),
+        cost.packets(),
+        cost.cpuMillis(),
+        cost.latency().p50(),
+        cost.latency().p99());
   }
 
   private void print(QualityCheck.SliceScores row) {

@@ -60,6 +60,7 @@ public final class MainJobBenchmark {
    *     through the service alone: each begins a day when it sees the one before settled
    * @param pace mentions a second for a paced spell after the days, or 0 for none
    * @param quality whether to compare with resolving from scratch, and to check that ids last
+   * @param queryCosts whether to measure each kind of question by itself, after the days
    */
   public record Settings(
       CorpusSpec corpusSpec,
@@ -69,7 +70,31 @@ public final class MainJobBenchmark {
       int pace,
       int paceSeconds,
       boolean verify,
-      boolean quality) {}
+      boolean quality,
+      QueryMix.Name mix,
+      boolean queryCosts) {
+    public Settings(
+        CorpusSpec corpusSpec,
+        CorpusPart part,
+        int queriesPerSecond,
+        int warmUpSeconds,
+        int pace,
+        int paceSeconds,
+        boolean verify,
+        boolean quality) {
+      this(
+          corpusSpec,
+          part,
+          queriesPerSecond,
+          warmUpSeconds,
+          pace,
+          paceSeconds,
+          verify,
+          quality,
+          QueryMix.Name.BASIC,
+          false);
+    }
+  }
 
   private final ServiceUnderTest service;
   private final Settings settings;
@@ -123,10 +148,13 @@ public final class MainJobBenchmark {
     Map<String, Percentiles> queries;
     EpochBreakdown queued;
     BenchResult.FreshnessResult paced;
-    QueryMix queryMix = new QueryMix(mentionSequence.corpus(), client);
+    QueryMix queryMix = new QueryMix(mentionSequence.corpus(), client, settings.mix);
+    ServiceUnderTest asked =
+        settings.mix == QueryMix.Name.BASIC ? service : service.forAnalysts(settings.part);
+    List<QueryCosts.Cost> costs;
     try (QueryLoadGenerator queryLoad =
         new QueryLoadGenerator(
-            service.shareOf(settings.part), queryMix, checker, settings.queriesPerSecond)) {
+            asked.shareOf(settings.part), queryMix, checker, settings.queriesPerSecond)) {
       queryLoad.skip(settings.part.index() * QUERIES_PER_PART);
       warmUp(queryLoad);
       queryLoad.start();
@@ -136,6 +164,7 @@ public final class MainJobBenchmark {
       queries = queryLoad.stop();
       queued = days.isEmpty() ? null : awaitQueuedExpansions();
       paced = settings.pace == 0 ? null : measureFreshness(queryLoad);
+      costs = settings.queryCosts ? new QueryCosts(service, queryLoad).measure(queryMix) : null;
     }
     checker.checkAgainstAssignments(
         client, figure("mentions"), settings.part, scratch.resolve("slice.tsv"));
@@ -149,6 +178,7 @@ public final class MainJobBenchmark {
         days.isEmpty() ? null : CatchUpResult.sum("all days", days),
         queued,
         queries,
+        costs,
         days.isEmpty() ? null : EpochBreakdown.of(reports),
         paced,
         quality,

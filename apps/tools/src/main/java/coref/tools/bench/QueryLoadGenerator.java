@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.LongFunction;
 
 /**
  * An open-loop load: questions are due at a fixed rate, go to the gateways in turn, and are never
@@ -49,6 +50,7 @@ final class QueryLoadGenerator implements AutoCloseable {
   private long next;
   private long newestEpoch;
   private MeasurementWindow window;
+  private LongFunction<BenchQuery> questions;
 
   /** The questions between a start and a stop. */
   private static final class MeasurementWindow {
@@ -83,9 +85,14 @@ final class QueryLoadGenerator implements AutoCloseable {
   }
 
   void start() {
+    start(queryMix::get);
+  }
+
+  void start(LongFunction<BenchQuery> questions) {
     loop.execute(
         () -> {
           window = new MeasurementWindow();
+          this.questions = questions;
           sendDueQueries();
         });
   }
@@ -129,7 +136,7 @@ final class QueryLoadGenerator implements AutoCloseable {
   }
 
   private void send(long number, long due) {
-    BenchQuery query = queryMix.get(number);
+    BenchQuery query = questions.apply(number);
     URI gateway = gatewayFor(number, due);
     long floor = newestEpoch;
     RequestOptions request =

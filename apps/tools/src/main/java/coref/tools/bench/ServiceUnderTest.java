@@ -1,12 +1,17 @@
 package coref.tools.bench;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import coref.client.CorefClient;
+import coref.server.gateway.http.AccessTokens;
+import coref.server.gateway.http.TokenRole;
 import coref.tools.corpus.CorpusPart;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -16,6 +21,7 @@ import java.util.function.Supplier;
  * @param cpu the CPU time that its processes have used so far, or zero if they are out of sight
  */
 public record ServiceUnderTest(List<URI> urls, String token, int cores, Supplier<Duration> cpu) {
+  private static final String ANALYST = "bench-analyst";
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   /** One of several clients can go on with two of its gateways lost. */
@@ -23,6 +29,20 @@ public record ServiceUnderTest(List<URI> urls, String token, int cores, Supplier
 
   CorefClient client() {
     return new CorefClient(urls, token, TIMEOUT, System.err::println);
+  }
+
+  /**
+   * With a token that each request has to confirm. One client gets a personal token, and many use
+   * the shared one for reading, which is checked in the same way.
+   */
+  ServiceUnderTest forAnalysts(CorpusPart part) throws IOException, InterruptedException {
+    if (part.count() > 1) {
+      return new ServiceUnderTest(urls, new AccessTokens(token).of(TokenRole.READ), cores, cpu);
+    }
+    CorefClient admin = client();
+    admin.putInOrder("/v1/users/" + ANALYST, Map.of("rights", List.of("read")));
+    JsonNode created = admin.post("/v1/tokens", "{\"user\":\"" + ANALYST + "\"}");
+    return new ServiceUnderTest(urls, created.required("token").asText(), cores, cpu);
   }
 
   /** With only this part's share of the gateways, so that none is connected to every client. */

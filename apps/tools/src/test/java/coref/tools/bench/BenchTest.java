@@ -83,6 +83,37 @@ class BenchTest {
   }
 
   @Test
+  void theAnalystsMixAsksEveryKindWithAPersonalToken() throws Exception {
+    ListenAddress listener = new ListenAddress("127.0.0.1", 0, null, null);
+    try (LocalService running =
+        new LocalService(
+            folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT)) {
+      ServiceUnderTest service =
+          new ServiceUnderTest(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
+
+      BenchResult result =
+          run(
+              service,
+              new MainJobBenchmark.Settings(
+                  RECIPE.withDays(1, 90),
+                  CorpusPart.WHOLE,
+                  100,
+                  1,
+                  50,
+                  2,
+                  false,
+                  false,
+                  QueryMix.Name.ANALYSTS,
+                  false));
+
+      assertThat(result.failures()).isEmpty();
+      assertThat(result.paced().queries())
+          .containsKeys("similar_search", "misspelt_search", "unknown_search", "profile", "links");
+      assertThat(service.client().get("/v1/users").toString()).contains("bench-analyst");
+    }
+  }
+
+  @Test
   void twoClientsShareTheBaseEachDayAndTheFeed() throws Exception {
     ListenAddress listener = new ListenAddress("127.0.0.1", 0, null, null);
     try (LocalService running =

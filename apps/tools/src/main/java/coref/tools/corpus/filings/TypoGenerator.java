@@ -4,13 +4,13 @@ import coref.tools.corpus.world.SeededRandom;
 import java.time.LocalDate;
 
 /** The mistakes of typists and scanners. */
-final class TypoGenerator {
+public final class TypoGenerator {
   private static final String KEYBOARD = "qwertyuiopasdfghjklzxcvbnm";
 
   private TypoGenerator() {}
 
   /** With this probability, one letter is dropped, doubled, swapped or mistyped. */
-  static String typo(String text, SeededRandom random, double probability) {
+  public static String typo(String text, SeededRandom random, double probability) {
     if (text.length() < 5 || !random.chance(probability)) {
       return text;
     }

@@ -1,6 +1,7 @@
 package coref.server.gateway.backend;
 
 import coref.inference.schema.ResolutionState;
+import coref.rpc.RpcCounts;
 import coref.server.gateway.http.ApiResponse;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAttempts;
@@ -122,10 +123,18 @@ public final class GatewayMetrics {
     gauge("waiting_mentions", "Acknowledged here, and in no snapshot yet", waiting::getAsLong);
     Runtime jvm = Runtime.getRuntime();
     gauge("heap_bytes", "This process's heap in use", () -> jvm.totalMemory() - jvm.freeMemory());
+    counter(
+        "process_cpu_seconds_total", "CPU time of this process", () -> cpuTime().toMillis() / 1e3);
+    counter("coref_peer_calls_total", "Its calls to other nodes", RpcCounts::calls);
+    counter(
+        "coref_peer_writes_total", "Its writes of calls and replies to them", RpcCounts::writes);
+  }
+
+  private void counter(String name, String help, DoubleSupplier value) {
     CounterWithCallback.builder()
-        .name("process_cpu_seconds_total")
-        .help("CPU time of this process")
-        .callback(counter -> counter.call(cpuTime().toMillis() / 1e3))
+        .name(name)
+        .help(help)
+        .callback(counter -> counter.call(value.getAsDouble()))
         .register(registry);
   }
 
