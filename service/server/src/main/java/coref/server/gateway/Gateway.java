@@ -142,12 +142,12 @@ public final class Gateway implements AutoCloseable {
     StaticPages pages = new StaticPages();
     routes =
         List.of(
-            Route.get("/v1/mentions/{id}", READ, queries::mention),
-            Route.get("/v1/entities/{id}", READ, profiles::entity),
-            Route.get("/v1/entities/{id}/profile", READ, profiles::profile),
-            Route.get("/v1/entities/{id}/links", READ, links::links),
-            Route.get("/v1/documents/{id}", READ, links::document),
-            Route.get("/v1/search", READ, queries::search),
+            Route.query("/v1/mentions/{id}", queries::mention),
+            Route.query("/v1/entities/{id}", profiles::entity),
+            Route.query("/v1/entities/{id}/profile", profiles::profile),
+            Route.query("/v1/entities/{id}/links", links::links),
+            Route.query("/v1/documents/{id}", links::document),
+            Route.query("/v1/search", queries::search),
             Route.post("/v1/matches", READ, matches::post),
             Route.get("/v1/conflicts", READ, queries::conflicts),
             Route.get("/v1/mentions/{id}/explanation", READ, explanations::explain),

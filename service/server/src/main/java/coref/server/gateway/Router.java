@@ -31,8 +31,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -95,25 +97,9 @@ final class Router {
           path.equals(ReconciliationEndpoint.PATH)
               ? Strings.emptyToNull(target.parameters().get(ReconciliationEndpoint.TOKEN))
               : null;
-      String argument = route.argument(target.segments());
-      Standing standing = new Standing(http, inUrl, route);
       reply =
-          whenAuthorized(
-              http,
-              authorize(http, inUrl, route),
-              caller ->
-                  answer(
-                      route,
-                      parameters.get(described),
-                      new ApiRequest(
-                          http,
-                          argument,
-                          target.parameters(),
-                          response.finished(),
-                          caller,
-                          standing,
-                          response.chargeTo(caller, route)),
-                      standing));
+          admitAndAnswer(
+              new Standing(http, inUrl, route), parameters.get(described), target, response);
     } catch (RuntimeException e) {
       reply = failedFuture(e);
     }
@@ -125,6 +111,44 @@ final class Router {
               connections.end(http);
               metrics.answered(label, status, System.nanoTime() - began);
             });
+  }
+
+  private CompletableFuture<ApiResponse> admitAndAnswer(
+      Standing standing, KnownParameters known, RequestTarget target, ResponseSender response) {
+    HttpServerRequest http = standing.http;
+    Route route = standing.route;
+    BiFunction<Caller, GatewayMemory.Share, ApiRequest> requestOf =
+        (caller, share) ->
+            new ApiRequest(
+                http,
+                route.argument(target.segments()),
+                target.parameters(),
+                response.finished(),
+                caller,
+                standing,
+                share);
+    Optional<ApiRequest> presumed =
+        route.readsEarly() && !standing.admitted.isDone()
+            ? authenticator
+                .presume(http, route.right())
+                .map(caller -> requestOf.apply(caller, response.chargeTo(caller, route)))
+            : Optional.empty();
+    Optional<CompletableFuture<ApiResponse>> early =
+        presumed.map(it -> completedFuture(it).thenCompose(request -> ask(route, known, request)));
+    return whenAuthorized(
+        http,
+        standing.admitted,
+        caller -> {
+          ApiRequest request =
+              requestOf.apply(
+                  caller,
+                  presumed
+                      .map(ApiRequest::memory)
+                      .orElseGet(() -> response.chargeTo(caller, route)));
+          boolean asPresumed = presumed.isPresent() && presumed.get().caller().equals(caller);
+          return audited(
+              route, request, standing, asPresumed ? early.get() : ask(route, known, request));
+        });
   }
 
   private CompletableFuture<Caller> authorize(HttpServerRequest http, String inUrl, Route route) {
@@ -160,18 +184,25 @@ final class Router {
     }
   }
 
-  /** Checks a request again, later. */
+  /** Checks a request, and again later. */
   private final class Standing implements ApiRequest.Standing {
     private final Context loop = Vertx.currentContext();
     private final boolean knewOfRestore = knowsOfRestore.getAsBoolean();
     private final HttpServerRequest http;
     private final String tokenInUrl;
     private final Route route;
+    private final CompletableFuture<Caller> admitted;
 
     Standing(HttpServerRequest http, String tokenInUrl, Route route) {
       this.http = http;
       this.tokenInUrl = tokenInUrl;
       this.route = route;
+      this.admitted = authorize(http, tokenInUrl, route);
+    }
+
+    @Override
+    public CompletableFuture<?> admitted() {
+      return admitted;
     }
 
     @Override
@@ -180,9 +211,9 @@ final class Router {
     }
 
     /** A restore's restrictions come just before its epoch, so a request can fall between them. */
-    CompletableFuture<Caller> afterReading(Caller admitted) {
+    CompletableFuture<Caller> afterReading(Caller caller) {
       return knewOfRestore || !knowsOfRestore.getAsBoolean()
-          ? completedFuture(admitted)
+          ? completedFuture(caller)
           : authorize(http, tokenInUrl, route);
     }
 
@@ -197,13 +228,16 @@ final class Router {
     }
   }
 
-  private CompletableFuture<ApiResponse> answer(
-      Route route, KnownParameters known, ApiRequest request, Standing standing) {
+  private CompletableFuture<ApiResponse> ask(
+      Route route, KnownParameters known, ApiRequest request) {
     if (known != null) {
       known.check(request.parameters().keySet());
     }
-    CompletableFuture<ApiResponse> reply =
-        route.endpoint().answer(request).thenApply(first -> whileAllowed(first, request));
+    return route.endpoint().answer(request).thenApply(first -> whileAllowed(first, request));
+  }
+
+  private CompletableFuture<ApiResponse> audited(
+      Route route, ApiRequest request, Standing standing, CompletableFuture<ApiResponse> reply) {
     if (!route.reads()) {
       return reply;
     }

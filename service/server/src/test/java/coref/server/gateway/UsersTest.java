@@ -57,6 +57,7 @@ class UsersTest {
 
   @TempDir Path folder;
   private GatewayFixture fixture;
+  private CompletableFuture<Void> roundEnds;
 
   @BeforeEach
   void start() throws IOException {
@@ -115,6 +116,42 @@ class UsersTest {
       assertThat(send(token, "GET", path, "").status()).as(path).isEqualTo(200);
       assertThat(fixture.epochConfirmations).as(path).hasValue(0);
     }
+  }
+
+  @Test
+  void shardsAreReadWhileTheTokenIsCheckedAndNothingOutdatedIsSent() throws Exception {
+    fixture.clustered = true;
+    fixture.restartGateway();
+    fixture.resolve(GatewayFixture.mentions(0, 4));
+    String token = tokenOfNewUser("ana", "read");
+    assertThat(send(token, "GET", "/v1/mentions/m0", "").status()).isEqualTo(200);
+
+    // An epoch is published after the shards were asked, and before the round ends.
+    FutureTask<TestResponse> overtaken = readDuringRound(token, "/v1/mentions/m7");
+    long epoch = fixture.resolve(GatewayFixture.mentions(4, 8));
+    roundEnds.complete(null);
+    assertThat(overtaken.get().status()).isEqualTo(200);
+    assertThat(overtaken.get().json().path("epoch").asLong()).isGreaterThanOrEqualTo(epoch);
+
+    // Another gateway has removed the user, which this one does not know yet.
+    byte[] nobody =
+        new UserTable(Map.of(), Map.of(), Set.of(), false, Map.of(), Set.of(), null).toBytes();
+    fixture.access().replaceUsers(fixture.access().readUsers(), nobody, "{}".getBytes(UTF_8));
+    FutureTask<TestResponse> revoked = readDuringRound(token, "/v1/mentions/m1");
+    roundEnds.complete(null);
+    problem(revoked.get(), 401);
+  }
+
+  /** Returns once the request has asked a shard. Its token is checked when the round ends. */
+  private FutureTask<TestResponse> readDuringRound(String token, String path) throws Exception {
+    roundEnds = new CompletableFuture<>();
+    fixture.afterReadingUsers = roundEnds::join;
+    fixture.shardsWaitFor = new CompletableFuture<>();
+    FutureTask<TestResponse> request = new FutureTask<>(() -> send(token, "GET", path, ""));
+    new Thread(request).start();
+    GatewayFixture.await(() -> fixture.unansweredReads.get() > 0);
+    fixture.shardsWaitFor.complete(null);
+    return request;
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
@@ -78,6 +79,16 @@ public final class Authenticator {
     return (isStranger ? users.newestAfterDelay() : users.newest())
         .exceptionally(Authenticator::cannotCheck)
         .thenApply(table -> check(offered, identify(offered, table), needed));
+  }
+
+  /** Whom the table that was last read would admit. It may be outdated, so it decides nothing. */
+  public Optional<Caller> presume(HttpServerRequest http, Right needed) {
+    try {
+      Credentials offered = credentials(http, null);
+      return users.lastSeen().map(seen -> check(offered, identify(offered, seen), needed));
+    } catch (ProblemException refusal) {
+      return Optional.empty();
+    }
   }
 
   private boolean refuses(UserTable table, Credentials offered) {

@@ -38,6 +38,7 @@ final class LatestSnapshotTracker implements AutoCloseable {
   private final AtomicReference<Manifest> lastSeen = new AtomicReference<>();
   private final Set<CompletableFuture<?>> inFlight = ConcurrentHashMap.newKeySet();
   private CompletableFuture<Manifest> nextRead;
+  private volatile boolean lastReadFailed;
 
   /** Does not wait for the pointer, so a node that starts while cut off can say so. */
   LatestSnapshotTracker(EpochPointer pointer, LongConsumer waitedNanos) {
@@ -98,9 +99,14 @@ final class LatestSnapshotTracker implements AutoCloseable {
     return outcome;
   }
 
-  /** The newest snapshot known here, if any. It may be stale: no answer may be read from it. */
+  /** The newest snapshot known here, if any. It may be stale: no answer may rest on it. */
   Optional<Manifest> lastSeen() {
     return Optional.ofNullable(lastSeen.get());
+  }
+
+  /** The same, unless this node is out of touch. */
+  Optional<Manifest> likelyNewest() {
+    return lastReadFailed ? Optional.empty() : lastSeen();
   }
 
   private Manifest recordSnapshot(Manifest snapshot) {
@@ -133,8 +139,10 @@ final class LatestSnapshotTracker implements AutoCloseable {
   private void read(CompletableFuture<Manifest> waiting) {
     try {
       waiting.complete(recordSnapshot(pointer.latest()));
+      lastReadFailed = false;
     } catch (IOException | RuntimeException e) {
       LOG.debug("Could not read the epoch pointer", e);
+      lastReadFailed = true;
       inFlight.forEach(outcome -> outcome.completeExceptionally(unavailable()));
       waiting.completeExceptionally(e);
     }

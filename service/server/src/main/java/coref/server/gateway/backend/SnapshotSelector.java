@@ -84,7 +84,27 @@ public final class SnapshotSelector implements AutoCloseable {
 
   /** The quorum round that has checked the caller's token serves for this too. */
   public CompletableFuture<Manifest> latest(ApiRequest request) {
-    return request.caller().isFromTableOfUsers() ? latest.getAfterUsers() : latest.get();
+    return request.caller().isFromTableOfUsers()
+        ? request.standing().admitted().thenCompose(admitted -> latest.getAfterUsers())
+        : latest.get();
+  }
+
+  /**
+   * As {@link #readLatest(ApiRequest, SnapshotHandler)}, for a reading that changes nothing. It
+   * begins on the snapshot that was last seen, and is used only if the round then confirms that
+   * one. Otherwise it is done again.
+   */
+  public CompletableFuture<ApiResponse> readLatestEarly(
+      ApiRequest request, SnapshotHandler reading) {
+    CompletableFuture<Manifest> confirmed = latest(request);
+    Optional<Manifest> likely = latest.likelyNewest();
+    if (confirmed.isDone() || likely.isEmpty()) {
+      return confirmed.thenCompose(snapshot -> read(snapshot, reading));
+    }
+    CompletableFuture<ApiResponse> early =
+        completedFuture(likely.get()).thenCompose(snapshot -> read(snapshot, reading));
+    return confirmed.thenCompose(
+        snapshot -> snapshot.epoch() == likely.get().epoch() ? early : read(snapshot, reading));
   }
 
   /**

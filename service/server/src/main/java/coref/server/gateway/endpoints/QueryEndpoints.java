@@ -132,7 +132,7 @@ public final class QueryEndpoints {
               .apply(snapshot);
         };
     return cursor == null
-        ? epochs.readLatest(request, reading)
+        ? epochs.readLatestEarly(request, reading)
         : epochs.readWholeAt(request, cursor.epoch(), reading);
   }
 
@@ -181,7 +181,7 @@ public final class QueryEndpoints {
       ResultWriter<T> writer) {
     SnapshotSelector.SnapshotHandler reading = reading(request, items, query, writer);
     return cursor == null
-        ? epochs.readLatest(request, reading)
+        ? epochs.readLatestEarly(request, reading)
         : epochs.readWholeAt(request, cursor.epoch(), reading);
   }
 

@@ -25,8 +25,11 @@ public record ApiRequest(
     Caller caller,
     Standing standing,
     GatewayMemory.Share memory) {
-  /** A request can be old by the time that it takes effect. Both checks fail with the refusal. */
+  /** A request can be old by the time that it takes effect. Each check fails with the refusal. */
   public interface Standing {
+    /** The first check of the token. It is pending only if the route reads early. */
+    CompletableFuture<?> admitted();
+
     /** Whether the caller has the right now. */
     CompletableFuture<?> stillAllowed();
 

@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
  * @param right what a caller needs, or null if it needs no token
  * @param reads whether it needs the right to read, alone or as well, and so is logged as searches
  *     are
+ * @param readsEarly whether its endpoint only reads, and so may begin while the token is being
+ *     confirmed. Nothing is sent before that
  */
 public record Route(
     String method,
@@ -17,6 +19,7 @@ public record Route(
     List<String> segments,
     Right right,
     boolean reads,
+    boolean readsEarly,
     Endpoint endpoint) {
   /** Called on the event loop. It refuses a request by throwing, or by failing the future. */
   public interface Endpoint {
@@ -24,7 +27,7 @@ public record Route(
   }
 
   public Route(String method, String path, Right right, Endpoint endpoint) {
-    this(method, path, List.of(path.split("/", -1)), right, right == Right.READ, endpoint);
+    this(method, path, List.of(path.split("/", -1)), right, right == Right.READ, false, endpoint);
   }
 
   public static Route get(String path, Right right, Endpoint endpoint) {
@@ -45,7 +48,12 @@ public record Route(
 
   /** The same route for callers who have the right to read as well. */
   public Route alsoNeedingRead() {
-    return new Route(method, path, segments, right, true, endpoint);
+    return new Route(method, path, segments, right, true, readsEarly, endpoint);
+  }
+
+  /** An analyst's question, which {@link #readsEarly}. */
+  public static Route query(String path, Endpoint endpoint) {
+    return new Route("GET", path, List.of(path.split("/", -1)), Right.READ, true, true, endpoint);
   }
 
   public boolean matches(List<String> asked) {
