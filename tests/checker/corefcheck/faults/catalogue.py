@@ -70,6 +70,8 @@ def _outages():
                     *(["namespaces"] if failure in outages.CUTS else []),
                 ),
             )
+        needs = ["six nodes", *(["namespaces"] if failure in outages.CUTS else [])]
+        yield f"{verb}-node-of-relay", Kind(partial(outages.outage, failure=failure, role="relay"), *needs)
     for moment in ("mid-round", "before-publishing", "after-publishing"):
         yield (
             f"deposed-distributor-{moment}",

@@ -164,6 +164,8 @@ class Injector:
             return self.expect("ZooKeeper has a leader", self.cluster.zookeeper_leader)
         if role == "successor":
             return self.expect("a candidate is next in line", self.cluster.successor)
+        if role == "relay":
+            return self.rng.choice(self.expect("there are relays", self.cluster.relays))
         if role == "voter":
             return self.rng.choice(self.expect("there are voters", self.cluster.voters))
         return self.rng.choice(self.cluster.nodes)

@@ -160,6 +160,10 @@ class Cluster:
         voters = self._storage().get("voters", [])
         return [node for node in self.nodes if node.address in voters]
 
+    def relays(self):
+        relays = {entry["address"] for entry in self.status().get("nodes", []) if entry.get("relay")}
+        return [node for node in self.nodes if node.address in relays]
+
     def has_all_copies(self, nodes):
         """Whether these nodes alone are live, and "fully replicated" as docs/operations.md defines it."""
         status = self.status(nodes)

@@ -19,6 +19,8 @@ public enum RpcMethod {
   REGISTER_VERSION(23),
   /** To a voter, for that value. */
   REGISTER_VALUE(24),
+  /** To a relay: which value does a majority of the registers hold? */
+  REGISTER_READ(27),
   /** To a log writer, with the audit entry of a read. */
   LOG_READ(25),
   /** To a shard server, with files to put into a backup. */

@@ -105,6 +105,12 @@ public final class StatusClient {
         Bytes.concat(StatusServer.prefixOf(cluster()), payload));
   }
 
+  /** A call to a handler that {@link StatusServer#forOwnCluster} guards. */
+  public CompletableFuture<byte[]> callInCluster(
+      NodeAddress node, NodePort port, RpcMethod method, byte[] payload) {
+    return call(node, port, method, Bytes.concat(StatusServer.prefixOf(cluster()), payload));
+  }
+
   /** A folder gets its cluster once. */
   private String cluster() {
     try {

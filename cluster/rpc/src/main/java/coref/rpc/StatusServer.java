@@ -45,14 +45,14 @@ public final class StatusServer implements AutoCloseable {
     }
   }
 
-  /** To a node of another cluster a voter has no status, and so counts for nothing there. */
-  private static RpcServer.RpcHandler forOwnCluster(NodeConfig node, RpcServer.RpcHandler handler)
+  /** To a node of another cluster a voter or a relay has no answer, and so counts for nothing. */
+  public static RpcServer.RpcHandler forOwnCluster(NodeConfig node, RpcServer.RpcHandler handler)
       throws IOException {
     byte[] prefix = prefixOf(NodeIdentity.clusterOf(node));
     return (call, payload) ->
         Arrays.equals(Arrays.copyOf(payload, prefix.length), prefix)
             ? handler.answer(call, Arrays.copyOfRange(payload, prefix.length, payload.length))
-            : failedFuture(new IOException("this voter belongs to another cluster"));
+            : failedFuture(new IOException("this node belongs to another cluster"));
   }
 
   /** Each call to a voter begins with this. */

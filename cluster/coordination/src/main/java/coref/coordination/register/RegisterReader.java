@@ -1,5 +1,7 @@
 package coref.coordination.register;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
@@ -20,9 +22,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Reads the registers. A <em>round</em> asks all voters for their versions, and ends as soon as a
+ * Reads the registers. A <em>round</em> asks the voters for their versions, and ends as soon as a
  * majority of some value's own voters have named that value. Any later round hears one of those,
- * and registers only advance, so it finds no older value. Thread-safe.
+ * and registers only advance, so it finds no older value.
+ *
+ * <p>A gateway leaves its rounds to one of the {@link Relays}. The relay's round begins after the
+ * call has arrived, so it proves as much as the gateway's own. Thread-safe.
  */
 public final class RegisterReader {
   private static final long READ_MILLIS = 1_800;
@@ -44,24 +49,40 @@ public final class RegisterReader {
   /** Rounds do not wait for a slow voter, so their questions to it would pile up. */
   private static final int MAX_UNANSWERED = 64;
 
+  /** A relay that has not answered by then is passed over, and the gateway asks the voters. */
+  private static final long RELAY_MILLIS = 3 * PacedRounds.INTERVAL_MILLIS;
+
+  /** One whose call has failed is passed over for this long. */
+  private static final long FAILED_RELAY_MILLIS = 2_000;
+
   /** A voter that is behind names an older value in each round. */
   private static final int VALUES_CACHED = 8;
 
+  private final NodeAddress self;
   private final RegisterTransport transport;
   private final Supplier<VoterEnsemble> knownVoters;
-  private final SharedCall<RegisterValue> reads = new SharedCall<>(() -> new Round(false).start());
+  private final SharedCall<RegisterValue> reads = new SharedCall<>(this::readOnce);
+  private final PacedRounds pacedRounds;
+  private final Set<NodeAddress> lateRelays = new HashSet<>();
   private final EvictingQueue<RegisterValue> fetched = EvictingQueue.create(VALUES_CACHED);
   private final Multiset<NodeAddress> unanswered = HashMultiset.create();
   private final Set<NodeAddress> fetchingFrom = new HashSet<>();
   private RegisterValue confirmed = RegisterValue.EMPTY;
   private volatile RegisterValue lastRead = RegisterValue.EMPTY;
+  private volatile Supplier<List<NodeAddress>> relays = List::of;
   private int failedRounds;
+
+  /** The majority that answered first in the last round. The next asks the others only if late. */
+  private List<NodeAddress> quickest = List.of();
 
   /**
    * @param knownVoters the newest list that the node has heard of. No value with an older one is
    *     accepted, since it may come from a quorum of old disks
    */
-  RegisterReader(RegisterTransport transport, Supplier<VoterEnsemble> knownVoters) {
+  RegisterReader(
+      NodeAddress self, RegisterTransport transport, Supplier<VoterEnsemble> knownVoters) {
+    this.self = self;
+    this.pacedRounds = new PacedRounds(transport, () -> new Round(false).start());
     this.transport = transport;
     this.knownVoters = knownVoters;
   }
@@ -72,6 +93,16 @@ public final class RegisterReader {
    */
   public CompletableFuture<RegisterValue> read() {
     return CompletableFuture.supplyAsync(this::nextRead, transport).thenCompose(read -> read);
+  }
+
+  /** From now on reads go to the first of these that answers in time. */
+  void useRelays(Supplier<List<NodeAddress>> relays) {
+    this.relays = relays;
+  }
+
+  /** A {@link #read} for another gateway. It is never passed on to a further relay. */
+  CompletableFuture<RegisterValue> readFor(NodeAddress gateway) {
+    return completedFuture(gateway).thenComposeAsync(pacedRounds::next, transport);
   }
 
   /** What the last {@link #read} to succeed has found. */
@@ -92,6 +123,65 @@ public final class RegisterReader {
     CompletableFuture<RegisterValue> read = reads.next().copy();
     var unused = transport.schedule(CUT_OFF_MILLIS, () -> read.completeExceptionally(noMajority()));
     return read;
+  }
+
+  /** These run one at a time, so {@link #lastRead} never goes back. */
+  private CompletableFuture<RegisterValue> readOnce() {
+    return relays.get().stream()
+        .filter(relay -> !lateRelays.contains(relay))
+        .findFirst()
+        .map(relay -> relay.equals(self) ? pacedRounds.next(self) : new RelayedRead().start(relay))
+        .orElseGet(() -> new Round(false).start())
+        .thenApply(
+            value -> {
+              lastRead = value;
+              return value;
+            });
+  }
+
+  /** Takes the relay's answer, or once that is late or of no use, whichever of two comes first. */
+  private final class RelayedRead {
+    private final CompletableFuture<RegisterValue> result = new CompletableFuture<>();
+    private boolean hasAskedVoters;
+
+    CompletableFuture<RegisterValue> start(NodeAddress relay) {
+      Runnable cancelHedge = transport.schedule(RELAY_MILLIS, () -> askVotersInPlaceOf(relay));
+      var unused =
+          transport
+              .readAt(relay, confirmed)
+              .whenComplete(
+                  (value, failure) -> {
+                    cancelHedge.run();
+                    if (value != null && value.voters().version() >= knownVoters.get().version()) {
+                      lateRelays.remove(relay);
+                      accept(value);
+                    } else {
+                      askVotersInPlaceOf(relay);
+                      var unusedTimer =
+                          transport.schedule(FAILED_RELAY_MILLIS, () -> lateRelays.remove(relay));
+                    }
+                  });
+      return result;
+    }
+
+    private void accept(RegisterValue value) {
+      if (!result.isDone()) {
+        confirmed = valueOf(value.version()).orElse(value);
+        failedRounds = 0;
+        result.complete(confirmed);
+      }
+    }
+
+    private void askVotersInPlaceOf(NodeAddress relay) {
+      if (!hasAskedVoters && !result.isDone()) {
+        hasAskedVoters = true;
+        lateRelays.add(relay);
+        var unused =
+            new Round(false)
+                .start()
+                .whenComplete((value, failure) -> SharedCall.complete(result, value, failure));
+      }
+    }
   }
 
   private static IOException noMajority() {
@@ -145,7 +235,8 @@ public final class RegisterReader {
       if (waitedMillis >= FETCH_MILLIS || fetchingFrom.isEmpty()) {
         fetching.clear();
       }
-      List.copyOf(voters).forEach(this::ask);
+      boolean asksFew = waitedMillis == 0 && !reload && !quickest.isEmpty();
+      (asksFew ? quickest : List.copyOf(voters)).forEach(this::ask);
     }
 
     private void ask(NodeAddress voter) {
@@ -209,7 +300,7 @@ public final class RegisterReader {
       Set<NodeAddress> holding = holders.get(value.version());
       if (own.byId().values().stream().filter(holding::contains).count() >= own.quorum()) {
         confirmed = value;
-        lastRead = reload ? lastRead : value; // Only reads end in the order in which they began.
+        quickest = own.byId().values().stream().filter(holding::contains).toList();
         failedRounds = 0;
         cancelRetry.run();
         result.complete(value);

@@ -17,6 +17,9 @@ interface RegisterTransport extends Executor {
   /** Calls {@link Register#held}. What the caller has already need not be sent. */
   CompletableFuture<Register.Held> fetch(NodeAddress voter, RegisterValue known);
 
+  /** Calls {@link RegisterReader#readFor}. If the value is the known one, it gives that object. */
+  CompletableFuture<RegisterValue> readAt(NodeAddress relay, RegisterValue known);
+
   /** Returns what cancels the task. */
   Runnable schedule(long millis, Runnable task);
 }

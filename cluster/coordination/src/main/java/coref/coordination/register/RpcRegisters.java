@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.hash.HashCode;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
+import coref.config.NodePort;
 import coref.coordination.register.RegisterValue.Version;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.dataflow.codec.ByteReader;
@@ -30,9 +31,11 @@ public final class RpcRegisters implements RegisterTransport {
 
   private final EventLoop loop = StatusClient.loop();
   private final StatusClient client;
+  private final NodeAddress self;
 
   private RpcRegisters(NodeConfig node) throws IOException {
     this.client = StatusClient.of(node);
+    this.self = node.address();
   }
 
   public static RegisterReader reader(NodeConfig node) throws IOException {
@@ -40,7 +43,40 @@ public final class RpcRegisters implements RegisterTransport {
     LoadingCache<NodeConfig, VoterEnsemble> known =
         Caffeine.newBuilder().refreshAfterWrite(REREAD_VOTERS).build(VoterEnsemble::known);
     known.put(node, VoterEnsemble.known(node));
-    return new RegisterReader(new RpcRegisters(node), () -> known.get(node));
+    return new RegisterReader(node.address(), new RpcRegisters(node), () -> known.get(node));
+  }
+
+  /**
+   * Has a gateway's reader use these relays, and be one for whoever asks. Returns what answers
+   * {@link RpcMethod#REGISTER_READ}.
+   */
+  public static RpcHandler shareRounds(RegisterReader reader, Relays relays) {
+    reader.useRelays(relays);
+    return (call, payload) -> {
+      ByteReader in = new ByteReader(payload);
+      NodeAddress gateway = NodeAddress.parse(in.string());
+      HashCode known = HashCode.fromBytes(in.bytes());
+      long knownZxid = in.varint();
+      Set<HashCode> knownParts = readHashes(in);
+      return reader
+          .readFor(gateway)
+          .thenApply(
+              value -> {
+                ByteWriter out = new ByteWriter();
+                if (!value.version().equals(new Version(knownZxid, known))) {
+                  value.writeTo(out, knownParts);
+                }
+                return out.toBytes();
+              });
+    };
+  }
+
+  private static Set<HashCode> readHashes(ByteReader in) {
+    Set<HashCode> hashes = new HashSet<>();
+    while (in.hasMore()) {
+      hashes.add(HashCode.fromBytes(in.bytes()));
+    }
+    return hashes;
   }
 
   /** The register of this voter. */
@@ -78,10 +114,7 @@ public final class RpcRegisters implements RegisterTransport {
     }
 
     private byte[] value(ByteReader in) {
-      Set<HashCode> known = new HashSet<>();
-      while (in.hasMore()) {
-        known.add(HashCode.fromBytes(in.bytes()));
-      }
+      Set<HashCode> known = readHashes(in);
       Register.Held held = register.held();
       ByteWriter out = new ByteWriter().varint(held.term());
       held.value().writeTo(out, known);
@@ -109,6 +142,18 @@ public final class RpcRegisters implements RegisterTransport {
               long term = in.varint();
               return new Register.Held(RegisterValue.read(in, parts), term);
             });
+  }
+
+  @Override
+  public CompletableFuture<RegisterValue> readAt(NodeAddress relay, RegisterValue known) {
+    Map<HashCode, byte[]> parts = known.partsByHash();
+    ByteWriter out = new ByteWriter().string(self.toString());
+    out.bytes(known.version().hash().asBytes()).varint(known.version().zxid());
+    parts.keySet().forEach(hash -> out.bytes(hash.asBytes()));
+    return client
+        .callInCluster(relay, NodePort.SHARD_SERVER, RpcMethod.REGISTER_READ, out.toBytes())
+        .thenApply(
+            reply -> reply.length == 0 ? known : RegisterValue.read(new ByteReader(reply), parts));
   }
 
   private CompletableFuture<ByteReader> call(NodeAddress voter, RpcMethod call, ByteWriter out) {

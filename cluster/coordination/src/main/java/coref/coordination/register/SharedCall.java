@@ -26,6 +26,14 @@ final class SharedCall<T> {
     return outcome;
   }
 
+  static <T> void complete(CompletableFuture<T> outcome, T value, Throwable failure) {
+    if (failure == null) {
+      outcome.complete(value);
+    } else {
+      outcome.completeExceptionally(failure);
+    }
+  }
+
   private void startIfDue() {
     if (running || waiting == null) {
       return;
@@ -38,11 +46,7 @@ final class SharedCall<T> {
             .whenComplete(
                 (value, failure) -> {
                   running = false;
-                  if (failure == null) {
-                    outcome.complete(value);
-                  } else {
-                    outcome.completeExceptionally(failure);
-                  }
+                  complete(outcome, value, failure);
                   startIfDue();
                 });
   }

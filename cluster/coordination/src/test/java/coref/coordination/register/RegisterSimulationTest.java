@@ -24,14 +24,45 @@ class RegisterSimulationTest {
   @Test
   void readsNeverGoBackAndNeedNoLeader() {
     for (long seed = 0; seed < SEEDS; seed++) {
-      assertThat(new Run(seed, Bug.NONE).violations()).as("seed %d", seed).isEmpty();
+      assertThat(new Run(seed, Bug.NONE, 0).violations()).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  @Test
+  void readsThroughRelaysNeverGoBackAndNeedNoLeader() {
+    for (long seed = 0; seed < SEEDS; seed++) {
+      assertThat(new Run(seed, Bug.NONE, 2).violations()).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  @Test
+  void theVotersLoadDoesNotFollowTheReads() {
+    Run run = new Run(2, Bug.NONE, 1, 100);
+    int few = run.questionsInASecond(200);
+    assertThat(run.questionsInASecond(2000)).isLessThan(few * 3 / 2).isLessThan(400);
+  }
+
+  @Test
+  void readsGoOnWhileTheRelayIsPausedAndOnceItIsDead() {
+    Run run = new Run(2, Bug.NONE, 1, 100);
+    run.questionsInASecond(200);
+    run.gateways.get(0).suspend(1500);
+    run.questionsInASecond(200);
+    run.cluster.run(5000);
+    assertThat(run.questionsInASecond(2000)).as("the relay is used again").isLessThan(400);
+    run.gateways.get(0).dead = true;
+    for (int second = 0; second < 6; second++) {
+      run.questionsInASecond(200);
     }
   }
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void aPlantedBugIsFound(Bug bug) {
-    assertThat(LongStream.range(0, SEEDS).anyMatch(it -> !new Run(it, bug).violations().isEmpty()))
+    int relays = bug == Bug.RELAY_GIVES_ITS_LAST_READ ? 2 : 0;
+    assertThat(
+            LongStream.range(0, SEEDS)
+                .anyMatch(it -> !new Run(it, bug, relays).violations().isEmpty()))
         .isTrue();
   }
 
@@ -48,13 +79,36 @@ class RegisterSimulationTest {
     /** What the nodes' files say, which may be long out of date. */
     private VoterEnsemble knownVoters;
 
-    Run(long seed, Bug bug) {
+    Run(long seed, Bug bug, int relays) {
+      this(seed, bug, relays, 3 + relays);
+    }
+
+    Run(long seed, Bug bug, int relays, int size) {
       cluster = new SimulatedRegisters(seed, 3 + (int) (seed % 3), bug);
       knownVoters = ensemble();
-      for (int i = 0; i < 3; i++) {
-        gateways.add(cluster.new Host());
-        readers.add(new RegisterReader(gateways.get(i), () -> knownVoters));
+      for (int i = 0; i < size; i++) {
+        readers.add(cluster.addGateway(() -> knownVoters));
       }
+      gateways.addAll(cluster.gateways.values());
+      List<NodeAddress> first = gateways.stream().limit(relays).map(it -> it.address).toList();
+      readers.forEach(reader -> reader.useRelays(() -> first));
+    }
+
+    /** All gateways but the first read at this rate, and each read has to succeed in 80 ms. */
+    int questionsInASecond(int reads) {
+      cluster.faulty = false;
+      int before = cluster.questions;
+      for (int i = 0; i < reads; i++) {
+        int gateway = 1 + i % (readers.size() - 1);
+        cluster.after(
+            i * 1000L / reads,
+            () -> {
+              CompletableFuture<RegisterValue> read = readers.get(gateway).read();
+              cluster.after(80, () -> assertThat(read).isCompleted());
+            });
+      }
+      cluster.run(1100);
+      return cluster.questions - before;
     }
 
     List<String> violations() {

@@ -12,12 +12,14 @@ import coref.dataflow.codec.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Real registers and readers, on a simulated ZooKeeper, network and clock. */
@@ -29,7 +31,8 @@ final class SimulatedRegisters {
     TERMS_IGNORED,
     ANNOUNCEMENT_LOADS_NOTHING,
     ANSWERS_LAST_FOR_A_LEASE,
-    NO_CATCHING_UP
+    NO_CATCHING_UP,
+    RELAY_GIVES_ITS_LAST_READ
   }
 
   private record Event(long at, long order, Runnable task) {}
@@ -38,6 +41,12 @@ final class SimulatedRegisters {
   final List<NodeAddress> machines =
       IntStream.range(0, 7).mapToObj(it -> new NodeAddress("voter" + it, 7700)).toList();
   final Map<NodeAddress, Voter> voters = new HashMap<>();
+
+  final Map<NodeAddress, Host> gateways = new LinkedHashMap<>();
+  final Map<NodeAddress, RegisterReader> readers = new HashMap<>();
+
+  /** How often a register was asked for its version. */
+  int questions;
 
   /** What ZooKeeper has committed, oldest first. */
   final List<RegisterValue> history = new ArrayList<>();
@@ -82,6 +91,14 @@ final class SimulatedRegisters {
     }
   }
 
+  RegisterReader addGateway(Supplier<VoterEnsemble> knownVoters) {
+    Host host = new Host();
+    host.address = new NodeAddress("gateway" + gateways.size(), 7700);
+    gateways.put(host.address, host);
+    readers.put(host.address, new RegisterReader(host.address, host, knownVoters));
+    return readers.get(host.address);
+  }
+
   void after(long millis, Runnable task) {
     events.add(new Event(now + millis, order++, task));
   }
@@ -102,6 +119,7 @@ final class SimulatedRegisters {
   /** A process. Its clock does not show its suspensions. */
   class Host implements RegisterTransport {
     private final Map<NodeAddress, Version> leases = new HashMap<>();
+    NodeAddress address;
     boolean dead;
     private long resumesAt;
 
@@ -131,6 +149,7 @@ final class SimulatedRegisters {
       if (!reload && leases.containsKey(voter)) {
         return completedFuture(leases.get(voter));
       }
+      questions++;
       boolean loads = reload && bug != Bug.ANNOUNCEMENT_LOADS_NOTHING;
       return call(voter, it -> it.ask(loads, bug == Bug.NO_CATCHING_UP ? List.of() : ahead))
           .thenApply(
@@ -156,16 +175,30 @@ final class SimulatedRegisters {
               });
     }
 
+    @Override
+    public CompletableFuture<RegisterValue> readAt(NodeAddress relay, RegisterValue known) {
+      RegisterReader reader = readers.get(relay);
+      return call(
+          gateways.get(relay),
+          () ->
+              bug == Bug.RELAY_GIVES_ITS_LAST_READ
+                  ? completedFuture(reader.lastRead())
+                  : reader.readFor(address));
+    }
+
     private <T> CompletableFuture<T> call(
         NodeAddress to, Function<Register, CompletableFuture<T>> method) {
-      CompletableFuture<T> reply = new CompletableFuture<>();
       Voter peer = voters.get(to);
+      return call(peer, () -> method.apply(peer.register));
+    }
+
+    private <T> CompletableFuture<T> call(Host peer, Supplier<CompletableFuture<T>> method) {
+      CompletableFuture<T> reply = new CompletableFuture<>();
       var unusedTimer = schedule(2_000, () -> reply.completeExceptionally(new IOException()));
       send(
           peer,
           () -> {
-            var unused =
-                method.apply(peer.register).thenAccept(it -> send(this, () -> reply.complete(it)));
+            var unused = method.get().thenAccept(it -> send(this, () -> reply.complete(it)));
           });
       return reply;
     }

@@ -6,6 +6,7 @@ import coref.config.NodeConfig;
 import coref.coordination.placement.PlacementCache;
 import coref.coordination.placement.ShardPlacement;
 import coref.coordination.placement.ZoneWarnings;
+import coref.coordination.register.Relays;
 import coref.coordination.zookeeper.ClusterMember;
 import coref.coordination.zookeeper.ClusterMembers;
 import coref.coordination.zookeeper.DownServers;
@@ -43,6 +44,7 @@ final class ClusterView {
       boolean live,
       boolean draining,
       boolean voter,
+      boolean relay,
       long shards) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterView.class);
@@ -52,6 +54,7 @@ final class ClusterView {
   private final CuratorFramework curator;
   private final MembershipCache membership;
   private final PlacementCache placements;
+  private final Relays relays;
   private long backlog;
   private long backlogExpires = System.nanoTime();
 
@@ -60,10 +63,15 @@ final class ClusterView {
     this.curator = curator;
     this.membership = new MembershipCache(curator);
     this.placements = new PlacementCache(curator);
+    this.relays = new Relays(self.address(), membership::get);
   }
 
   ClusterMembers members() {
     return membership.get();
+  }
+
+  Relays relays() {
+    return relays;
   }
 
   /** Empty while nobody leads. May block. */
@@ -217,6 +225,7 @@ final class ClusterView {
         member.live(),
         member.draining(),
         members().voters().contains(member.address()),
+        relays.get().contains(member.address()),
         IntStream.range(0, placement.shards())
             .filter(shard -> placement.servingNodes(shard).contains(member.id()))
             .count());

@@ -103,6 +103,7 @@ public final class NodeServer implements Deployment {
   private final PositionWriter positionWriter;
   private final NodeClients nodeClients;
   private final BacklogQuota backlog;
+  private final RpcServer.RpcHandler relay;
   private Gateway gateway;
   private ShardPreloader preloader;
 
@@ -125,6 +126,7 @@ public final class NodeServer implements Deployment {
     positionWriter = new PositionWriter(this::recordPositions, Scheduler.of(peerLoop));
     logWriter = new LogWriter(ownStream, Scheduler.of(peerLoop));
     backlog = new BacklogQuota(node.id(), this::backlogOf);
+    relay = storage.shareRounds(cluster.relays());
   }
 
   /** What the supervisor starts. Settings that are wrong are refused here, before anything runs. */
@@ -208,6 +210,7 @@ public final class NodeServer implements Deployment {
   private CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload) {
     return switch (call) {
       case READ -> server.answerInlineIfFast(ShardReadRequest.fromBytes(payload));
+      case REGISTER_READ -> relay.answer(call, payload);
       case LOAD ->
           server
               .load(ShardLoadRequest.fromBytes(payload))

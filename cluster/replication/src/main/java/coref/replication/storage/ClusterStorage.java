@@ -8,6 +8,7 @@ import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
 import coref.config.NodePort;
 import coref.coordination.patches.RecoveryQuorum;
+import coref.coordination.register.Relays;
 import coref.coordination.zookeeper.ClusterMembers;
 import coref.coordination.zookeeper.LostVoters;
 import coref.coordination.zookeeper.NodeStatus;
@@ -29,6 +30,7 @@ import coref.replication.replicas.store.ReplicaCensus;
 import coref.replication.replicas.store.ReplicaLeader;
 import coref.replication.replicas.store.ReplicaStore;
 import coref.replication.replicas.store.ServingPlan;
+import coref.rpc.RpcServer.RpcHandler;
 import coref.rpc.StatusClient;
 import coref.store.AccessStore;
 import coref.store.BlobStore;
@@ -99,6 +101,11 @@ public final class ClusterStorage implements Storage {
    */
   public Storage fencedBy(String leaderZnode) {
     return new ClusterStorage(node, curator, ledgers, replicas, latest, Optional.of(leaderZnode));
+  }
+
+  /** For a gateway: see {@link coref.coordination.register.RpcRegisters#shareRounds}. */
+  public RpcHandler shareRounds(Relays relays) throws IOException {
+    return latest.shareRounds(relays);
   }
 
   /** As {@link ReplicaStore#readPlan}. */

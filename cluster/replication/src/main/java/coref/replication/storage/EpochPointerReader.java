@@ -5,10 +5,13 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.config.NodeConfig;
 import coref.coordination.register.RegisterReader;
 import coref.coordination.register.RegisterValue;
+import coref.coordination.register.Relays;
 import coref.coordination.register.RpcRegisters;
 import coref.coordination.zookeeper.HedgedSessions;
 import coref.coordination.zookeeper.ThreeDisks;
 import coref.replication.bookkeeper.LedgerClient;
+import coref.rpc.RpcServer.RpcHandler;
+import coref.rpc.StatusServer;
 import coref.store.BlobStore;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
@@ -91,6 +94,10 @@ final class EpochPointerReader implements AutoCloseable {
    */
   void announce() throws IOException {
     LedgerClient.await(registers.announce());
+  }
+
+  RpcHandler shareRounds(Relays relays) throws IOException {
+    return StatusServer.forOwnCluster(node, RpcRegisters.shareRounds(registers, relays));
   }
 
   /** The more nodes there are, the less often each may ask of its own accord. */
