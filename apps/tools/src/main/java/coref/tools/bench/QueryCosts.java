@@ -18,8 +18,11 @@ import java.util.function.LongFunction;
  */
 public final class QueryCosts {
   private static final long SPELL_MILLIS = 4000;
+  private static final int MAX_IDLE_SPELLS = 75;
   private static final String CALLS = "coref_peer_calls_total";
   private static final String WRITES = "coref_peer_writes_total";
+  private static final String SEARCHES =
+      "coref_request_seconds_count{route=\"/v1/search\",status=\"200\"}";
   private static final String CPU = "process_cpu_seconds_total";
 
   /**
@@ -31,11 +34,13 @@ public final class QueryCosts {
   public record Cost(
       String kind, double calls, double packets, double cpuMillis, Percentiles latency) {}
 
-  private record Usage(double calls, double writes, double cpuSeconds, long nanoTime) {
+  private record Usage(
+      double calls, double writes, double searches, double cpuSeconds, long nanoTime) {
     Usage since(Usage start) {
       return new Usage(
           calls - start.calls,
           writes - start.writes,
+          searches - start.searches,
           cpuSeconds - start.cpuSeconds,
           nanoTime - start.nanoTime);
     }
@@ -52,9 +57,15 @@ public final class QueryCosts {
 
   /** The first row is for the mix. */
   List<Cost> measure(QueryMix mix) throws IOException, InterruptedException {
-    Usage start = usage();
-    Thread.sleep(SPELL_MILLIS);
-    idle = usage().since(start);
+    // A new server warms itself up with searches whenever nobody else asks.
+    for (int spell = 0; idle == null || idle.searches > 0; spell++) {
+      if (spell == MAX_IDLE_SPELLS) {
+        throw new IOException("the cost of a query cannot be measured while others search");
+      }
+      Usage start = usage();
+      Thread.sleep(SPELL_MILLIS);
+      idle = usage().since(start);
+    }
     List<Cost> costs = new ArrayList<>(List.of(measure("the mix", mix::get)));
     for (Kind kind : Kind.values()) {
       costs.add(measure(kind.label(), number -> mix.get(kind, number)));
@@ -85,7 +96,7 @@ public final class QueryCosts {
         new String(metrics.readAllBytes(), UTF_8)
             .lines()
             .map(line -> line.split(" ", -1))
-            .filter(fields -> List.of(CALLS, WRITES, CPU).contains(fields[0]))
+            .filter(fields -> List.of(CALLS, WRITES, SEARCHES, CPU).contains(fields[0]))
             .forEach(fields -> sums.merge(fields[0], Double.valueOf(fields[1]), Double::sum));
       }
     }
@@ -93,6 +104,7 @@ public final class QueryCosts {
     return new Usage(
         sums.getOrDefault(CALLS, Double.NaN),
         sums.getOrDefault(WRITES, Double.NaN),
+        sums.getOrDefault(SEARCHES, 0.0),
         localCpu > 0 ? localCpu : sums.getOrDefault(CPU, Double.NaN),
         System.nanoTime());
   }
