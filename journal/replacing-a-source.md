@@ -31,3 +31,21 @@ That needs the tickets of a partition to rise across members. So a member draws 
 ## Erasing in bulk
 
 One request has one look-up for each 256 ids, one audit entry for each 100, and one count of pending erasures. That count was the version of a znode, so the bulk ones are added up beside it.
+
+## Measured
+
+`bench/sources 1000000`: `coref serve` and the commands with `--wait`, on 4 cores of a machine with a load of 50 to 90. One run, so only large differences count.
+
+| | wall | the service's CPU |
+| --- | --- | --- |
+| load a register of a million into the empty service | 113 s | 158 s |
+| replace it by 99% of itself | 21 s | 29 s |
+| drop it | 61 s | 120 s |
+| load it again | 103 s | 236 s |
+| erase 100,000 of it | 14.5 s | 29 s |
+| load those 100,000 under new ids | 21 s | 22 s |
+| replace the OFAC list beside the million, unchanged | 6.0 s | 2.3 s |
+
+Erasing went from 17 ids a second to 6,900. It is quicker than loading them, and takes more CPU.
+
+**What stands in the way:** a listing reads every mention's row, which the last line puts at 2 µs each at most. For three billion that is up to 6,000 core-seconds, through 8 streams, for a list of any size. That was not tried.

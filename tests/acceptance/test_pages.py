@@ -102,6 +102,20 @@ def test_an_analyst_finds_narrows_pages_and_downloads_by_keyboard_alone(page: Pa
     expect(page.get_by_role("searchbox")).to_be_focused()
 
 
+def test_a_search_is_limited_to_a_source(page: Page, service: Service, client: Client) -> None:
+    for source, born in (("<b>list", "1950-01-15"), ("register", "1990-06-20")):
+        row = {"id": "1", "type": "person", "name": "Ottoline Faraday", "attrs": {"birth_date": born}}
+        client.ingest([row], source=source, wait=True)
+    sign_in(page, service, "search?name=Ottoline+Faraday")
+    expect(page.get_by_role("heading", name="2 distinct people")).to_be_visible()
+    page.get_by_label("Source", exact=True).focus()
+    expect(page.locator("#sources option[value=register]")).to_be_attached()
+    page.keyboard.type("<b>list\n")
+    expect(page.locator("tbody tr")).to_have_text([re.compile("<b>list 1.*1950-01-15")])
+    page.get_by_role("link", name="Remove In: <b>list").click()
+    expect(page.get_by_role("heading", name="2 distinct people")).to_be_visible()
+
+
 def test_a_shared_link_opens_after_signing_in_and_a_wrong_token_is_explained(page: Page, service: Service) -> None:
     sign_in(page, service, "search?name=Perpetua+Wainscott&attr.city=York", token="guess")
     expect(page.get_by_role("alert")).to_contain_text("ask its operator")

@@ -236,3 +236,29 @@ def test_python_withdraws_mentions_until_they_are_sent_again(client: Client) -> 
         client.withdraw(["leavers:1", ""])
     client.ingest(rows, source="leavers", wait=True)
     assert client.mention("leavers:0").mention.name == "Ilse Ahl"
+
+
+def test_a_search_and_a_screening_stay_within_sources(service: Service, client: Client, tmp_path: Path) -> None:
+    def namesake(number: int) -> dict[str, object]:
+        attrs = {"birth_date": f"{1900 + number % 100}-0{1 + number // 100}-15", "identifier": f"{7919 * number:08}"}
+        return {"id": str(number), "type": "person", "name": "Wanda Quillfeather", "attrs": attrs}
+
+    client.ingest(map(namesake, range(300)), source="crowd")
+    client.ingest([namesake(7), namesake(400) | {"name": "Wanda Quilfeather"}], source="listed", wait=True)
+    assert client.sources().items() >= {"crowd": 300, "listed": 2}.items()
+    assert "listed\t2" in service.run("source", "list").stdout.splitlines()
+
+    due = [{"crowd": 1, "listed": 1}, {"listed": 1}]
+    assert [hit.sources for hit in client.search("Wanda Quillfeather", sources=["listed"], limit=2)] == due
+    (screened,) = client.match([namesake(500)], sources="listed", limit=2)
+    assert [match.entity.sources for match in screened.matches] == due
+    printed = service.run("search", "Wanda Quillfeather", "--in", "listed").stdout
+    assert printed.startswith("2 entities") and "sources: crowd 1, listed 1" in printed
+    (tmp_path / "rows.ndjson").write_text(json.dumps(namesake(500)))
+    service.run("match", tmp_path / "rows.ndjson", "--in", "listed", "--out", tmp_path / "hits.csv")
+    assert list(pd.read_csv(tmp_path / "hits.csv")["sources"]) == ["crowd;listed", "listed"]
+
+    with pytest.raises(BadInput, match="lsted"):
+        client.match([namesake(500)], sources=["listed", "lsted"])
+    with pytest.raises(BadInput):
+        client.search("Wanda Quillfeather", sources=[])

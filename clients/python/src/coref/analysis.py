@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 
-from .reading import Reader, segment
+from .reading import Reader, segment, source_filter
 from .records import Entity, Json, Mention, Resolved, Type, parse
 
 _MOST_HITS_A_PAGE = 100
@@ -72,13 +72,15 @@ class Analysis(Reader):
         attrs: Mapping[str, str] = {},
         limit: int = 10,
         similar: bool = True,
+        sources: str | Iterable[str] | None = None,
     ) -> Hits:
         """The distinct people or companies of this name and these values, the best first, from one snapshot.
 
         An identifier, a `phone`, an `email` or an `address` needs no name beside it.
         With `similar=False`, similar names are tried only if nobody has the very name, which is quicker.
+        With `sources`, each entity has a mention of one of them.
         """
-        query = {"name": name, "type": type, "similar": str(similar).lower()}
+        query = {"name": name, "type": type, "similar": str(similar).lower(), "source": source_filter(sources)}
         query |= {f"attr.{key}": value for key, value in attrs.items()}
         hits, cursor = Hits(), None
         while True:

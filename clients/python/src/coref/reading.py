@@ -1,6 +1,6 @@
 """Reads answers and listings, for all of `Client`'s calls."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from urllib.parse import quote
 
 from .records import Json
@@ -33,6 +33,11 @@ class Reader:
 def streams_for(mentions: int) -> int:
     """A stream that breaks is fetched again from its start, so none should be long."""
     return min(1 + mentions // _MENTIONS_A_STREAM, _MOST_STREAMS)
+
+
+def source_filter(sources: str | Iterable[str] | None) -> str | None:
+    """An empty list gives an empty filter, which the service refuses."""
+    return sources if sources is None or isinstance(sources, str) else ",".join(sources)
 
 
 def segment(id: str) -> str:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from .errors import BadInput, Refused
 from .inputs import Input, Rows, lines_of
-from .reading import Reader
+from .reading import Reader, source_filter
 from .records import Entity, Json, parse
 
 # Few enough that a busy service answers before it is taken for silent.
@@ -34,23 +34,24 @@ class Screened:
 
 
 class Screening(Reader):
-    def match(self, rows: Input, *, limit: int = 5) -> list[Screened]:
+    def match(self, rows: Input, *, limit: int = 5, sources: str | Iterable[str] | None = None) -> list[Screened]:
         """The entities that each row may be about. It takes what `ingest` takes, and stores nothing.
 
-        Each mention of a filing is a row.
+        Each mention of a filing is a row. With `sources`, each entity has a mention of one of them.
         """
+        query = {"limit": limit, "source": source_filter(sources)}
         screened: list[Screened] = []
         sent = 0
         # A frame's rows are often sent next, so they are not used up.
         with lines_of(rows.copy() if isinstance(rows, Rows) else rows, None) as lines:
             for batch in _batches(lines):
-                screened += self._screen(batch, limit, sent)
+                screened += self._screen(batch, query, sent)
                 sent += len(batch)
         return screened
 
-    def _screen(self, batch: list[bytes], limit: int, before: int) -> list[Screened]:
+    def _screen(self, batch: list[bytes], query: Json, before: int) -> list[Screened]:
         try:
-            answer = self._transport.send("POST", "/v1/matches", {"limit": limit}, b"\n".join(batch))
+            answer = self._transport.send("POST", "/v1/matches", query, b"\n".join(batch))
         except BadInput as refusal:
             if not (errors := refusal.problem.get("errors")):
                 raise

@@ -1,4 +1,4 @@
-"""The calls of `Client` that withdraw mentions."""
+"""The calls of `Client` that list sources and withdraw mentions."""
 
 import json
 from collections.abc import Iterable
@@ -14,6 +14,10 @@ _IDS_A_REQUEST = 5000
 
 
 class Sources(Reader):
+    def sources(self) -> dict[str, int]:
+        """How many mentions each source has. A mention's source is what its id has before the first colon."""
+        return dict(sorted((it["name"], it["mentions"]) for it in self._items("/v1/sources", "sources")))
+
     def withdraw(
         self,
         ids: Iterable[str | int],

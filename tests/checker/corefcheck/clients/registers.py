@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable
 from pathlib import Path
+from urllib.parse import urlencode
 
 from .correctors import GIVEN_NAMES, SURNAMES, Caller, Subject
 
@@ -36,6 +37,13 @@ class Register(Subject):
         answer = self._caller.call(f"/v1/snapshots/latest/ids?source={self._name}")
         self._expect("the ids", sorted(json.loads(line)["id"] for line in answer.text.splitlines()), due, answer.epoch)
         self._expect("the feed's ids", sorted(key for key in copy if key.startswith(self._name + ":")), due, None)
+        answer = self._caller.call("/v1/sources")
+        counts = {source["name"]: source["mentions"] for source in json.loads(answer.text)["sources"]}
+        self._expect("the count", counts.get(self._name, 0), len(due), answer.epoch)
+        for row in self._rng.sample(sorted(self._rows), min(3, len(self._rows))):
+            answer = self._caller.call("/v1/search?" + urlencode({"name": self._names[row], "source": self._name}))
+            found = [self._name in entity["sources"] for entity in json.loads(answer.text)["entities"]]
+            self._expect(f"the hits for row {row}", set(found), {True}, answer.epoch)
         is_whole = self._rows >= set(RULED)
         answer = self._caller.call("/v1/decisions/" + self._decision)
         self._expect("the ruling", json.loads(answer.text)["status"], "held" if is_whole else "waiting", answer.epoch)

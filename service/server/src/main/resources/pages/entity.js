@@ -5,7 +5,7 @@ import { download } from "./csv.js";
 import { address, fill, h, text } from "./dom.js";
 import { filing } from "./filing.js";
 import { count, label, number } from "./format.js";
-import { card, code, heading, inOrder, notice, pager, tabs, undatedNotice } from "./parts.js";
+import { card, code, heading, inOrder, notice, pager, sourceBadges, tabs, undatedNotice } from "./parts.js";
 import { removal } from "./removal.js";
 import { suggestionsFor } from "./review.js";
 import { compareButton } from "./selection.js";
@@ -33,7 +33,7 @@ export async function entity(parameters) {
   const content = [
     heading(
       text(page.name),
-      [label(page.type), " · ", count(page.size, "mention"), " · ", code(page.id)],
+      [label(page.type), " · ", count(page.size, "mention"), " · ", code(page.id), sourceBadges(page)],
       h("a", { class: "button", href: address("search", { name: page.name, type: page.type }) }, "Others of this name"),
       h("a", { class: "button", href: address("links", { id: page.id }) }, "Links"),
       h("a", { class: "button", href: address("dossier", { id: page.id }) }, "Dossier"),

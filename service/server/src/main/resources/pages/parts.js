@@ -83,6 +83,11 @@ export function badge(tone, words) {
   return h("span", { class: `badge ${tone}` }, words);
 }
 
+/** How many of an entity's mentions each source has. */
+export function sourceBadges({ sources }) {
+  return Object.entries(sources).map(([name, mentions]) => badge("plain", [text(name), ` ${number(mentions)}`]));
+}
+
 export function notice(tone, ...words) {
   return h("p", { class: `notice ${tone}`, role: tone === "danger" ? "alert" : "status" }, words);
 }

@@ -1,7 +1,7 @@
 // The distinct people or companies of a name or a value, and what tells them apart.
 
 import { find, firstFilled, get, path } from "./api.js";
-import { address, form, go, h, text } from "./dom.js";
+import { address, fill, form, go, h, text } from "./dom.js";
 import { count, label, number, tally } from "./format.js";
 import {
   KNOWN_KEYS,
@@ -15,6 +15,7 @@ import {
   inOrder,
   mentionLink,
   pager,
+  sourceBadges,
   table,
   tabs,
 } from "./parts.js";
@@ -40,6 +41,7 @@ export async function search(parameters) {
       tabs("search", parameters, "type", TYPES),
       conditions(fromStart),
       narrowing(fromStart),
+      sourceChoice(fromStart),
     ),
     entities.length ? results(page, parameters) : await nothingFound(parameters),
   ];
@@ -62,13 +64,13 @@ async function welcome() {
 }
 
 function searchBox(parameters, autofocus) {
-  const { name, type } = parameters;
+  const { name, type, source } = parameters;
   const by = (!name && SEARCHED_KEYS.map((key) => PREFIX + key).find((key) => key in parameters)) || "name";
   const placeholder = "A name, or choose a kind of value";
   const option = (key) => h("option", { value: PREFIX + key, selected: PREFIX + key === by }, label(key));
   return form(
     { class: "search", role: "search" },
-    (fields) => go("search", { [fields.by]: fields.name.trim(), type }),
+    (fields) => go("search", { [fields.by]: fields.name.trim(), type, source }),
     h("input", {
       id: "name",
       name: "name",
@@ -89,8 +91,8 @@ function conditionKeys(parameters) {
 }
 
 function conditions(parameters) {
-  return conditionKeys(parameters).map((key) => {
-    const words = `${label(key.slice(PREFIX.length))}: ${parameters[key]}`;
+  return [...conditionKeys(parameters), ...(parameters.source ? ["source"] : [])].map((key) => {
+    const words = `${key === "source" ? "In" : label(key.slice(PREFIX.length))}: ${parameters[key]}`;
     const href = address("search", { ...parameters, [key]: null });
     return h("a", { class: "chip", href, "aria-label": `Remove ${words}` }, text(words), h("span", {}, "×"));
   });
@@ -108,6 +110,26 @@ function narrowing(parameters) {
     ),
     h("input", { name: "value", placeholder: "Value", "aria-label": "Value", required: true }),
     h("button", {}, "Narrow"),
+  );
+}
+
+/** Listing the sources asks every shard, so that waits until somebody wants them. */
+function sourceChoice(parameters) {
+  const choices = h("datalist", { id: "sources" });
+  async function onfocus() {
+    if (choices.childElementCount) return;
+    const { sources } = await get("sources");
+    fill(
+      choices,
+      sources.map(({ name, mentions }) => h("option", { value: name }, count(mentions, "mention"))),
+    );
+  }
+  return form(
+    { class: "narrow" },
+    ({ source }) => go("search", { ...parameters, source: source.trim() }),
+    h("input", { name: "source", list: "sources", placeholder: "Source", "aria-label": "Source", required: true, onfocus }),
+    choices,
+    h("button", {}, "Limit"),
   );
 }
 
@@ -130,6 +152,7 @@ function results(page, parameters) {
       [
         h("strong", {}, entityLink(entity.id, entity.name)),
         entity.type === "company" && badge("plain", "company"),
+        sourceBadges(entity),
         entity.score < SAME_NAME && h("small", {}, "a similar name"),
         reasons(entity, attrs),
       ],
@@ -182,8 +205,10 @@ async function nothingFound(parameters) {
   if (filing) return empty("That is the id of a filing", documentLink(name));
   return empty(
     "Nobody of that name",
-    conditionKeys(parameters).length
-      ? "An attribute's whole value has to match. Remove a condition to see more."
-      : "Try the surname alone, or leave out a middle name.",
+    parameters.source
+      ? "Only the chosen sources were searched. Remove that condition to see more."
+      : conditionKeys(parameters).length
+        ? "An attribute's whole value has to match. Remove a condition to see more."
+        : "Try the surname alone, or leave out a middle name.",
   );
 }

@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Screens a list of any length, a request at a time, and passes on the answers in its order. */
 public final class MatchClient {
@@ -19,14 +20,18 @@ public final class MatchClient {
   }
 
   private final CorefClient client;
-  private final int limit;
+  private final String path;
   private final AnswerConsumer answers;
   private final List<Mention> rows = new ArrayList<>();
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
-  public MatchClient(CorefClient client, int limit, AnswerConsumer answers) {
+  /** Unless {@code sources} is empty, the matches have a mention of one of them. */
+  public MatchClient(CorefClient client, int limit, Set<String> sources, AnswerConsumer answers) {
     this.client = client;
-    this.limit = limit;
+    this.path =
+        "/v1/matches?limit="
+            + limit
+            + (sources.isEmpty() ? "" : "&source=" + CorefClient.encode(String.join(",", sources)));
     this.answers = answers;
   }
 
@@ -43,7 +48,7 @@ public final class MatchClient {
 
   /** Screens the rows that wait. */
   public void flush() throws IOException, InterruptedException {
-    List<JsonNode> lines = client.postLines("/v1/matches?limit=" + limit, body.toByteArray());
+    List<JsonNode> lines = client.postLines(path, body.toByteArray());
     if (lines.size() != rows.size()) {
       throw new IOException(
           "%d rows got %d answers; check the URL.".formatted(rows.size(), lines.size()));

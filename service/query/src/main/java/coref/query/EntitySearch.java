@@ -79,6 +79,9 @@ final class EntitySearch {
 
   private final PostingMerge merge;
 
+  /** Null if the similar names are to be sought in the index. */
+  private List<NameMatch> givenNames;
+
   /** Null until they have been sought. */
   private List<Source> similarNames;
 
@@ -95,7 +98,7 @@ final class EntitySearch {
         readings.computeIfAbsent(name.words(), key -> EnumSet.noneOf(Mention.Type.class)).add(type);
       }
     }
-    TermFilter terms = AttributeTerms.required(query.attrs(), query.dateLayouts());
+    TermFilter terms = query.filter();
     this.filtered = query.hasName() ? !terms.isEmpty() : !listsOnlyHolders(terms);
     this.previews = new EntityPreviews(client, terms);
     this.merge =
@@ -122,6 +125,15 @@ final class EntitySearch {
   /** The entities with the most matching mentions, as candidates to be scored. */
   static CompletableFuture<List<SearchHit>> candidates(ShardClient client, SearchRequest query) {
     return new EntitySearch(client, query, null, /* bySize= */ false).hits();
+  }
+
+  /** The same among given names. However many bearers of a near one lack a term, it goes on. */
+  static CompletableFuture<List<SearchHit>> candidatesAmong(
+      ShardClient client, SearchRequest query, List<NameMatch> names) {
+    EntitySearch search = new EntitySearch(client, query, null, /* bySize= */ false);
+    search.givenNames = names;
+    search.merge.checkAllFrom(SearchName.NEAR);
+    return search.hits();
   }
 
   /** A page by score, and then by size. {@code cursor} is null for the first. */
@@ -228,6 +240,11 @@ final class EntitySearch {
   }
 
   private CompletableFuture<Void> addSimilarNames() {
+    if (givenNames != null) {
+      similarNames = givenNames.stream().map(it -> new Source(it.list(), it.score())).toList();
+      addBatches();
+      return completedFuture(null);
+    }
     List<SimilarNamesQuery> questions = new ArrayList<>();
     readings.forEach(
         (words, types) -> {

@@ -70,6 +70,7 @@ final class PostingMerge {
   private final Map<Source, Long> sizes = new LinkedHashMap<>();
   private int batch;
   private int rejections;
+  private int leastUnboundedScore = Integer.MAX_VALUE;
   private Rank passed;
 
   PostingMerge(
@@ -91,6 +92,11 @@ final class PostingMerge {
   /** Lists that are read together, after those that were added before. None may score higher. */
   void addBatch(List<Source> sources) {
     batches.add(sources);
+  }
+
+  /** The entities of lists with at least this score do not count towards the rejections. */
+  void checkAllFrom(int score) {
+    leastUnboundedScore = score;
   }
 
   List<Match> found() {
@@ -222,7 +228,8 @@ final class PostingMerge {
               for (int i = 0; i < matches.size(); i++) {
                 if (described.get(i) != null) {
                   found.add(matches.get(i));
-                } else if (tables != PostingTables.NAMES || batch > 0) {
+                } else if ((tables != PostingTables.NAMES || batch > 0)
+                    && matches.get(i).source.score < leastUnboundedScore) {
                   rejections++;
                 }
               }

@@ -6,10 +6,12 @@ import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
 import coref.model.mentions.Mention;
 import coref.query.index.AttributeTerms;
+import coref.query.postings.TermFilter;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * A search for entities by a name, by values, or by both.
@@ -21,6 +23,7 @@ import java.util.TreeMap;
  * @param similar whether to fill the page with similar names although an entity has the very name
  * @param dateLayouts the {@linkplain coref.model.Model#dateLayouts layouts} of the corpus's dates,
  *     as far as they are known
+ * @param sources unless it is empty, some mention of the entity has to be of one of these
  */
 public record SearchRequest(
     String name,
@@ -28,7 +31,8 @@ public record SearchRequest(
     Map<String, String> attrs,
     int limit,
     boolean similar,
-    Set<String> dateLayouts) {
+    Set<String> dateLayouts,
+    Set<String> sources) {
   public static final int MAX_LIMIT = 100;
 
   private static final int MAX_VALUES = 32;
@@ -40,7 +44,7 @@ public record SearchRequest(
 
   public SearchRequest(
       String name, Mention.Type type, Map<String, String> attrs, int limit, boolean similar) {
-    this(name, type, attrs, limit, similar, Set.of());
+    this(name, type, attrs, limit, similar, Set.of(), Set.of());
   }
 
   /** Refuses, with a {@link BadInputException}, what cannot be searched for. */
@@ -82,7 +86,19 @@ public record SearchRequest(
   }
 
   public SearchRequest withDateLayouts(Set<String> layouts) {
-    return new SearchRequest(name, type, attrs, limit, similar, layouts);
+    return new SearchRequest(name, type, attrs, limit, similar, layouts, sources);
+  }
+
+  public SearchRequest within(Set<String> wanted) {
+    return new SearchRequest(name, type, attrs, limit, similar, dateLayouts, wanted);
+  }
+
+  /** The attributes' conditions come first, in their order. */
+  TermFilter filter() {
+    TermFilter values = AttributeTerms.required(attrs, dateLayouts);
+    return sources.isEmpty()
+        ? values
+        : values.andAnyOf(sources.stream().mapToLong(AttributeTerms::ofSource).toArray());
   }
 
   public boolean hasName() {
@@ -95,6 +111,7 @@ public record SearchRequest(
 
   /** Equal for requests that have the same results, on pages of whatever length. */
   long fingerprint() {
-    return Hashes.of(name + "\n" + type + "\n" + new TreeMap<>(attrs) + "\n" + similar);
+    return Hashes.of(
+        name + "\n" + type + "\n" + new TreeMap<>(attrs) + "\n" + similar + new TreeSet<>(sources));
   }
 }

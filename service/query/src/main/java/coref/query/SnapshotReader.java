@@ -21,10 +21,11 @@ import coref.query.results.ResolvedMention;
 import coref.query.results.ResultPage;
 import coref.query.shard.ConflictsQuery;
 import coref.query.shard.ExportLinesQuery;
-import coref.query.shard.HighestRevisionQuery;
 import coref.query.shard.MentionByIdQuery;
+import coref.query.shard.MentionByIdQuery.HighestRevision;
 import coref.query.shard.QuarantineQuery;
 import coref.query.shard.ShardClient;
+import coref.query.shard.SimilarNamesQuery.NameMatch;
 import coref.query.transport.ShardTransport;
 import coref.store.export.ExportFile;
 import coref.store.snapshot.Manifest;
@@ -110,6 +111,12 @@ public final class SnapshotReader {
     return EntitySearch.candidates(client, query);
   }
 
+  /** The same among the very name and these others, which are given with the best first. */
+  public CompletableFuture<List<SearchHit>> searchAmong(
+      SearchRequest query, List<NameMatch> names) {
+    return EntitySearch.candidatesAmong(client, query, names);
+  }
+
   /** The same with a total and with reasons. {@code cursor} is null for the first page. */
   public CompletableFuture<SearchPage> search(SearchRequest query, SearchCursor cursor) {
     if (cursor != null
@@ -170,6 +177,10 @@ public final class SnapshotReader {
     return new MentionScorer(client, model, sums);
   }
 
+  public SourceReader sources() {
+    return new SourceReader(client);
+  }
+
   public DecisionReader decisions() {
     return new DecisionReader(client);
   }
@@ -182,8 +193,8 @@ public final class SnapshotReader {
                 found.isPresent()
                     ? completedFuture(true)
                     : client
-                        .query(new HighestRevisionQuery(id))
-                        .thenApply(HighestRevisionQuery.Answer::isStoredOrWithdrawn));
+                        .query(new HighestRevision(id))
+                        .thenApply(HighestRevision.Answer::isStoredOrWithdrawn));
   }
 
   /** A page of the conflicts. The last page may be empty. */
@@ -272,11 +283,6 @@ public final class SnapshotReader {
   public CompletableFuture<LineChunk> lines(
       ExportFile kind, HandleRange slice, boolean withReplaced) {
     return client.query(new ExportLinesQuery(slice, shardEnd(slice.first()), kind, withReplaced));
-  }
-
-  /** The start of the slice's ids of one source, as the lines that would withdraw them. */
-  public CompletableFuture<LineChunk> idsOf(String source, HandleRange slice) {
-    return client.query(new ExportLinesQuery.IdsOfSource(slice, shardEnd(slice.first()), source));
   }
 
   private long shardEnd(long key) {

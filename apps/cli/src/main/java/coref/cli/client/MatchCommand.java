@@ -6,6 +6,7 @@ import coref.batch.options.InputOptions;
 import coref.batch.output.Destination;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
+import coref.cli.options.SourceFilter;
 import coref.client.CorefClient;
 import coref.client.MatchClient;
 import coref.client.ParallelTasks;
@@ -40,6 +41,7 @@ public final class MatchCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
   @Mixin InputOptions input;
+  @Mixin SourceFilter filter;
 
   @Parameters(paramLabel = "FILE", description = InputOptions.FILES)
   Path file;
@@ -80,7 +82,7 @@ public final class MatchCommand implements Callable<Integer> {
       throws IOException {
     Writer text = new BufferedWriter(new OutputStreamWriter(stream, UTF_8));
     writer = new MatchWriter(text, out.toString());
-    MatchClient matcher = new MatchClient(client, limit, writer);
+    MatchClient matcher = new MatchClient(client, limit, filter.sources(), writer);
     try {
       input
           .asSource(files, spec.commandLine().getErr()::println)

@@ -10,12 +10,22 @@ import java.io.IOException;
 import java.io.Writer;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Writes the matches of a screening: the API's lines, or a table that is safe in a spreadsheet. */
 final class MatchWriter implements MatchClient.AnswerConsumer {
   private static final List<String> COLUMNS =
-      List.of("id", "name", "rank", "entity", "entity_name", "size", "confidence", "name_score");
+      List.of(
+          "id",
+          "name",
+          "rank",
+          "entity",
+          "entity_name",
+          "size",
+          "confidence",
+          "name_score",
+          "sources");
 
   private final Writer out;
 
@@ -52,7 +62,12 @@ final class MatchWriter implements MatchClient.AnswerConsumer {
               Stream.of(row.id(), row.name(), matches.isEmpty() ? "" : Integer.toString(i + 1)),
               Stream.of("/entity/id", "/entity/name", "/entity/size", "/confidence", "/name_score")
                   .map(field -> match.at(field).asText()));
-      out.write(cells.map(SpreadsheetCells::inert).collect(joining(separator, "", "\n")));
+      String sources =
+          match.at("/entity/sources").propertyStream().map(Map.Entry::getKey).collect(joining(";"));
+      out.write(
+          Stream.concat(cells, Stream.of(sources))
+              .map(SpreadsheetCells::inert)
+              .collect(joining(separator, "", "\n")));
     }
   }
 

@@ -3,6 +3,7 @@ package coref.cli.client;
 import coref.batch.options.KeyedOptions;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
+import coref.cli.options.SourceFilter;
 import coref.model.mentions.MentionJson;
 import coref.query.SearchRequest;
 import java.io.IOException;
@@ -28,6 +29,7 @@ public final class SearchCommand implements Callable<Integer> {
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
+  @Mixin SourceFilter filter;
 
   @Parameters(
       arity = "0..*",
@@ -65,11 +67,12 @@ public final class SearchCommand implements Callable<Integer> {
     KeyedOptions.requireDistinctKeys(spec, "--attr");
     SearchRequest query =
         new SearchRequest(
-            String.join(" ", words),
-            type == null ? null : MentionJson.type(type),
-            attrs,
-            limit,
-            /* similar= */ true);
+                String.join(" ", words),
+                type == null ? null : MentionJson.type(type),
+                attrs,
+                limit,
+                /* similar= */ true)
+            .within(filter.sources());
     SearchResultPrinter printer = SearchResultPrinter.of(service.client(TIMEOUT), query, filings);
     if (json) {
       printer.entities().forEach(spec.commandLine().getOut()::println);

@@ -77,6 +77,9 @@ public record SearchResultPrinter(
     if (query.type() != null) {
       path.append("&type=").append(query.type().label());
     }
+    if (!query.sources().isEmpty()) {
+      path.append("&source=").append(encode(String.join(",", query.sources())));
+    }
     query
         .attrs()
         .forEach((key, value) -> path.append("&attr." + encode(key) + "=" + encode(value)));
@@ -130,6 +133,15 @@ public record SearchResultPrinter(
                     entity.path("type").asText(),
                     entity.path("id").asText(),
                     count(size, "mention", "mentions"))));
+    if (!entity.path("sources").isEmpty()) {
+      out.println(
+          escapeControls(
+              entity
+                  .path("sources")
+                  .propertyStream()
+                  .map(source -> source.getKey() + " " + source.getValue())
+                  .collect(joining(", ", "  sources: ", ""))));
+    }
     for (JsonNode reason : entity.path("matched")) {
       if (reason.hasNonNull("value") && !reason.get("value").equals(entity.get("name"))) {
         out.println(

@@ -1,5 +1,6 @@
 package coref.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import coref.batch.output.ProgressReporter;
 import coref.cli.options.ClientOptions;
 import coref.client.Barrier;
@@ -11,6 +12,8 @@ import coref.model.mentions.Source;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -21,9 +24,26 @@ import picocli.CommandLine.Spec;
 @Command(name = "source", description = "Lists the sources, and withdraws all mentions of one.")
 public final class SourceCommand {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration LIST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration FAILURE_TIMEOUT = Duration.ofMinutes(10);
 
   @Spec CommandSpec spec;
+
+  @Command(
+      name = "list",
+      description = "Prints each source's name and how many mentions it has, as TSV.")
+  void list(@Mixin ClientOptions service) throws IOException, InterruptedException {
+    CorefClient client = service.client(LIST_TIMEOUT);
+    Map<String, Long> sources = new TreeMap<>();
+    for (String query = ""; query != null; ) {
+      JsonNode page = client.get("/v1/sources" + query, "sources");
+      page.get("sources")
+          .forEach(it -> sources.put(it.path("name").asText(), it.path("mentions").asLong()));
+      query = page.hasNonNull("next") ? "?cursor=" + page.get("next").asText() : null;
+    }
+    sources.forEach(
+        (name, mentions) -> spec.commandLine().getOut().println(name + "\t" + mentions));
+  }
 
   @Command(
       name = "drop",

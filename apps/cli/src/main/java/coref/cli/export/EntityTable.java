@@ -118,7 +118,7 @@ final class EntityTable {
   private static ParquetOutput.EntityRow row(String id, Members members) {
     List<Mention> mentions = members.sample.values().stream().map(ShardLookup::mentionOf).toList();
     EntityPreview entity =
-        new EntityPreview(id, mentions.get(0).type(), "", members.size, Map.of(), false);
+        new EntityPreview(id, mentions.get(0).type(), "", members.size, Map.of(), Map.of(), false);
     BestRecord best = BestRecord.of(new SnapshotReader.EntitySample(entity, mentions));
     Map<String, String> attrs = new LinkedHashMap<>();
     best.attrs().forEach((key, values) -> attrs.put(key, values.get(0).value()));

@@ -76,6 +76,9 @@ public final class IndexTables {
   /** The handles of the other mentions of each long filing. */
   public static final Table DOCUMENT_TAILS = new Table(49, "document tails", Kind.GROUPED);
 
+  /** A source's name to how many mentions it has. */
+  public static final Table SOURCES = new Table(207, "sources", Kind.PACKED);
+
   /** A bucket of handles and an epoch to the mentions that changed. */
   public static final Table MENTION_LOG = new Table(58, "mention log", Kind.PACKED);
 

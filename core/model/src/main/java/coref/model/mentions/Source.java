@@ -3,6 +3,8 @@ package coref.model.mentions;
 import coref.common.BadInputException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Where mentions come from. Its name goes in front of their ids and of their filings' ids, so that
@@ -11,9 +13,23 @@ import java.util.List;
  * @param sharesDocs whether its filings are those of other sources too, and so keep their ids
  */
 public record Source(String name, boolean sharesDocs) {
+  private static final int MAX_IN_FILTER = 32;
+
+  /** The names in a filter, which has commas between them. */
+  public static Set<String> checkNames(String names) {
+    Set<String> checked = new TreeSet<>();
+    for (String name : names.split(",", -1)) {
+      checked.add(checkName(name));
+    }
+    if (checked.size() > MAX_IN_FILTER) {
+      throw new BadInputException("There are too many sources; name at most " + MAX_IN_FILTER);
+    }
+    return checked;
+  }
+
   /** Refuses a name that is the {@link Mention#feed} of no id, and so would select nothing. */
   public static String checkName(String name) {
-    if (name.isBlank() || !Mention.feedOf(name + ":").equals(name)) {
+    if (name.isEmpty() || !Mention.feedOf(name + ":").equals(name)) {
       throw new BadInputException(
           "The source is \"%s\"; expected what its ids have before their first colon, of up to 128 characters"
               .formatted(name));

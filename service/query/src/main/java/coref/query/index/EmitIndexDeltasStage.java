@@ -23,6 +23,7 @@ import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
 import coref.query.postings.AttributeKeyIndex;
 import coref.query.postings.Posting;
+import coref.query.sources.SourceCount;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -64,8 +65,8 @@ record EmitIndexDeltasStage(
   public Channels channels() {
     Channels deltas =
         new Channels()
-            .sends(
-                ProfileDelta.CHANNEL, NameDelta.CHANNEL, ValueIndex.DELTAS, DocumentIndex.DELTAS);
+            .sends(ProfileDelta.CHANNEL, NameDelta.CHANNEL, ValueIndex.DELTAS, DocumentIndex.DELTAS)
+            .sends(SourceCount.DELTAS);
     return pass == PassPosition.ONLY ? deltas.sends(ChangeHistory.FLOWS) : deltas;
   }
 
@@ -74,6 +75,7 @@ record EmitIndexDeltasStage(
     ShardLookup lookup = new ShardLookup(shard, resolution);
     ChangeHistory.MentionFlows flows = new ChangeHistory.MentionFlows();
     MentionErasures erasures = new MentionErasures(shard, epoch);
+    SourceCount.Sender sources = new SourceCount.Sender(lookup, exchange);
     long share = movableBytes / shard.sharding().shards();
     DeltaCombiner combiner =
         new DeltaCombiner(
@@ -84,10 +86,19 @@ record EmitIndexDeltasStage(
     shard.scan(
         InferenceTables.CHANGES,
         (handle, row) -> {
-          emit(shard, lookup, handle, MentionChange.fromRow(row), flows, erasures, combiner);
+          emit(
+              shard,
+              lookup,
+              handle,
+              MentionChange.fromRow(row),
+              flows,
+              erasures,
+              sources,
+              combiner);
           return true;
         });
     erasures.save(counters);
+    sources.flush();
     resume(shard, lookup, combiner, counters);
     combiner.close();
     combiner.keys.save(shard);
@@ -103,6 +114,7 @@ record EmitIndexDeltasStage(
       MentionChange change,
       ChangeHistory.MentionFlows flows,
       MentionErasures erasures,
+      SourceCount.Sender sources,
       DeltaCombiner combiner) {
     Assignment now = lookup.assignment(handle);
     Mention mention = null;
@@ -111,6 +123,7 @@ record EmitIndexDeltasStage(
       mention = lookup.effectiveMention(handle);
       combiner.documents.send(handle, null, mention);
       combiner.keys.note(mention);
+      sources.add(handle, mention, 1);
     } else {
       long from = change.before().entity();
       byte[] postponed = shard.get(IndexTables.POSTPONED_MENTIONS, handle);
@@ -131,6 +144,7 @@ record EmitIndexDeltasStage(
       }
       if (now == null) { // It was erased.
         erasures.add(handle, from);
+        sources.add(handle, change.replaced(), -1);
         return;
       }
       flows.add(from, now.entity());

@@ -9,12 +9,15 @@ import coref.query.names.TypeBit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * An entity as a list of results shows it.
  *
  * @param name the name that its mentions use most
  * @param attrs a few attributes of its mentions, which tell namesakes apart
+ * @param sources how many of its mentions each source has. Of an entity that has had over {@link
+ *     coref.query.sources.EntitySources#MAX_NAMES}, some may be missing
  * @param incomplete whether it has stopped showing an attribute that other mentions may still have
  */
 public record EntityPreview(
@@ -23,6 +26,7 @@ public record EntityPreview(
     String name,
     long size,
     Map<String, String> attrs,
+    Map<String, Long> sources,
     boolean incomplete) {
 
   /** With the name and the attributes that it lacks taken from these mentions of its own. */
@@ -35,13 +39,15 @@ public record EntityPreview(
           .forEach(offered -> offered.insertInto(best));
     }
     return new EntityPreview(
-        id, shown.type(), shown.text(), size, PreviewAttribute.toMap(best), false);
+        id, shown.type(), shown.text(), size, PreviewAttribute.toMap(best), sources, false);
   }
 
   public void writeTo(ByteWriter out) {
     out.string(id).varint(TypeBit.of(type)).string(name).varint(size);
     out.varint(incomplete ? 1 : 0).varint(attrs.size());
     attrs.forEach((key, value) -> out.string(key).string(value));
+    out.varint(sources.size());
+    sources.forEach((source, mentions) -> out.string(source).varint(mentions));
   }
 
   public static EntityPreview readFrom(ByteReader in) {
@@ -49,9 +55,18 @@ public record EntityPreview(
     Mention.Type type = TypeBit.in(in.count());
     EntityPreview entity =
         new EntityPreview(
-            id, type, in.string(), in.varint(), new LinkedHashMap<>(), in.count() == 1);
+            id,
+            type,
+            in.string(),
+            in.varint(),
+            new LinkedHashMap<>(),
+            new TreeMap<>(),
+            in.count() == 1);
     for (int left = in.count(); left > 0; left--) {
       entity.attrs.put(in.string(), in.string());
+    }
+    for (int left = in.count(); left > 0; left--) {
+      entity.sources.put(in.string(), in.varint());
     }
     return entity;
   }

@@ -11,6 +11,7 @@ import coref.query.names.NameSpelling;
 import coref.query.names.NameSpellings;
 import coref.query.names.TypeBit;
 import coref.query.postings.TermFilter;
+import coref.query.sources.EntitySources;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -39,6 +40,7 @@ public final class EntityProfile {
   private final EntityNames names = new EntityNames();
   private final NameSpellings spellings = new NameSpellings();
   private List<PreviewAttribute> previewAttributes;
+  private List<String> sources = List.of();
   private long size;
 
   /** Empty if all the mentions that had it have left, and none has joined since. */
@@ -68,6 +70,7 @@ public final class EntityProfile {
     previewAttributes = PreviewAttribute.read(in);
     names.readFrom(in);
     spellings.readFrom(in, shown.text());
+    sources = EntitySources.read(in);
     terms.readFrom(in, (header & OVERFLOWED) != 0);
   }
 
@@ -111,7 +114,17 @@ public final class EntityProfile {
   public EntityPreview preview() {
     Map<String, String> attrs = PreviewAttribute.toMap(previewAttributes);
     return new EntityPreview(
-        EntityIds.format(entity), shown.type(), shown.text(), size, attrs, incomplete);
+        EntityIds.format(entity),
+        shown.type(),
+        shown.text(),
+        size,
+        attrs,
+        EntitySources.counted(sources, this::countOf),
+        incomplete);
+  }
+
+  private long countOf(String source) {
+    return terms.count(AttributeTerms.ofSource(source));
   }
 
   /** Applies the contributions, and writes the profile. */
@@ -129,12 +142,26 @@ public final class EntityProfile {
     if (size > 0) {
       List<PreviewAttribute> before = List.copyOf(previewAttributes);
       dropUnheld(contributions);
+      updateSources(contributions);
       chooseShown(contributions);
       countSpellings(contributions);
       incomplete |= PreviewAttribute.showsLess(previewAttributes, before);
       names.update(entity, contributions, terms, newTerms, exchange);
     }
     save(shard);
+  }
+
+  private void updateSources(List<ProfileDelta> contributions) {
+    boolean anyLeft = false;
+    for (ProfileDelta mentions : contributions) {
+      anyLeft |= mentions.mentions() < 0 || mentions.counts() != null;
+    }
+    if (anyLeft && !sources.isEmpty()) {
+      sources = sources.stream().filter(source -> countOf(source) > 0).toList();
+    }
+    for (ProfileDelta mentions : contributions) {
+      sources = EntitySources.union(sources, mentions.sources());
+    }
   }
 
   private void dropUnheld(List<ProfileDelta> contributions) {
@@ -209,6 +236,7 @@ public final class EntityProfile {
       PreviewAttribute.write(previewAttributes, row.string(shown.text()).varint(shownHolders));
       names.writeTo(row);
       spellings.writeTo(row, shown.text());
+      EntitySources.write(sources, row);
     }
     terms.save(shard, row);
     if (size > 0) {

@@ -19,6 +19,9 @@ public final class SearchName {
   /** The score of the very name that was asked for. Any other scores less. */
   public static final int EXACT = 100;
 
+  /** Names that are so alike differ by a typo or a minor word at most. */
+  public static final int NEAR = 80;
+
   public static final int NO_MATCH = 0;
 
   private static final int MAX_WORDS = 32;

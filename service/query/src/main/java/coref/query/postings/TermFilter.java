@@ -37,6 +37,13 @@ public record TermFilter(List<Condition> conditions) {
     }
   }
 
+  /** With one more condition, which any of these terms meets. */
+  public TermFilter andAnyOf(long[] terms) {
+    List<Condition> more = new ArrayList<>(conditions);
+    more.add(new Condition(terms, new long[terms.length][0], /* overlapping= */ false));
+    return new TermFilter(more);
+  }
+
   public boolean isEmpty() {
     return conditions.isEmpty();
   }

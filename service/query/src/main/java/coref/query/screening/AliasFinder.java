@@ -3,6 +3,8 @@ package coref.query.screening;
 import coref.inference.schema.EntityIds;
 import coref.model.mentions.Mention;
 import coref.query.MentionScorer;
+import coref.query.SearchRequest;
+import coref.query.SnapshotReader;
 import coref.query.index.NamePostingList;
 import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
@@ -13,25 +15,36 @@ import coref.query.postings.PostingTables;
 import coref.query.shard.NearestNamesQuery;
 import coref.query.shard.PostingsQuery;
 import coref.query.shard.ShardClient;
+import coref.query.shard.SimilarNamesQuery.NameMatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
  * Finds the entities with a name that may be an alias of one name. It asks the shards of its {@link
  * AliasAnchors} for their nearest names, ranks those, and reads the lists of the best.
+ *
+ * @param sources unless it is empty, it goes down the names until enough entities are of these
  */
-record AliasFinder(ShardClient shards, MentionScorer scorer, Mention.Type type, Executor executor) {
+record AliasFinder(
+    SnapshotReader reader,
+    MentionScorer scorer,
+    Mention.Type type,
+    Set<String> sources,
+    Executor executor) {
+  private static final int NAMES_PER_ANCHOR = 12;
+
+  /** The name index knows no sources, and any of the names under an anchor may be of theirs. */
+  private static final int NAMES_PER_ANCHOR_IN_SOURCES = 1024;
 
   /** A name that is less alike than this shares a common word at most. */
   private static final int MIN_SCORE = 30;
-
-  private record ScoredName(long list, int score) {}
 
   private record Candidate(Posting posting, int score) {}
 
@@ -55,20 +68,40 @@ record AliasFinder(ShardClient shards, MentionScorer scorer, Mention.Type type, 
   }
 
   /** The ids of the best so many entities, each with the score of its nearest name. */
-  CompletableFuture<Map<String, Integer>> find(List<WeightedName> readings, int most) {
+  CompletableFuture<Map<String, Integer>> find(String name, List<WeightedName> readings, int most) {
+    ShardClient shards = reader.shards();
+    int perAnchor = sources.isEmpty() ? NAMES_PER_ANCHOR : NAMES_PER_ANCHOR_IN_SOURCES;
     List<NearestNamesQuery> questions = new ArrayList<>();
     for (WeightedName reading : readings) {
       AliasAnchors.of(reading, type, shards.sharding())
-          .forEach(anchor -> questions.add(new NearestNamesQuery(anchor, reading.name(), type)));
+          .forEach(
+              anchor ->
+                  questions.add(new NearestNamesQuery(anchor, reading.name(), type, perAnchor)));
     }
     return shards
         .queryAll(questions)
-        .thenApplyAsync(names -> rank(readings, names, 2 * most), executor)
-        .thenCompose(names -> entitiesOf(names, most));
+        .thenApplyAsync(names -> rank(readings, names), executor)
+        .thenCompose(
+            names ->
+                sources.isEmpty()
+                    ? entitiesOf(names.subList(0, Math.min(names.size(), 2 * most)), most)
+                    : entitiesInSources(name, names, most));
   }
 
-  private List<ScoredName> rank(
-      List<WeightedName> readings, List<List<SearchName>> found, int most) {
+  private CompletableFuture<Map<String, Integer>> entitiesInSources(
+      String name, List<NameMatch> names, int most) {
+    SearchRequest search = new SearchRequest(name, type, Map.of(), most, /* similar= */ true);
+    return reader
+        .searchAmong(search.within(sources), names)
+        .thenApply(
+            hits -> {
+              Map<String, Integer> best = new LinkedHashMap<>();
+              hits.forEach(hit -> best.put(hit.entity().id(), hit.score()));
+              return best;
+            });
+  }
+
+  private List<NameMatch> rank(List<WeightedName> readings, List<List<SearchName>> found) {
     Map<Long, Integer> scores = new HashMap<>();
     readings.forEach(
         reading -> scores.put(NamePostingList.keyOf(reading.name(), type), SearchName.EXACT));
@@ -80,29 +113,27 @@ record AliasFinder(ShardClient shards, MentionScorer scorer, Mention.Type type, 
                         NamePostingList.keyOf(name, type),
                         list -> score(readings, weighted(name)))));
     return scores.entrySet().stream()
-        .map(name -> new ScoredName(name.getKey(), name.getValue()))
-        .filter(name -> name.score >= MIN_SCORE)
-        .sorted(
-            Comparator.comparingInt((ScoredName name) -> -name.score)
-                .thenComparingLong(ScoredName::list))
-        .limit(most)
+        .map(name -> new NameMatch(name.getKey(), name.getValue()))
+        .filter(name -> name.score() >= MIN_SCORE)
+        .sorted(NameMatch.BEST_FIRST)
         .toList();
   }
 
-  private CompletableFuture<Map<String, Integer>> entitiesOf(List<ScoredName> names, int most) {
-    return shards
+  private CompletableFuture<Map<String, Integer>> entitiesOf(List<NameMatch> names, int most) {
+    return reader
+        .shards()
         .queryAll(
             names.stream()
                 .map(
                     name ->
-                        new PostingsQuery(PostingTables.NAMES, name.list, ListPlace.START, most))
+                        new PostingsQuery(PostingTables.NAMES, name.list(), ListPlace.START, most))
                 .toList())
         .thenApply(
             lists -> {
               List<Candidate> candidates = new ArrayList<>();
               for (int i = 0; i < names.size(); i++) {
                 for (Posting posting : lists.get(i).range().postings()) {
-                  candidates.add(new Candidate(posting, names.get(i).score));
+                  candidates.add(new Candidate(posting, names.get(i).score()));
                 }
               }
               candidates.sort(

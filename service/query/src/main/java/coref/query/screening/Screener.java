@@ -16,6 +16,7 @@ import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
 import coref.query.names.WeightedName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -43,9 +44,6 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
   /** So many more are scored than are asked for, since rivals lower a match's confidence. */
   private static final int EXTRA_CANDIDATES = 5;
 
-  /** Names that are so alike differ by a typo or a minor word at most. */
-  private static final int NEAR_SCORE = 80;
-
   /** A less likely match gives way to the best one for another of the row's names. */
   private static final double LOW_CONFIDENCE = 0.1;
 
@@ -66,7 +64,12 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
 
   /** The best first. */
   public CompletableFuture<List<Match>> matches(Mention row, int limit) {
-    AliasFinder aliases = new AliasFinder(reader.shards(), scorer, row.type(), executor);
+    return matches(row, limit, Set.of());
+  }
+
+  /** The same among the entities with a mention of one of these sources, unless there is none. */
+  public CompletableFuture<List<Match>> matches(Mention row, int limit, Set<String> sources) {
+    AliasFinder aliases = new AliasFinder(reader, scorer, row.type(), sources, executor);
     Map<String, List<WeightedName>> names = new LinkedHashMap<>();
     NameSpelling.allOf(row).forEach(it -> names.computeIfAbsent(it.text(), aliases::readingsOf));
     List<WeightedName> readings = names.values().stream().flatMap(List::stream).toList();
@@ -88,12 +91,12 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
       int most = own ? listed + EXTRA_CANDIDATES : listed;
       found =
           found
-              .thenCompose(before -> aliases.find(names.get(name), most))
+              .thenCompose(before -> aliases.find(name, names.get(name), most))
               .thenCompose(
                   like -> {
                     keep.accept(like);
                     Set<String> near = new HashSet<>(like.keySet());
-                    near.removeIf(id -> like.get(id) < NEAR_SCORE);
+                    near.removeIf(id -> like.get(id) < SearchName.NEAR);
                     nearEachName.add(near);
                     List<SearchRequest> searches =
                         own
@@ -102,14 +105,27 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
                     searches.addAll(
                         furtherSearches(
                             own ? row.name() : name, row.type(), attrs, near.size(), most));
-                    return CompletableFutures.all(searches.stream().map(this::find).toList());
+                    return CompletableFutures.all(
+                        searches.stream().map(it -> find(it.within(sources))).toList());
                   })
               .thenAccept(all -> all.forEach(keep));
     }
     return found
         .thenCompose(all -> scorer.entityScores(row, List.copyOf(named.keySet())))
         .thenApply(fits -> rank(fits, named, name -> aliases.score(readings, name)))
+        .thenApply(matches -> within(sources, matches, named.keySet()))
         .thenApply(matches -> select(matches, nearEachName, limit));
+  }
+
+  /** The scorer adds entities of any source. They have counted as rivals, and now go. */
+  private static List<Match> within(Set<String> sources, List<Match> ranked, Set<String> found) {
+    return ranked.stream()
+        .filter(
+            match ->
+                sources.isEmpty()
+                    || found.contains(match.fit.entity().id())
+                    || !Collections.disjoint(sources, match.fit.entity().sources().keySet()))
+        .toList();
   }
 
   /** So many of the ranked matches. The many bearers of one name must not hide those of another. */

@@ -2,7 +2,6 @@ package coref.query.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.dataflow.Table;
@@ -168,66 +167,5 @@ public record ExportLinesQuery(
   @Override
   public LineChunk readAnswer(ByteReader in) {
     return LineChunk.of(WireCompression.read(in), slice, in.fixed64());
-  }
-
-  /** The same for the ids and revisions of one source's mentions. It decodes no other mention. */
-  public record IdsOfSource(HandleRange slice, long shardEnd, String source)
-      implements ShardQuery<LineChunk> {
-    /** They take about as long to pass over as a chunk of an export takes to write. */
-    private static final int SCANNED_BYTES = 4 * CHUNK_BYTES;
-
-    @Override
-    public Kind kind() {
-      return Kind.IDS_OF_SOURCE;
-    }
-
-    @Override
-    public long key() {
-      return slice.first();
-    }
-
-    @Override
-    public void writeTo(ByteWriter out) {
-      out.fixed64(slice.first()).fixed64(slice.last()).fixed64(shardEnd).string(source);
-    }
-
-    static IdsOfSource readFrom(ByteReader in) {
-      return new IdsOfSource(
-          new HandleRange(in.fixed64(), in.fixed64()), in.fixed64(), in.string());
-    }
-
-    @Override
-    public void answer(ShardLookup shard, ByteWriter out) {
-      String prefix = source + ":";
-      StringBuilder lines = new StringBuilder();
-      int[] scanned = {0};
-      long[] covered = {Math.min(slice.last(), shardEnd)};
-      shard
-          .rows()
-          .scan(
-              InferenceTables.MENTIONS,
-              slice.first(),
-              covered[0],
-              (handle, row) -> {
-                String id = ShardLookup.idOf(row);
-                if (id.startsWith(prefix)) {
-                  JsonStringEncoder.getInstance().quoteAsString(id, lines.append("{\"id\":\""));
-                  long revision = Mention.revisionOf(new ByteReader(row));
-                  lines.append("\",\"seen_revision\":").append(revision).append("}\n");
-                }
-                scanned[0] += row.length;
-                boolean isFull = scanned[0] >= SCANNED_BYTES || lines.length() >= CHUNK_BYTES;
-                if (isFull) {
-                  covered[0] = handle;
-                }
-                return !isFull;
-              });
-      WireCompression.write(lines.toString().getBytes(UTF_8), out).fixed64(covered[0]);
-    }
-
-    @Override
-    public LineChunk readAnswer(ByteReader in) {
-      return LineChunk.of(WireCompression.read(in), slice, in.fixed64());
-    }
   }
 }

@@ -12,10 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The names under one anchor that are nearest to a name, for the gateway to rank. */
-public record NearestNamesQuery(NameIndexKey indexKey, SearchName name, Mention.Type type)
+public record NearestNamesQuery(
+    NameIndexKey indexKey, SearchName name, Mention.Type type, int limit)
     implements ShardQuery<List<SearchName>> {
-  private static final int MAX_NAMES = 12;
-
   @Override
   public Kind kind() {
     return Kind.NEAREST_NAMES;
@@ -29,18 +28,20 @@ public record NearestNamesQuery(NameIndexKey indexKey, SearchName name, Mention.
   @Override
   public void writeTo(ByteWriter out) {
     write(name, out.string(indexKey.text()).varint(indexKey.part()));
-    out.varint(TypeBit.of(type));
+    out.varint(TypeBit.of(type)).varint(limit);
   }
 
   static NearestNamesQuery readFrom(ByteReader in) {
     return new NearestNamesQuery(
-        new NameIndexKey(in.string(), in.count()), readName(in), TypeBit.in(in.count()));
+        new NameIndexKey(in.string(), in.count()),
+        readName(in),
+        TypeBit.in(in.count()),
+        in.count());
   }
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
-    List<SearchName> names =
-        FuzzyNameIndex.findNearest(shard.rows(), indexKey, name, type, MAX_NAMES);
+    List<SearchName> names = FuzzyNameIndex.findNearest(shard.rows(), indexKey, name, type, limit);
     out.varint(names.size());
     names.forEach(other -> write(other, out));
   }

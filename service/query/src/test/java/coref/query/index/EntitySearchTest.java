@@ -376,6 +376,7 @@ class EntitySearchTest {
                 "Maria Okafor",
                 3,
                 Map.of("birth_date", "1971-04-09", "city", "Leeds", "org", "Acme"),
+                Map.of(),
                 false));
   }
 

@@ -17,6 +17,7 @@ import coref.server.gateway.access.UserCache;
 import coref.server.gateway.analysis.LinkEndpoints;
 import coref.server.gateway.analysis.MatchEndpoint;
 import coref.server.gateway.analysis.ProfileEndpoints;
+import coref.server.gateway.analysis.SourceEndpoint;
 import coref.server.gateway.analysis.SuggestionEndpoint;
 import coref.server.gateway.analysis.TuningEndpoints;
 import coref.server.gateway.backend.Deployment;
@@ -149,6 +150,7 @@ public final class Gateway implements AutoCloseable {
             Route.query("/v1/documents/{id}", links::document),
             Route.query("/v1/search", queries::search),
             Route.post("/v1/matches", READ, matches::post),
+            Route.get("/v1/sources", READ, new SourceEndpoint(queries)::list),
             Route.get("/v1/conflicts", READ, queries::conflicts),
             Route.get("/v1/mentions/{id}/explanation", READ, explanations::explain),
             Route.get("/v1/suggestions", READ, suggestions::list),

@@ -27,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Screens a list of mentions against one snapshot, and stores none of them. */
@@ -45,6 +46,7 @@ public record MatchEndpoint(
 
   public CompletableFuture<ApiResponse> post(ApiRequest request) {
     int limit = request.limit(Screener.DEFAULT_MATCHES, Screener.MAX_MATCHES);
+    Set<String> sources = QueryEndpoints.sources(request);
     return uploads
         .receiveSmall(request, ApiConstants.MAX_MATCH_BYTES)
         .thenApplyAsync(body -> parse(body, request.memory()), scoring.executor())
@@ -54,7 +56,18 @@ public record MatchEndpoint(
                     request,
                     snapshot ->
                         scoring.admitList(
-                            rows.size(), () -> answer(request, snapshot, rows, limit))));
+                            rows.size(),
+                            () ->
+                                requireKnown(sources, snapshot)
+                                    .thenCompose(
+                                        known ->
+                                            answer(request, snapshot, rows, limit, sources)))));
+  }
+
+  private CompletableFuture<Void> requireKnown(Set<String> sources, Manifest snapshot) {
+    return sources.isEmpty()
+        ? completedFuture(null)
+        : queries.reader(snapshot).sources().requireKnown(sources);
   }
 
   private static List<Mention> parse(byte[] body, GatewayMemory.Share memory) {
@@ -82,7 +95,7 @@ public record MatchEndpoint(
   }
 
   private CompletableFuture<ApiResponse> answer(
-      ApiRequest request, Manifest snapshot, List<Mention> rows, int limit) {
+      ApiRequest request, Manifest snapshot, List<Mention> rows, int limit, Set<String> sources) {
     request.memory().prepay(MATCH_BYTES * limit * rows.size());
     List<CompletableFuture<byte[]>> lines = new ArrayList<>();
     for (Mention row : rows) {
@@ -91,7 +104,7 @@ public record MatchEndpoint(
               ? completedFuture(null)
               : lines.get(lines.size() - CONCURRENT_ROWS);
       lines.add(
-          turn.thenCompose(earlier -> matches(request, snapshot, row, limit))
+          turn.thenCompose(earlier -> matches(request, snapshot, row, limit, sources))
               .thenApply(matches -> line(row, matches, request.memory())));
     }
     return CompletableFutures.all(lines)
@@ -107,7 +120,7 @@ public record MatchEndpoint(
   }
 
   private CompletableFuture<List<Match>> matches(
-      ApiRequest request, Manifest snapshot, Mention row, int limit) {
+      ApiRequest request, Manifest snapshot, Mention row, int limit, Set<String> sources) {
     if (request.http().response().closed()) {
       throw ProblemException.unavailable("The client has hung up.");
     }
@@ -117,7 +130,7 @@ public record MatchEndpoint(
             snapshot,
             scorer ->
                 new Screener(queries.reader(snapshot), scorer, scoring.executor())
-                    .matches(row, limit));
+                    .matches(row, limit, sources));
   }
 
   private static void write(Mention row, List<Match> matches, JsonGenerator json)

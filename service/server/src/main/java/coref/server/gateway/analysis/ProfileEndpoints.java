@@ -69,6 +69,7 @@ public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
     json.writeStringField("type", best.entity().type().label());
     json.writeStringField("name", best.entity().name());
     json.writeNumberField("size", best.entity().size());
+    QueryEndpoints.writeSources(best.entity(), json);
     json.writeBooleanField("sampled", best.sampled());
     writeValues("names", best.names(), json);
     json.writeObjectFieldStart("attrs");

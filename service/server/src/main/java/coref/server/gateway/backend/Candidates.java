@@ -20,6 +20,7 @@ public final class Candidates {
     fields.put("type", entity.type().label());
     fields.put("name", entity.name());
     fields.put("size", entity.size());
+    fields.put("sources", entity.sources());
     fields.put("attrs", entity.attrs());
     return fields;
   }

@@ -69,6 +69,7 @@ public record ExplanationEndpoint(
       json.writeStringField("type", entity.type().label());
       json.writeStringField("name", entity.name());
       json.writeNumberField("size", entity.size());
+      QueryEndpoints.writeSources(entity, json);
       json.writeObjectField("attrs", entity.attrs());
       json.writeStringField("mention", alternative.mention());
       json.writeBooleanField("estimated", alternative.entityScore().estimated());

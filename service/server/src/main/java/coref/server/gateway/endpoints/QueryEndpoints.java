@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.model.dates.DateLayout;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.Source;
 import coref.query.SearchCursor;
 import coref.query.SearchPage;
 import coref.query.SearchRequest;
@@ -113,7 +114,7 @@ public final class QueryEndpoints {
   }
 
   public CompletableFuture<ApiResponse> search(ApiRequest request) {
-    SearchRequest query = query(request);
+    SearchRequest query = query(request).within(sources(request));
     String text = request.parameter("cursor");
     SearchCursor cursor = text == null ? null : SearchCursor.parse(text);
     SnapshotSelector.SnapshotHandler reading =
@@ -122,6 +123,8 @@ public final class QueryEndpoints {
               reader ->
                   withDateLayouts(query, snapshot)
                       .thenCompose(it -> reader.search(it, cursor))
+                      .thenCombine(
+                          reader.sources().requireKnown(query.sources()), (page, known) -> page)
                       .thenCompose(
                           page ->
                               cursor == null
@@ -259,6 +262,12 @@ public final class QueryEndpoints {
     return text == null ? null : PageCursor.parse(text);
   }
 
+  /** Those to which a search or a screening is limited, if any. */
+  public static Set<String> sources(ApiRequest request) {
+    String names = request.parameters().get("source");
+    return names == null ? Set.of() : Source.checkNames(names);
+  }
+
   private static SearchRequest query(ApiRequest request) {
     Map<String, String> attrs = new TreeMap<>();
     request
@@ -347,6 +356,15 @@ public final class QueryEndpoints {
     json.writeStringField("name", entity.name());
     json.writeNumberField("size", entity.size());
     json.writeObjectField("attrs", entity.attrs());
+    writeSources(entity, json);
+  }
+
+  public static void writeSources(EntityPreview entity, JsonGenerator json) throws IOException {
+    json.writeObjectFieldStart("sources");
+    for (Map.Entry<String, Long> source : entity.sources().entrySet()) {
+      json.writeNumberField(source.getKey(), source.getValue());
+    }
+    json.writeEndObject();
   }
 
   private static void writeMention(String field, Mention mention, JsonGenerator json)

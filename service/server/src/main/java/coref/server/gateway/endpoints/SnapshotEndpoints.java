@@ -132,7 +132,8 @@ public final class SnapshotEndpoints {
           "Listing the ids of \"%s\" needs the right \"read\" too, or a token for that source."
               .formatted(source));
     }
-    return stream(request, NDJSON, slice(request), (reader, rest) -> reader.idsOf(source, rest));
+    return stream(
+        request, NDJSON, slice(request), (reader, rest) -> reader.sources().idsOf(source, rest));
   }
 
   public CompletableFuture<ApiResponse> decisions(ApiRequest request) {

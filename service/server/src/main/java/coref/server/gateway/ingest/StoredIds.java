@@ -3,7 +3,7 @@ package coref.server.gateway.ingest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
-import coref.query.shard.HighestRevisionQuery;
+import coref.query.shard.MentionByIdQuery.HighestRevision;
 import coref.query.shard.ShardClient;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,13 +18,13 @@ public final class StoredIds {
   private StoredIds() {}
 
   /** It blocks. */
-  public static Map<String, HighestRevisionQuery.Answer> read(
+  public static Map<String, HighestRevision.Answer> read(
       Collection<String> ids, ShardClient shards) {
-    Map<String, HighestRevisionQuery.Answer> stored = new HashMap<>();
+    Map<String, HighestRevision.Answer> stored = new HashMap<>();
     for (List<String> some : Iterables.partition(ids, CONCURRENT_LOOKUPS)) {
-      List<HighestRevisionQuery.Answer> answers =
+      List<HighestRevision.Answer> answers =
           shards
-              .queryAll(some.stream().map(HighestRevisionQuery::new).toList())
+              .queryAll(some.stream().map(HighestRevision::new).toList())
               .orTimeout(TIMEOUT_SECONDS, SECONDS)
               .join();
       for (int i = 0; i < some.size(); i++) {
