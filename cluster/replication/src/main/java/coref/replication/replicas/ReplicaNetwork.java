@@ -7,14 +7,18 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,21 +54,37 @@ public record ReplicaNetwork(
   public <T> Map<NodeAddress, T> askAll(
       Collection<NodeAddress> nodes, Duration timeout, Question<T> question)
       throws InterruptedIOException {
-    Map<NodeAddress, FutureTask<T>> asked = new LinkedHashMap<>();
-    nodes.forEach(node -> asked.put(node, new FutureTask<>(() -> question.ask(node))));
-    asked.values().forEach(threads::execute);
+    return askUntil(nodes, timeout, question, answer -> false);
+  }
+
+  /** The same, but it waits for no further node once an answer has been found to be enough. */
+  public <T> Map<NodeAddress, T> askUntil(
+      Collection<NodeAddress> nodes, Duration timeout, Question<T> question, Predicate<T> isEnough)
+      throws InterruptedIOException {
+    CompletionService<T> calls = new ExecutorCompletionService<>(threads);
+    Map<Future<T>, NodeAddress> asked = new IdentityHashMap<>();
+    nodes.forEach(node -> asked.put(calls.submit(() -> question.ask(node)), node));
     long deadline = now() + timeout.toNanos();
-    Map<NodeAddress, T> answers = new LinkedHashMap<>();
-    for (var call : asked.entrySet()) {
-      try {
-        answers.put(call.getKey(), call.getValue().get(deadline - now(), NANOSECONDS));
-      } catch (ExecutionException | TimeoutException e) {
-        LOG.debug("{} did not answer: {}", call.getKey(), e.toString());
-      } catch (InterruptedException e) {
-        throw interrupted();
+    Map<NodeAddress, T> arrived = new HashMap<>();
+    try {
+      for (Future<T> call;
+          !asked.isEmpty() && (call = calls.poll(deadline - now(), NANOSECONDS)) != null; ) {
+        NodeAddress node = asked.remove(call);
+        try {
+          arrived.put(node, call.get());
+          if (isEnough.test(call.get())) {
+            break;
+          }
+        } catch (ExecutionException e) {
+          LOG.debug("{} did not answer: {}", node, e.toString());
+        }
       }
+    } catch (InterruptedException e) {
+      throw interrupted();
     }
-    return answers;
+    Map<NodeAddress, T> inOrder = new LinkedHashMap<>();
+    nodes.stream().filter(arrived::containsKey).forEach(it -> inOrder.put(it, arrived.get(it)));
+    return inOrder;
   }
 
   /** What to throw in place of an {@link InterruptedException}. */

@@ -19,6 +19,7 @@ import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -297,17 +298,17 @@ final class ReplicaScenariosTest {
     for (SimulatedNode owner : owners.subList(0, 2)) {
       owner.restore(SimulatedNode.Image.EMPTY);
     }
-    unpublishedCopies().complete(next, 1);
+    unpublishedCopies().complete(next, 1, Duration.ZERO);
     assertThat(intactCopies()).isEqualTo(owners);
 
     owners.get(0).reachable = false;
-    unpublishedCopies().complete(next, 1);
+    unpublishedCopies().complete(next, 1, Duration.ZERO);
     assertThat(intactCopies()).as("with an owner that is only silent").isEqualTo(owners);
 
     for (SimulatedNode owner : owners) {
       owner.restore(SimulatedNode.Image.EMPTY);
     }
-    assertThatThrownBy(() -> unpublishedCopies().complete(next, 1))
+    assertThatThrownBy(() -> unpublishedCopies().complete(next, 1, Duration.ZERO))
         .isInstanceOf(BlobStore.UnreadableBlobException.class);
   }
 
@@ -319,7 +320,7 @@ final class ReplicaScenariosTest {
     Files.writeString(owners.get(0).pathOf(file.id()), "cut");
     owners.get(1).restart();
 
-    unpublishedCopies().complete(next, 1);
+    unpublishedCopies().complete(next, 1, Duration.ZERO);
 
     assertThat(intactCopies()).hasSize(3);
   }

@@ -120,7 +120,8 @@ public final class ReplicaLeader {
   public void beforePublishing(Manifest next) throws IOException {
 
     new UnpublishedCopies(store.client().network(), store.self(), store.plan())
-        .complete(next.segments(), coordinator.published());
+        .complete(
+            next.segments(), coordinator.published(), Duration.ofMillis(next.report().millis()));
   }
 
   void stop() {

@@ -12,6 +12,7 @@ final class AvoidedNodes {
 
   private final ReplicaNetwork network;
   private final Map<NodeAddress, Long> failedAt = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, Long> dueAt = new ConcurrentHashMap<>();
 
   AvoidedNodes(ReplicaNetwork network) {
     this.network = network;
@@ -21,8 +22,26 @@ final class AvoidedNodes {
     failedAt.put(node, network.now());
   }
 
+  /** For a node with a call that nobody waits for any more. */
+  void addUnlessItAnswersWithin(Duration time, NodeAddress node) {
+    dueAt.merge(
+        node,
+        network.now() + time.toNanos(),
+        (earlier, later) -> network.hasPassed(DURATION, earlier) ? later : earlier);
+  }
+
+  /** A node that was too late stays avoided. */
+  void onCallEnded(NodeAddress node) {
+    dueAt.computeIfPresent(node, (same, due) -> isRecent(due) ? due : null);
+  }
+
   boolean contains(NodeAddress node) {
-    Long since = failedAt.get(node);
-    return since != null && !network.hasPassed(DURATION, since);
+    return isRecent(failedAt.get(node)) || isRecent(dueAt.get(node));
+  }
+
+  private boolean isRecent(Long time) {
+    return time != null
+        && network.hasPassed(Duration.ZERO, time)
+        && !network.hasPassed(DURATION, time);
   }
 }

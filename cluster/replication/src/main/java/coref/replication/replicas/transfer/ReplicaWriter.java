@@ -4,6 +4,7 @@ import static coref.config.NodeConfig.REPLICATION_FACTOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Comparators;
 import coref.config.NodeAddress;
 import coref.dataflow.codec.Hashes;
 import coref.replication.replicas.BlobFile;
@@ -41,6 +42,12 @@ public final class ReplicaWriter {
   /** A copy that makes no progress for so long gets a substitute beside it. It may still win. */
   private static final Duration STALL = Duration.ofSeconds(3);
 
+  /**
+   * The last copy gets one sooner: after this, or twice the time that the two others have taken.
+   * Among many nodes, one is nearly always stalling for a moment.
+   */
+  private static final Duration HEDGE = Duration.ofMillis(200);
+
   /** The sync at the end gets more time, as if the disk wrote 4 MB a second. */
   private static final long SYNC_NANOS_PER_BYTE = 250;
 
@@ -49,7 +56,7 @@ public final class ReplicaWriter {
   /** When every disk is full, a large cluster is not asked node by node. */
   private static final int MAX_TRIES = 16;
 
-  private static final long POLL_MILLIS = 500;
+  private static final long POLL_MILLIS = 50;
 
   /** A smaller file is sent even to the writer's own node, which costs no more than a link. */
   private static final int MIN_LINKED_BYTES = 32 << 10;
@@ -102,6 +109,12 @@ public final class ReplicaWriter {
     /** When each copy under way last made progress. */
     private final Map<NodeAddress, Long> sending = new ConcurrentHashMap<>();
 
+    private final long began = network.now();
+
+    /** Null until two nodes have taken the file. */
+    private Duration hedgeAfter;
+
+    private List<NodeAddress> overdue = List.of();
     private volatile boolean ended;
 
     Upload(BlobFile file, Path path, ReplicaPlan plan, int shard) {
@@ -124,6 +137,7 @@ public final class ReplicaWriter {
           record(result);
         }
       }
+      sending.keySet().forEach(node -> avoided.addUnlessItAnswersWithin(STALL, node));
       return stored;
     }
 
@@ -131,6 +145,9 @@ public final class ReplicaWriter {
       sending.remove(result.node);
       if (result.failure == null) {
         stored.add(result.node);
+        if (stored.size() == REPLICATION_FACTOR - 1) {
+          hedgeAfter = Comparators.max(HEDGE, Duration.ofNanos(2 * (network.now() - began)));
+        }
         return;
       }
       if (!avoided.contains(result.node)) {
@@ -141,13 +158,17 @@ public final class ReplicaWriter {
     }
 
     private long countProgressing() {
-      Duration limit = STALL.plusNanos(file.bytes() * SYNC_NANOS_PER_BYTE);
-      List<NodeAddress> stalled =
-          sending.keySet().stream()
-              .filter(it -> network.hasPassed(limit, sending.get(it)))
-              .toList();
-      stalled.forEach(avoided::add);
-      return sending.size() - stalled.size();
+      Duration sync = Duration.ofNanos(file.bytes() * SYNC_NANOS_PER_BYTE);
+      silentFor(STALL.plus(sync)).forEach(avoided::add);
+      Duration limit = hedgeAfter == null ? STALL : Comparators.min(STALL, hedgeAfter);
+      overdue = silentFor(limit.plus(sync));
+      return sending.size() - overdue.size();
+    }
+
+    private List<NodeAddress> silentFor(Duration time) {
+      return sending.keySet().stream()
+          .filter(it -> network.hasPassed(time, sending.get(it)))
+          .toList();
     }
 
     /** An owner if one is sound. All of a shard's files prefer the same substitutes. */
@@ -155,7 +176,7 @@ public final class ReplicaWriter {
       List<NodeAddress> owners = plan.owners().get(shard);
       Set<String> zonesTaken =
           plan.nodes().stream()
-              .filter(it -> isTaken(it.address()))
+              .filter(it -> isTaken(it.address()) && !overdue.contains(it.address()))
               .filter(it -> stored.contains(it.address()) || !avoided.contains(it.address()))
               .map(ReplicaPlan.PlannedNode::zone)
               .collect(toSet());
@@ -192,6 +213,7 @@ public final class ReplicaWriter {
       } catch (IOException | RuntimeException e) {
         result = new CopyResult(node, e);
       } finally {
+        avoided.onCallEnded(node);
         results.add(
             result != null ? result : new CopyResult(node, new IOException("its sender has died")));
       }

@@ -3,8 +3,12 @@ package coref.replication.replicas.transfer;
 import static coref.config.NodeConfig.REPLICATION_FACTOR;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
 import coref.config.NodeAddress;
 import coref.replication.replicas.BlobFile;
 import coref.replication.replicas.CopyState;
@@ -22,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +40,12 @@ public final class UnpublishedCopies {
   private static final Logger LOG = LoggerFactory.getLogger(UnpublishedCopies.class);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** No node comes back with another disk in this time, so one that has synced a file has it. */
+  private static final Duration SHORT_EPOCH = Duration.ofSeconds(5);
+
+  /** For the answers in such an epoch, which a feed waits for. */
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(150);
 
   /** For the nodes that were silent, if no other has some file. */
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(20);
@@ -61,13 +72,21 @@ public final class UnpublishedCopies {
     this.silent = new HashSet<>(plan.addresses());
   }
 
-  /** It fails if a file that was written after the published epoch has no copy left. */
-  public void complete(List<List<Segment>> stacks, long published) throws IOException {
+  /**
+   * It fails if a file that was written after the published epoch has no copy left.
+   *
+   * @param age for how long the epoch has been under way
+   */
+  public void complete(List<List<Segment>> stacks, long published, Duration age)
+      throws IOException {
     List<Segment> written =
         stacks.stream()
             .flatMap(List::stream)
             .filter(it -> BlobFile.isAfter(it.blob(), published))
             .toList();
+    if (areWhereTheyWereStored(written, age.compareTo(SHORT_EPOCH) < 0 ? SHORT_TIMEOUT : TIMEOUT)) {
+      return;
+    }
     Map<Long, BlobFile> files = new HashMap<>();
     written.forEach(it -> files.put(it.blob(), BlobFile.of(it)));
     ask(files, published, TIMEOUT);
@@ -92,14 +111,48 @@ public final class UnpublishedCopies {
     }
   }
 
+  /** The usual case, in one call to each node. A slow one is not waited for if it is not needed. */
+  private boolean areWhereTheyWereStored(List<Segment> written, Duration timeout)
+      throws IOException {
+    SetMultimap<NodeAddress, BlobFile> expected = LinkedHashMultimap.create();
+    Set<Long> lacking = new HashSet<>();
+    for (Segment segment : written) {
+      lacking.add(segment.blob());
+      ownersOf(segment).forEach(owner -> expected.put(owner, BlobFile.of(segment)));
+      segment.replicas().forEach(it -> expected.put(NodeAddress.parse(it), BlobFile.of(segment)));
+    }
+    Multiset<Long> found = HashMultiset.create();
+    Set<NodeAddress> answered =
+        network
+            .askUntil(
+                liveAmong(expected.keySet()),
+                timeout,
+                node -> network.at(node).verified(List.copyOf(expected.get(node))),
+                ids -> {
+                  found.addAll(ids);
+                  ids.stream()
+                      .filter(id -> found.count(id) >= REPLICATION_FACTOR)
+                      .forEach(lacking::remove);
+                  return lacking.isEmpty();
+                })
+            .keySet();
+    return written.stream()
+        .allMatch(
+            it ->
+                copiesOf(it, found.count(it.blob()), node -> !answered.contains(node))
+                    >= REPLICATION_FACTOR);
+  }
+
+  private List<NodeAddress> liveAmong(Set<NodeAddress> nodes) {
+    return plan.nodes().stream()
+        .filter(it -> it.live() && nodes.contains(it.address()))
+        .map(ReplicaPlan.PlannedNode::address)
+        .toList();
+  }
+
   private void ask(Map<Long, BlobFile> files, long published, Duration timeout) throws IOException {
-    List<NodeAddress> asked =
-        plan.nodes().stream()
-            .filter(it -> it.live() && silent.contains(it.address()))
-            .map(ReplicaPlan.PlannedNode::address)
-            .toList();
     Map<NodeAddress, Holding> answers =
-        network.askAll(asked, timeout, node -> holdingOf(node, files, published));
+        network.askAll(liveAmong(silent), timeout, node -> holdingOf(node, files, published));
     answers.forEach((node, held) -> held.verified.forEach(id -> holders.put(id, node)));
     silent.removeAll(answers.keySet());
     network
@@ -129,11 +182,17 @@ public final class UnpublishedCopies {
         .toList();
   }
 
-  /** Beside a copy that was found, a silent owner counts: the status shows no full margin then. */
   private long copiesOf(Segment segment) {
-    int found = holders.get(segment.blob()).size();
-    List<NodeAddress> owners = plan.owners().get(plan.shardOf(segment.firstKey()));
-    return found == 0 ? 0 : found + owners.stream().filter(silent::contains).count();
+    return copiesOf(segment, holders.get(segment.blob()).size(), silent::contains);
+  }
+
+  /** Beside a copy that was found, a silent owner counts: the status shows no full margin then. */
+  private long copiesOf(Segment segment, int found, Predicate<NodeAddress> isSilent) {
+    return found == 0 ? 0 : found + ownersOf(segment).stream().filter(isSilent).count();
+  }
+
+  private List<NodeAddress> ownersOf(Segment segment) {
+    return plan.owners().get(plan.shardOf(segment.firstKey()));
   }
 
   private void copy(Segment segment) throws IOException {
