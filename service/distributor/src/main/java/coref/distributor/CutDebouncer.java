@@ -33,8 +33,11 @@ final class CutDebouncer {
   /** A request that a busy gateway holds can be this far behind the others. */
   private static final int QUIET_WINDOWS = 4;
 
-  /** The wait after a few mentions arrive at an idle service, to see whether they begin a burst. */
+  /** The wait after some mentions arrive at an idle service, to see whether they begin a burst. */
   private static final int FIRST_WINDOWS = 2;
+
+  /** Not even that if they are so few: a burst begins with larger requests. */
+  private static final int FEW_MENTIONS = 100;
 
   static final int MAX_WINDOWS = 40;
 
@@ -113,6 +116,7 @@ final class CutDebouncer {
   void idle() {
     unwatchedFor = Duration.ZERO;
     retryMillis = 0;
+    wasBurst = false;
   }
 
   /**
@@ -227,7 +231,7 @@ final class CutDebouncer {
     MILLISECONDS.sleep(retryMillis);
     long unwatched = unwatchedFor.dividedBy(window);
     long steady = steady(shards);
-    boolean goesOn = unwatched > 0 && !wasBurst;
+    boolean goesOn = !wasBurst && (!unwatchedFor.isZero() || isFew(cut.mentionsSince(published)));
     wasBurst = cut.mentionsSince(published) > steady * Math.max(1, unwatched);
     int wanted = wasBurst ? QUIET_WINDOWS : goesOn ? 0 : FIRST_WINDOWS;
     long feed = unwatched == 0 ? 0 : cut.mentionsSince(published) / unwatched;
@@ -236,6 +240,10 @@ final class CutDebouncer {
     windowsLeft = MAX_WINDOWS;
     extraWindows = 0;
     return awaitPause(published, held, cut, shards, wanted);
+  }
+
+  private static boolean isFew(long mentions) {
+    return mentions > 0 && mentions <= FEW_MENTIONS;
   }
 
   /** The cut to take in place of a tentative one whose burst has gone on. */

@@ -118,6 +118,23 @@ class CutDebouncerTest {
   }
 
   @Test
+  void aFeedDoesNotWaitAfterAnEpochThatWasShorterThanAWindow() throws Exception {
+    CutDebouncer debouncer = over(LongStream.generate(() -> 300));
+    taken(debouncer, 300);
+    debouncer.published(WINDOW.dividedBy(2));
+    assertThat(taken(debouncer, 200)).isEqualTo(200);
+  }
+
+  @Test
+  void aFewMentionsThatFindTheServiceIdleDoNotWait() throws Exception {
+    CutDebouncer debouncer = over(LongStream.generate(() -> 300));
+    taken(debouncer, 50_000);
+    debouncer.published(WINDOW.multipliedBy(20));
+    debouncer.idle();
+    assertThat(taken(debouncer, 5)).isEqualTo(5);
+  }
+
+  @Test
   void aSteadyFeedStopsWaitingSoonAfterABurst() throws Exception {
     CutDebouncer debouncer = over(LongStream.generate(() -> 300));
     taken(debouncer, 50_000);
@@ -130,7 +147,7 @@ class CutDebouncerTest {
   @Test
   void aBurstThatBeganDuringAnEpochIsWaitedFor() throws Exception {
     CutDebouncer debouncer = over(LongStream.of(0, 0, 9_000, 0, 0, 0, 0));
-    taken(debouncer, 1);
+    taken(debouncer, 300);
     debouncer.published(WINDOW.multipliedBy(20));
     assertThat(taken(debouncer, 20_000)).isEqualTo(29_000);
   }
