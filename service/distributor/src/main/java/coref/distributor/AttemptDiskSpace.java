@@ -11,6 +11,7 @@ import coref.query.index.PassPosition;
 import coref.store.DiskReserve;
 import coref.store.compaction.Compactor;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.EpochWorkers;
 import coref.store.worker.PrefetchingWorkers;
 import java.util.function.LongSupplier;
 
@@ -21,6 +22,7 @@ final class AttemptDiskSpace {
 
   private final DiskBudget diskBudget;
   private final InferenceSettings search;
+  private final EpochWorkers.Factory factory;
   private final Manifest base;
   private final DraftSnapshot draft;
   private final long mentions;
@@ -30,6 +32,7 @@ final class AttemptDiskSpace {
   AttemptDiskSpace(BuildAttempt.Shared shared, Manifest base, DraftSnapshot draft, long mentions) {
     this.diskBudget = shared.diskBudget();
     this.search = shared.search();
+    this.factory = shared.factory();
     this.base = base;
     this.draft = draft;
     this.mentions = mentions;
@@ -97,8 +100,9 @@ final class AttemptDiskSpace {
   }
 
   Compactor.CompactionLimits limits(long mergedBytes) {
-    return Compactor.CompactionLimits.DEFAULT.within(
-        mergedBytes / MAX_CONCURRENT_FAMILIES, allowance().freeRatio());
+    return Compactor.CompactionLimits.DEFAULT
+        .forShards(base.sharding().shards(), factory.cores())
+        .within(mergedBytes / MAX_CONCURRENT_FAMILIES, allowance().freeRatio());
   }
 
   Compactor.CompactionLimits limits() {

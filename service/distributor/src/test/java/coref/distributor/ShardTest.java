@@ -157,6 +157,49 @@ final class ShardTest {
     }
   }
 
+  @Test
+  void aSmallEpochLeavesLargeMergesOfYoungSegmentsToTheBackground() throws Exception {
+    Compactor.CompactionLimits limits = limits(64 << 10, 1 << 20);
+    PreparedMerges prepared = local.environment.segments().preparedMerges();
+    int large = 0;
+    for (int epoch = 0; epoch < 40; epoch++) {
+      prepared.whenIdle().get();
+      long ready = prepared.size();
+      Set<Segment> before = Set.copyOf(manifest.segments().get(SHARD));
+      epoch(1, limits, shard -> addRows(shard, 10));
+      long added =
+          manifest.segments().get(SHARD).stream()
+              .filter(it -> !before.contains(it) && it.bytes() > 10 << 10)
+              .count();
+      assertThat(added).isLessThanOrEqualTo(ready);
+      large += (int) added;
+    }
+    assertThat(large).isPositive();
+    try (ShardView view = local.environment.segments().open(manifest, SHARD)) {
+      requireScan(view, PACKED, 0, Long.MAX_VALUE);
+    }
+  }
+
+  @Test
+  void withTwiceTheShardsADayDoesNotWriteTheLastOneAgain() throws IOException {
+    Compactor.CompactionLimits day = limits(32 << 10, 1 << 20).forShards(8, 1).forDay();
+    Set<Segment> written = new HashSet<>();
+    for (int days = 0; days < 6; days++) {
+      epoch(1, day, shard -> addRows(shard, 200));
+      written.addAll(manifest.segments().get(SHARD));
+    }
+    assertThat(manifest.segments().get(SHARD)).containsAll(written);
+  }
+
+  private void addRows(Shard shard, int count) {
+    for (int i = 0; i < count; i++) {
+      long key = freshKey();
+      byte[] row = row(100);
+      shard.put(PACKED, key, row);
+      expected.get(PACKED).put(key, show(row));
+    }
+  }
+
   private static Compactor.CompactionLimits limits(long youngBytes, long fileBytes) {
     Compactor.CompactionLimits usual = Compactor.CompactionLimits.DEFAULT;
     return new Compactor.CompactionLimits(youngBytes, fileBytes, usual.ratio(), usual.maxGarbage());

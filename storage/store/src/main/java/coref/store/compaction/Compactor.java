@@ -15,9 +15,11 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +32,7 @@ import java.util.stream.Stream;
  * <ul>
  *   <li>A row that replaces a similar one is written as a patch on it.
  *   <li>The <i>young</i> segments, small and on top, are merged into the epoch's own delta. So a
- *       small epoch writes exactly one file.
+ *       small epoch mostly writes one file. A larger merge of them gets a file of its own.
  *   <li>Segments whose tables the epoch has all cleared are dropped, at no cost.
  *   <li>The <i>old</i> ones are merged a slice of the keys at a time, within a budget that follows
  *       the delta's size. So no epoch rewrites the whole shard, or needs the space to.
@@ -64,6 +66,12 @@ public final class Compactor {
 
   /** Young segments are merged more eagerly than old ones, since that costs little. */
   public static final double YOUNG_RATIO = 2.5;
+
+  /** A small epoch's delta takes in young segments up to this share of the largest young one. */
+  private static final double INLINE_SHARE = 1.0 / 8;
+
+  /** The default limits suit so many shards on one core. */
+  private static final int USUAL_SHARDS_PER_CORE = 4;
 
   /** With this many layers more than a tier has, its merges get the whole budget. */
   private static final int OVERDUE = 5;
@@ -125,6 +133,18 @@ public final class Compactor {
           garbage,
           room,
           slack < LOW_SPACE_RATIO ? room : 0);
+    }
+
+    /**
+     * With more shards to a core, each has less of a day. That must not pass for a small epoch's
+     * writes, which the next epochs would write again.
+     *
+     * @param cores 0 if they are not known
+     */
+    public CompactionLimits forShards(int shards, int cores) {
+      double share = cores == 0 ? 1 : USUAL_SHARDS_PER_CORE * cores / (double) shards;
+      long young = (long) (youngBytes * Math.max(0.25, Math.min(1, share)));
+      return new CompactionLimits(young, fileBytes, ratio, maxGarbage, freeBytes, minBudget);
     }
 
     /** For an epoch that no mention waits for: it makes merges that a later one would have to. */
@@ -239,13 +259,15 @@ public final class Compactor {
     int old = countOld(segments);
     long writtenBytes = whole.bytesOf(writes);
     boolean large = writtenBytes >= limits.youngBytes;
-    int kept =
-        large
-            ? old
-            : segments.size() - absorbed(segments.subList(old, segments.size()), writtenBytes);
+    boolean small = !large && writtenBytes > 0;
+    Optional<MergePlan> ofYoung = small ? youngMerge(segments) : Optional.empty();
+    int kept = large ? old : segments.size();
+    if (!large && ofYoung.isEmpty()) {
+      List<Segment> young = segments.subList(old, kept);
+      kept -= absorbed(small ? newestWithin(young, inlineBytes()) : young, writtenBytes);
+    }
     List<Layer> delta = Stream.concat(layers.stream().skip(kept), writes.stream()).toList();
     List<Layer> joining = large ? delta : List.of();
-    boolean small = !large && writtenBytes > 0;
     // A small epoch goes by the delta before its own, which is known in time to prepare the merges.
     long deltaBytes =
         small && old < segments.size()
@@ -253,12 +275,13 @@ public final class Compactor {
             : whole.bytesOf(delta);
     long budget = Math.max(limits.minBudget, BUDGET_IN_DELTAS * deltaBytes);
     List<MergePlan> merges =
-        plan(segments.subList(0, old), layers.subList(0, old), joining, budget);
+        plan(segments.subList(0, old), layers.subList(0, old), joining, budget, small);
 
     List<Callable<Optional<Segment>>> files = new ArrayList<>();
     for (MergePlan merge : merges) {
       files.add(() -> merge(merge, segments, layers, joining));
     }
+    ofYoung.ifPresent(merge -> files.add(() -> merge(merge, segments, layers, List.of())));
     List<Layer> beneath = layers.subList(0, kept);
     // A small epoch makes its patches anew, or a busy row would get a step from each.
     List<Layer> stored = large ? delta.stream().map(Layer::asPatches).toList() : delta;
@@ -282,7 +305,7 @@ public final class Compactor {
       stack.addAll(remainder(segments.get(i), i, merges));
     }
     stack.addAll(merged);
-    stack.addAll(segments.subList(old, kept));
+    stack.addAll(segments.subList(old, ofYoung.map(it -> it.inputs().get(0)).orElse(kept)));
     stack.addAll(added);
     if (small && limits.minBudget == 0) {
       Compactor next = new Compactor(folder, writers, epoch + 1, limits, family, sharding, shard);
@@ -306,17 +329,48 @@ public final class Compactor {
 
   /** Makes the merges that this epoch will make on this stack, if it turns out to be small. */
   private void prepareMerges(List<Segment> stack) throws IOException {
-    List<Segment> old = stack.subList(0, countOld(stack));
-    if (old.isEmpty() || old.size() == stack.size()) {
+    int old = countOld(stack);
+    Optional<MergePlan> ofYoung = youngMerge(stack);
+    if (ofYoung.isEmpty() && (old == 0 || old == stack.size())) {
       return;
     }
     long budget = BUDGET_IN_DELTAS * stack.get(stack.size() - 1).bytes();
-    try (ShardView view = folder.open(old)) {
-      for (MergePlan merge : plan(old, view.layers(), List.of(), budget)) {
+    try (ShardView view = folder.open(ofYoung.isPresent() ? stack : stack.subList(0, old))) {
+      List<MergePlan> merges =
+          plan(stack.subList(0, old), view.layers().subList(0, old), List.of(), budget, true);
+      for (MergePlan merge : Stream.concat(ofYoung.stream(), merges.stream()).toList()) {
         SegmentCache.SegmentContents contents = contentsOf(merge, view.layers(), List.of());
-        folder.preparedMerges().prepare(inputsOf(merge, old), merge.bytes(), contents);
+        folder.preparedMerges().prepare(inputsOf(merge, stack), merge.bytes(), contents);
       }
     }
+  }
+
+  private long inlineBytes() {
+    return (long) (INLINE_SHARE * limits.youngBytes);
+  }
+
+  private static List<Segment> newestWithin(List<Segment> young, long bytes) {
+    int first = young.size();
+    while (first > 0 && (bytes -= young.get(first - 1).bytes()) >= 0) {
+      first--;
+    }
+    return young.subList(first, young.size());
+  }
+
+  /** The merge of the newest young segments, if it is due and too large to be part of a delta. */
+  private Optional<MergePlan> youngMerge(List<Segment> stack) {
+    int old = countOld(stack);
+    int newest = stack.size() - 1;
+    if (old >= newest) {
+      return Optional.empty();
+    }
+    int first = newest - absorbed(stack.subList(old, newest), stack.get(newest).bytes());
+    LongSummaryStatistics bytes =
+        stack.stream().skip(first).mapToLong(Segment::bytes).summaryStatistics();
+    List<Integer> inputs = IntStream.rangeClosed(first, newest).boxed().toList();
+    return first < newest && bytes.getSum() > inlineBytes()
+        ? Optional.of(new MergePlan(whole, inputs, first == 0, bytes.getSum(), bytes.getMax()))
+        : Optional.empty();
   }
 
   private Optional<Segment> merge(
@@ -371,12 +425,14 @@ public final class Compactor {
   }
 
   private List<MergePlan> plan(
-      List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget) {
+      List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget, boolean small) {
+    // A small epoch waits until each file is on three disks, even one that was prepared.
+    long fileBytes = small ? Math.min(limits.fileBytes, limits.youngBytes) : limits.fileBytes;
     List<KeySlice> slices = whole.splitAlong(segments, SLICES);
     List<MergePlan> full =
         Double.isInfinite(maxGarbage)
             ? List.of()
-            : MergePlan.due(layers, joining, slices, true, ratio, limits.fileBytes);
+            : MergePlan.due(layers, joining, slices, true, ratio, fileBytes);
     List<MergePlan> merges =
         new ArrayList<>(
             withinBudget(
@@ -391,7 +447,7 @@ public final class Compactor {
       merges.subList(count, merges.size()).clear();
     }
     List<MergePlan> due =
-        MergePlan.due(layers, joining, without(slices, merges), false, ratio, limits.fileBytes);
+        MergePlan.due(layers, joining, without(slices, merges), false, ratio, fileBytes);
     long room = limits.freeBytes - merges.stream().mapToLong(MergePlan::bytes).sum();
     List<MergePlan> deepestFirst = new MergeQueue(segments).deepestFirst(due);
     if (!due.isEmpty() && canFinish(due)) {
