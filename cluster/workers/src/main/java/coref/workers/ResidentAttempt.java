@@ -60,7 +60,6 @@ final class ResidentAttempt implements EpochWorkers {
   private final ShardRunners runners;
   private final Manifest base;
   private final ExchangeSettings settings;
-  private final byte[] input;
   private final long baseFingerprint;
   private final StragglerPolicy stragglers;
   private final List<PastStage> past = new ArrayList<>();
@@ -72,6 +71,7 @@ final class ResidentAttempt implements EpochWorkers {
   /** As of the last view: by shard, the last stage for which it had its mail, unless 0. */
   private Map<Integer, Integer> reached = Map.of();
 
+  private byte[] input;
   private BitSet mailed = new BitSet();
   private long bytesSent;
   private View view;
@@ -137,6 +137,12 @@ final class ResidentAttempt implements EpochWorkers {
         remove(failures.judge(view, outcome.failure, announced));
       }
     }
+  }
+
+  /** The workers learn of it before the next stage. */
+  void amendInput(byte[] amended) {
+    input = amended;
+    viewChanged = true;
   }
 
   /** Returns whether a predecessor has ordered the same stage, which then is in it already. */

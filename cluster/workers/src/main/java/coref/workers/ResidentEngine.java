@@ -160,6 +160,13 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   }
 
   @Override
+  public void amendKept(EpochInput amended) {
+    if (kept != null) {
+      kept.amendInput(ObjectCodec.write(amended));
+    }
+  }
+
+  @Override
   public void release() {
     input = new byte[0];
     dropKept();

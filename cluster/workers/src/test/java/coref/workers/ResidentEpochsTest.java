@@ -129,7 +129,7 @@ class ResidentEpochsTest {
     return cuts;
   }
 
-  private static List<LogEntry> decisions(Random random) {
+  static List<LogEntry> decisions(Random random) {
     List<LogEntry> entries = new ArrayList<>();
     for (Decision.Kind kind : List.of(Decision.Kind.SAME, Decision.Kind.DIFFERENT)) {
       int first = random.nextInt(1000);
@@ -140,7 +140,7 @@ class ResidentEpochsTest {
   }
 
   /** Each shows only some of its person's traits, so that later ones join earlier entities. */
-  private static Mention mention(String id, Random random) {
+  static Mention mention(String id, Random random) {
     int person = random.nextInt(PEOPLE);
     Map<String, String> attrs =
         new HashMap<>(

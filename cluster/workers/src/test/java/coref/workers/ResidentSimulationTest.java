@@ -145,7 +145,7 @@ class ResidentSimulationTest {
           });
       try {
         continued += engine.unfinished().isPresent() ? 1 : 0;
-        engine.keepForSuccessor(new EpochInput(0, Cut.EMPTY, 0, 0, 0));
+        engine.keepForSuccessor(new EpochInput(0, List.of(Cut.EMPTY), 0, 0, 0));
         try (EpochWorkers attempt = cluster.begin(engine)) {
           assertThat(stages.stream().map(stage -> resultOf(attempt, stage)).toList())
               .isEqualTo(resultsOfOneProcess(stages, cluster.shards));

@@ -170,7 +170,7 @@ final class Admission {
     Counters counters =
         new ReadMentionsStage(
                 pass.spec.mentions(), pass.settings.taskBytes(), modelToCheck, quarantines)
-            .runOn(pass.workers);
+            .runOn(pass.workers, pass.spec.lateMentions());
     pass.totals.add(counters);
     pass.read = counters.get(ReadMentionsStage.READ);
     pass.modelToCheck = modelToCheck;

@@ -25,11 +25,12 @@ final class AttemptDiskSpace {
   private final EpochWorkers.Factory factory;
   private final Manifest base;
   private final DraftSnapshot draft;
-  private final long mentions;
+  private final LongSupplier mentions;
   private LongSupplier freeBytes;
   private DiskBudget.Allowance allowance;
 
-  AttemptDiskSpace(BuildAttempt.Shared shared, Manifest base, DraftSnapshot draft, long mentions) {
+  AttemptDiskSpace(
+      BuildAttempt.Shared shared, Manifest base, DraftSnapshot draft, LongSupplier mentions) {
     this.diskBudget = shared.diskBudget();
     this.search = shared.search();
     this.factory = shared.factory();
@@ -55,8 +56,8 @@ final class AttemptDiskSpace {
 
   private boolean isDay() {
     int shards = base.sharding().shards();
-    return CutDebouncer.isDay(mentions, base.resolution().mentions(), shards)
-        && !search.isFull(mentions, shards);
+    return CutDebouncer.isDay(mentions.getAsLong(), base.resolution().mentions(), shards)
+        && !search.isFull(mentions.getAsLong(), shards);
   }
 
   /**
@@ -65,7 +66,8 @@ final class AttemptDiskSpace {
    */
   DiskBudget.Allowance allowance() {
     if (allowance == null) {
-      allowance = diskBudget.allocate(freeBytes.getAsLong(), draft.manifest(), mentions);
+      allowance =
+          diskBudget.allocate(freeBytes.getAsLong(), draft.manifest(), mentions.getAsLong());
     }
     return allowance;
   }
@@ -88,7 +90,7 @@ final class AttemptDiskSpace {
         && allowance().freeRatio() > 0) {
       return MergeTiming.DEFERRED;
     }
-    return mentions > 0 && allowance().freeRatio() >= DiskBudget.CRITICAL_SPACE_RATIO
+    return mentions.getAsLong() > 0 && allowance().freeRatio() >= DiskBudget.CRITICAL_SPACE_RATIO
         ? MergeTiming.HURRIED
         : MergeTiming.ORDINARY;
   }
@@ -96,7 +98,7 @@ final class AttemptDiskSpace {
   /** Repeats and erasures count too. */
   long unmergedRevisions(Manifest next) {
     long added = next.resolution().mentions() - base.resolution().mentions();
-    return merging() == MergeTiming.DEFERRED ? mentions - added : 0;
+    return merging() == MergeTiming.DEFERRED ? mentions.getAsLong() - added : 0;
   }
 
   Compactor.CompactionLimits limits(long mergedBytes) {

@@ -13,20 +13,35 @@ import coref.store.snapshot.PassScope;
 import coref.store.snapshot.Provenance;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 
 /** The mentions of a {@link BuildAttempt}, and what each of its passes is asked to do with them. */
 final class AttemptInput {
   private static final int MAX_SHARES_BY_ID = 256;
 
+  /** Moves the cut of a day on, for the requests that come while its first stage runs. */
+  interface LaterCuts {
+    LaterCuts NONE = last -> Optional.empty();
+
+    /** Empty once the cut is final. */
+    Optional<Cut> after(Cut last) throws IOException, InterruptedException;
+  }
+
   private final TaskEnvironment environment;
   private final Manifest base;
-  private final Cut cut;
   private final DraftSnapshot draft;
   private final long expectedCorpus;
-  private final long mentions;
   private final Optional<BaseLoad> baseLoad;
-  private final PassPlan ownPlan;
+  private final List<MentionInput> lateParts = new ArrayList<>();
+  private LaterCuts laterCuts = LaterCuts.NONE;
+  private boolean hasBegun;
+  private Cut cut;
+  private long mentions;
+  private PassPlan ownPlan;
   private final PassPlan replayPlan;
   private boolean replaying;
   private boolean isolated;
@@ -65,6 +80,37 @@ final class AttemptInput {
     return mentions;
   }
 
+  /** All of the log that the attempt has taken up. */
+  Cut cut() {
+    return cut;
+  }
+
+  /** They are asked only by a first pass that takes the whole cut, and nothing else. */
+  void extendBy(LaterCuts later) {
+    laterCuts = later;
+  }
+
+  private Optional<MentionInput> latePart(int number) {
+    try {
+      if (number == lateParts.size()) {
+        laterCuts.after(cut).ifPresentOrElse(this::extendTo, () -> laterCuts = LaterCuts.NONE);
+      }
+      return lateParts.stream().skip(number).findFirst();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted");
+    }
+  }
+
+  private void extendTo(Cut later) {
+    lateParts.add(LogMentionInput.between(cut, later));
+    cut = later;
+    mentions = later.mentionsSince(base.cut());
+    ownPlan = new PassPlan(LogMentionInput.between(base.cut(), later), 1, false);
+  }
+
   PassPlan plan() {
     return replaying ? replayPlan : ownPlan;
   }
@@ -84,6 +130,8 @@ final class AttemptInput {
   }
 
   PassSpec specOf(PassScope scope, String error, boolean last) {
+    boolean mayGrow = !hasBegun && isOnlyTheWholeCut(scope);
+    hasBegun = true;
     RecoveryAction action = actionFor(scope.kind());
     isolated |= action == RecoveryAction.RESOLVE;
     closing = scope.kind() == PassScope.Kind.CLOSING;
@@ -91,7 +139,16 @@ final class AttemptInput {
       return PassSpec.of(mentionsOf(scope), new RecoveryPass(action, scope.keys(), error));
     }
     PassSpec spec = PassSpec.of(mentionsOf(scope), kindOfNextPass());
+    if (mayGrow) {
+      return spec.withLateMentions(this::latePart);
+    }
     return isolated && last ? spec.endingRecovery() : spec;
+  }
+
+  private boolean isOnlyTheWholeCut(PassScope scope) {
+    return scope.equals(new PassScope(PassScope.Kind.ORDINARY, KeyRange.ALL, 0, 1))
+        && baseLoad.isEmpty()
+        && mentions == cut.mentionsSince(base.cut());
   }
 
   private PassKind kindOfNextPass() {

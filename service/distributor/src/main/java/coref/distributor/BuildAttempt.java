@@ -76,16 +76,12 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private final EpochStages epochStages;
   private final AttemptLog attempts;
   private final Manifest base;
-  private final Cut cut;
   private final long refitRequests;
   private final Tuning tuning;
   private final Publication publication;
   private final DraftSnapshot draft;
   private final AttemptInput input;
   private final AttemptDiskSpace disk;
-
-  /** Null once the first pass has begun: later passes follow work that is worth keeping. */
-  private TentativeCut tentative;
 
   /**
    * What a task needed for an item that could not be divided, such as a decision on a very large
@@ -105,14 +101,13 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     this.epochStages = shared.epochStages();
     this.attempts = shared.attempts();
     this.base = base;
-    this.cut = cut;
     this.refitRequests = refitRequests;
     this.tuning = environment.storage().pointer().requests().tuningFor(base).orElse(null);
     this.publication = environment.storage().pointer().progress().publication();
     this.draft =
         new DraftSnapshot(base, environment.storage().pointer().requests().retryRequests());
     this.input = new AttemptInput(shared, base, cut, draft, expectedCorpus);
-    this.disk = new AttemptDiskSpace(shared, base, draft, input.mentions());
+    this.disk = new AttemptDiskSpace(shared, base, draft, input::mentions);
   }
 
   AttemptDiskSpace disk() {
@@ -138,8 +133,8 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     }
   }
 
-  Manifest build(Prelude prelude, Optional<TentativeCut> tentativeCut) throws IOException {
-    tentative = tentativeCut.orElse(null);
+  Manifest build(Prelude prelude, AttemptInput.LaterCuts laterCuts) throws IOException {
+    input.extendBy(laterCuts);
     long start = System.nanoTime();
     prelude.runIn(this);
     if (input.isReplaying()) {
@@ -158,7 +153,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private void runFurtherPasses(String counter, ToLongFunction<Pipeline> pass) throws IOException {
     for (long left = draft.totals().get(counter); left > 0; ) {
       try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
-        Pipeline pipeline = beginPass(workers);
+        Pipeline pipeline = disk.beginPass(workers);
         left = pass.applyAsLong(pipeline);
         draft.addSegments(write(pipeline, disk.limits()));
       }
@@ -169,7 +164,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   Manifest buildMerges(PreemptionSignal signal) throws IOException {
     long start = System.nanoTime();
     try (EpochWorkers workers = factory.begin(draft.manifest(), 0)) {
-      Pipeline pipeline = beginPass(new PreemptibleWorkers(workers, signal));
+      Pipeline pipeline = disk.beginPass(new PreemptibleWorkers(workers, signal));
       Compactor.CompactionLimits limits = disk.limits();
       PassResult same =
           new PassResult(base.resolution().afterMoves(0, 0), new Counters(), List.of());
@@ -200,7 +195,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
       AtomicBoolean writing = new AtomicBoolean();
       Workers yielding =
           new PreemptibleWorkers(workers, () -> !writing.get() && signal.isWorkWaiting());
-      Pipeline pipeline = beginPass(new MemoryBoundedWorkers(yielding, search.taskBytes()));
+      Pipeline pipeline = disk.beginPass(new MemoryBoundedWorkers(yielding, search.taskBytes()));
       if (disk.allowance().freeRatio() < Compactor.LOW_SPACE_RATIO
           || disk.allowance().mergedBytes() < sliceBytes) {
         throw new IdleSearchScheduler.NoDiskSpaceException();
@@ -237,7 +232,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
                 search.movableBytes(),
                 /* logged= */ true,
                 draft.totals()));
-    return draft.finish(cut, refitRequests, tuning, start);
+    return draft.finish(input.cut(), refitRequests, tuning, start);
   }
 
   @Override
@@ -278,7 +273,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     boolean refit = last && refitRequests > base.refitRequests();
     try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
       Pipeline pipeline =
-          beginPass(
+          disk.beginPass(
               new MemoryBoundedWorkers(
                   workers, taskBytes, peak -> indivisibleBytes = Math.max(indivisibleBytes, peak)));
       PassResult outcome =
@@ -326,7 +321,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     RecoveryPass nothing = new RecoveryPass(RecoveryAction.RESOLVE, KeyRange.NONE, null);
     try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
       new CountInputStage(input.plan().cut(), KeyRange.NONE, 0).runOn(workers);
-      Pipeline pipeline = beginPass(workers);
+      Pipeline pipeline = disk.beginPass(workers);
       resolve(pipeline, PassPosition.EARLIER, PassSpec.of(MentionInput.NOTHING, nothing));
       pipeline.add(new WriteOneRowStage());
       discard(write(pipeline, disk.limits(0)));
@@ -352,14 +347,6 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   public void failed(Throwable failure) {
     indivisibleBytes = 0;
     disk.failed(failure);
-  }
-
-  private Pipeline beginPass(Workers workers) {
-    if (tentative != null) {
-      workers = tentative.confirmingAfterFirstStage(workers);
-      tentative = null;
-    }
-    return disk.beginPass(workers);
   }
 
   private PassResult resolve(Pipeline pipeline, PassPosition pass, PassSpec asked) {

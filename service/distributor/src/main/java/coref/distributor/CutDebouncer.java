@@ -63,7 +63,7 @@ final class CutDebouncer {
   /** For each shard. A smaller burst's first stage is too short to be worth beginning early. */
   private static final int MIN_TENTATIVE_MENTIONS = 1000;
 
-  /** Each that turns out too early has wasted a stage. */
+  /** Each that turns out too early costs a further stage. */
   static final int MAX_TENTATIVE_CUTS = 3;
 
   /** A feed sends in batches, so one window may have so many times its mean. */
@@ -221,6 +221,7 @@ final class CutDebouncer {
    */
   Cut awaitCut(Cut published, long held, Cut cut, int shards, boolean mayBeTentative)
       throws IOException, InterruptedException {
+    tentative = null;
     if (window.isZero()) {
       return awaitRestOfDay(published, held, cut, shards);
     }
@@ -244,6 +245,25 @@ final class CutDebouncer {
 
   private static boolean isFew(long mentions) {
     return mentions > 0 && mentions <= FEW_MENTIONS;
+  }
+
+  /**
+   * The cut that follows the last one, if that was tentative and its burst has gone on.
+   *
+   * @throws TentativeCut.BurstResumedException if that is no longer a day's cut
+   */
+  Optional<Cut> extend(Cut published, long held, Cut last, int shards)
+      throws IOException, InterruptedException {
+    Optional<TentativeCut> taken = takeTentative();
+    if (taken.isEmpty() || taken.get().isFinal()) {
+      return Optional.empty();
+    }
+    Cut later = awaitLaterCut(published, held, last, shards);
+    long waiting = later.mentionsSince(published);
+    if (!isDay(waiting, held, shards) || search.isFull(waiting, shards)) {
+      throw new TentativeCut.BurstResumedException(later);
+    }
+    return Optional.of(later);
   }
 
   /** The cut to take in place of a tentative one whose burst has gone on. */

@@ -151,7 +151,12 @@ final class EpochBuilder {
   Manifest build(Manifest base, Cut cut, long refitRequests, long expectedCorpus)
       throws IOException {
     return build(
-        base, cut, refitRequests, expectedCorpus, BuildAttempt.Prelude.NONE, Optional.empty());
+        base,
+        cut,
+        refitRequests,
+        expectedCorpus,
+        BuildAttempt.Prelude.NONE,
+        AttemptInput.LaterCuts.NONE);
   }
 
   Manifest build(
@@ -160,13 +165,13 @@ final class EpochBuilder {
       long refitRequests,
       long expectedCorpus,
       BuildAttempt.Prelude prelude,
-      Optional<TentativeCut> tentative)
+      AttemptInput.LaterCuts laterCuts)
       throws IOException {
     // Attempts are counted from the published epoch, even if a restore skips epoch numbers.
     attempts.startEpoch(base.provenance().epochBefore(base.epoch() + 1) + 1);
     try {
       BuildAttempt attempt = new BuildAttempt(shared, base, cut, refitRequests, expectedCorpus);
-      Manifest next = attempt.build(prelude, tentative);
+      Manifest next = attempt.build(prelude, laterCuts);
       diskBudget.built(attempt.disk().allowance(), attempt.disk().merging(), next);
       diskBudget.addUnmergedRevisions(attempt.disk().unmergedRevisions(next));
       return next;

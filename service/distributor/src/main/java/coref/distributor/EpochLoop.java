@@ -306,7 +306,14 @@ public final class EpochLoop implements AutoCloseable {
     attempts.continuing();
     takeUp(base, input.cut());
     builder.workers().keepForSuccessor(input);
-    Manifest next = builder.build(base, input.cut(), refitRequests, input.expectedCorpus());
+    Manifest next =
+        builder.build(
+            base,
+            input.cuts().get(0),
+            refitRequests,
+            input.expectedCorpus(),
+            BuildAttempt.Prelude.NONE,
+            input::cutAfter);
     return ErasureRequests.of(input).countedIn(builder.keepOrders(base, next));
   }
 
@@ -403,22 +410,40 @@ public final class EpochLoop implements AutoCloseable {
       cut = debouncer.awaitCut(base.cut(), held, cut, shards, ordinary && !inBase);
     }
     while (true) {
-      Optional<TentativeCut> tentative = debouncer.takeTentative();
       long expectedCorpus =
           inBase ? 0 : debouncer.expectedCorpus(base.cut(), base.resolution(), cut, shards);
       takeUp(base, cut);
+      EpochInput input = erasures.inputOf(base, cut, expectedCorpus);
       if (base.equals(published)) {
-        builder.workers().keepForSuccessor(erasures.inputOf(base, cut, expectedCorpus));
+        builder.workers().keepForSuccessor(input);
       }
+      AttemptInput.LaterCuts later =
+          ordinary && !inBase ? lateRequests(base, input) : AttemptInput.LaterCuts.NONE;
       BuildAttempt.Prelude slice = idle.shareOfEpoch(base, cut, storage.log(), ordinary);
       boolean releases = base.equals(published) && expansions.isDue(base, waiting(base, cut));
       BuildAttempt.Prelude prelude = releases ? slice.then(BuildAttempt::releaseExpansions) : slice;
       try {
-        return builder.build(base, cut, refitRequests, expectedCorpus, prelude, tentative);
+        return builder.build(base, cut, refitRequests, expectedCorpus, prelude, later);
       } catch (TentativeCut.BurstResumedException e) {
-        cut = debouncer.awaitLaterCut(base.cut(), held, cut, shards);
+        cut = e.cut;
       }
     }
+  }
+
+  /** Takes in what arrives during the first stage, and notes each further cut for a successor. */
+  private AttemptInput.LaterCuts lateRequests(Manifest base, EpochInput first) {
+    EpochInput[] input = {first};
+    return last -> {
+      Optional<Cut> later =
+          debouncer.extend(
+              base.cut(), base.resolution().mentions(), last, base.sharding().shards());
+      if (later.isPresent()) {
+        takeUp(base, later.get());
+        input[0] = input[0].extendedTo(later.get());
+        builder.workers().amendKept(input[0]);
+      }
+      return later;
+    };
   }
 
   /**

@@ -7,6 +7,7 @@ import coref.store.snapshot.Manifest;
 import coref.store.snapshot.PurgeTracker;
 import coref.store.worker.EpochInput;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -24,7 +25,7 @@ record ErasureRequests(long erasures, long purges) {
 
   /** The input of an epoch whose cut was taken after these were read. */
   EpochInput inputOf(Manifest base, Cut cut, long expectedCorpus) {
-    return new EpochInput(base.epoch(), cut, expectedCorpus, erasures, purges);
+    return new EpochInput(base.epoch(), List.of(cut), expectedCorpus, erasures, purges);
   }
 
   boolean areNewTo(Manifest published) {

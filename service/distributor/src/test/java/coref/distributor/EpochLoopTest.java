@@ -110,18 +110,24 @@ final class EpochLoopTest {
 
   private PassResult storeIds(
       Workers workers, long epoch, PassPosition pass, ResolutionState previous, PassSpec spec) {
-    MentionInput input = spec.mentions();
     refits.add(spec.refitRequested());
     duringAnEpoch.run();
+    List<MentionInput> inputs = new ArrayList<>(List.of(spec.mentions()));
+    for (int part = 0; spec.lateMentions().part(part).isPresent(); part++) {
+      inputs.add(spec.lateMentions().part(part).orElseThrow());
+    }
     workers.run(
         Stage.of(
             new Channels().sends(READ_IDS),
             (shard, exchange, counters) ->
-                input.read(
-                    shard.index(),
-                    shard.sharding().shards(),
-                    mention ->
-                        exchange.send(READ_IDS, ShardLookup.keyOf(mention.id()), mention.id()))));
+                inputs.forEach(
+                    input ->
+                        input.read(
+                            shard.index(),
+                            shard.sharding().shards(),
+                            mention ->
+                                exchange.send(
+                                    READ_IDS, ShardLookup.keyOf(mention.id()), mention.id())))));
     Counters totals =
         workers.run(
             Stage.of(

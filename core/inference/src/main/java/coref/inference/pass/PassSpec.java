@@ -9,6 +9,7 @@ import io.soabase.recordbuilder.core.RecordBuilder;
 /**
  * All that is asked of one pass.
  *
+ * @param lateMentions those that an ordinary pass takes in besides, once it has read the others
  * @param endsRecovery whether it makes up for earlier passes of its epoch, which left the model as
  *     it was
  * @param refitRequested whether to begin a refit although the corpus has not outgrown its model
@@ -21,6 +22,7 @@ import io.soabase.recordbuilder.core.RecordBuilder;
 @RecordBuilder
 public record PassSpec(
     MentionInput mentions,
+    MentionInput.LateParts lateMentions,
     PassKind kind,
     boolean endsRecovery,
     boolean refitRequested,
@@ -42,7 +44,16 @@ public record PassSpec(
 
   public static PassSpec of(MentionInput mentions, PassKind kind) {
     return new PassSpec(
-        mentions, kind, false, false, RefitAllowance.UNLIMITED, null, 0, null, false);
+        mentions,
+        MentionInput.LateParts.NONE,
+        kind,
+        false,
+        false,
+        RefitAllowance.UNLIMITED,
+        null,
+        0,
+        null,
+        false);
   }
 
   /** A pass that ends a recovery begins no load, since the epoch has had other passes. */

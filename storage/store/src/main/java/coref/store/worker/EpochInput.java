@@ -2,25 +2,43 @@ package coref.store.worker;
 
 import coref.store.log.Cut;
 import java.io.Serializable;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What a distributor has chosen for an epoch. A successor that chooses the same runs the same
  * stages.
  *
  * @param base the epoch that was published before the cut was taken
+ * @param cuts the first, and each that has taken in late requests
  * @param expectedCorpus the size to make a new model for, or 0
  * @param erasures how many had been requested before the cut was taken, which so holds them all
  * @param purges the same for requested purges
  */
-public record EpochInput(long base, Cut cut, long expectedCorpus, long erasures, long purges)
+public record EpochInput(long base, List<Cut> cuts, long expectedCorpus, long erasures, long purges)
     implements Serializable {
+
+  /** The last, which holds the others. */
+  public Cut cut() {
+    return cuts.get(cuts.size() - 1);
+  }
+
+  public Optional<Cut> cutAfter(Cut earlier) {
+    return cuts.stream().skip(cuts.lastIndexOf(earlier) + 1).findFirst();
+  }
+
+  public EpochInput extendedTo(Cut later) {
+    List<Cut> all = Stream.concat(cuts.stream(), Stream.of(later)).toList();
+    return new EpochInput(base, all, expectedCorpus, erasures, purges);
+  }
 
   /** Whether the log, as this later cut shows it, still has every entry that the epoch adds. */
   public boolean isWithin(Cut later, Cut published) {
-    return cut.streams().keySet().stream()
+    return cut().streams().keySet().stream()
         .allMatch(
             stream ->
-                cut.of(stream).entries()
+                cut().of(stream).entries()
                     <= Math.max(later.of(stream).entries(), published.of(stream).entries()));
   }
 }

@@ -29,6 +29,9 @@ public interface EpochWorkers extends Workers, AutoCloseable {
      */
     default void keepForSuccessor(EpochInput input) {}
 
+    /** The attempt that is kept, and under way, has a further cut. */
+    default void amendKept(EpochInput input) {}
+
     /** The epoch is published, or has failed. */
     default void release() {}
 

@@ -7,6 +7,7 @@ import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import java.io.Serializable;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
@@ -90,6 +91,14 @@ public interface MentionInput extends Serializable {
         consumer.accept(item);
       }
     };
+  }
+
+  /** The parts that join an input while it is being read. It stays in the distributor. */
+  interface LateParts {
+    LateParts NONE = number -> Optional.empty();
+
+    /** Counted from 0, and the same each time. It may wait to see whether there is one. */
+    Optional<MentionInput> part(int number);
   }
 
   /** A source that may have decision events. */

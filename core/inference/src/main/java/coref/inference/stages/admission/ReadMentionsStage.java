@@ -39,7 +39,19 @@ public record ReadMentionsStage(
    * Runs the stage, and any {@link PartyNumbering}. Its counters say how many mentions were sent.
    */
   public Counters runOn(Workers workers) {
+    return runOn(workers, MentionInput.LateParts.NONE);
+  }
+
+  /** The same, with a further stage for each late part. A stage that quarantines can have none. */
+  public Counters runOn(Workers workers, MentionInput.LateParts late) {
     Counters counters = workers.run(this);
+    int parts = 0;
+    for (Optional<MentionInput> part; (part = late.part(parts)).isPresent(); parts++) {
+      counters.add(
+          workers.run(
+              new ReadLateMentionsStage(
+                  new ReadMentionsStage(part.get(), taskBytes, modelToCheck), parts + 1)));
+    }
     if (counters.get(DecisionStages.DECISION_EVENTS)
         > Math.max(1, taskBytes / DECISION_EVENT_BYTES)) {
       throw new ShardOverflowException(
@@ -62,6 +74,10 @@ public record ReadMentionsStage(
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
+    read(shard, exchange, counters, 0);
+  }
+
+  void read(Shard shard, Exchange exchange, Counters counters, int part) {
     Sharding sharding = shard.sharding();
     ByteWriter body = new ByteWriter();
     long[] read = {0};
@@ -100,7 +116,7 @@ public record ReadMentionsStage(
           }
         },
         event -> {
-          SendDecisionsStage.keep(event, shard, counters);
+          SendDecisionsStage.keep(event, part, shard, counters);
           if (quarantines) {
             event
                 .decision()

@@ -16,6 +16,9 @@ import java.util.Arrays;
  * revised, and of all that it erased.
  */
 public record SendDecisionsStage() implements Stage {
+  /** Above these bits a pending event's key says which reading found it, to keep their order. */
+  private static final int PART_SHIFT = 32;
+
   static final Channel<DecisionEvent> EVENTS =
       Channel.of("decision_events", DecisionEvent::writeTo, DecisionEvent::readFrom);
 
@@ -29,11 +32,13 @@ public record SendDecisionsStage() implements Stage {
   }
 
   /** Keeps a decision event at the shard that read it, until the search is over. */
-  public static void keep(DecisionEvent event, Shard shard, Counters counters) {
+  public static void keep(DecisionEvent event, int part, Shard shard, Counters counters) {
     ByteWriter row = new ByteWriter();
     event.writeTo(row);
     long key =
-        shard.sharding().firstKey(shard.index()) + counters.get(DecisionStages.DECISION_EVENTS);
+        shard.sharding().firstKey(shard.index())
+            + ((long) part << PART_SHIFT)
+            + counters.get(DecisionStages.DECISION_EVENTS);
     shard.put(InferenceTables.PENDING_DECISIONS, key, row.toBytes());
     counters.add(DecisionStages.DECISION_EVENTS, 1);
   }
@@ -48,7 +53,8 @@ public record SendDecisionsStage() implements Stage {
     shard.scan(
         InferenceTables.PENDING_DECISIONS,
         (key, row) -> {
-          exchange.begin(EVENTS, DecisionStore.FIRST_KEY).raw(row, 0, row.length);
+          long part = (key - shard.sharding().firstKey(shard.index())) >>> PART_SHIFT;
+          exchange.begin(EVENTS, DecisionStore.FIRST_KEY + part).raw(row, 0, row.length);
           return true;
         });
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));

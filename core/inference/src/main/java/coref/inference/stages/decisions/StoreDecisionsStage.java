@@ -38,7 +38,7 @@ record StoreDecisionsStage() implements Stage {
   public void run(Shard shard, Exchange exchange, Counters counters) {
     RecheckStaleDecisionsStage.restartUnfinished(shard);
     List<DecisionEvent> events = new ArrayList<>();
-    exchange.forEach(SendDecisionsStage.EVENTS, (storeKey, event) -> events.add(event));
+    exchange.forEachKey(SendDecisionsStage.EVENTS, (part, ofPart) -> events.addAll(ofPart));
     events.removeIf(DecisionEvent::isIncomplete);
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
     Set<Decision> changed = new LinkedHashSet<>();

@@ -1,0 +1,34 @@
+package coref.inference.stages.admission;
+
+import coref.dataflow.Channel;
+import coref.dataflow.Channels;
+import coref.dataflow.Counters;
+import coref.dataflow.Exchange;
+import coref.dataflow.Shard;
+import coref.dataflow.Stage;
+import coref.inference.stages.admission.DetectCommonValuesStage.PartialSketch;
+
+/**
+ * Reads what has arrived while a {@link ReadMentionsStage} ran, and hands that stage's mail on,
+ * which stays on its shard. So admission gets all bodies of an id at once, as from one reading.
+ *
+ * @param part how many readings have come before
+ */
+record ReadLateMentionsStage(ReadMentionsStage late, int part) implements Stage {
+  @Override
+  public Channels channels() {
+    return late.channels().reads(SentBody.CHANNEL, SentBody.PARTIES, PartialSketch.CHANNEL);
+  }
+
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    handOn(SentBody.CHANNEL, exchange);
+    handOn(SentBody.PARTIES, exchange);
+    handOn(PartialSketch.CHANNEL, exchange);
+    late.read(shard, exchange, counters, part);
+  }
+
+  private static <T> void handOn(Channel<T> channel, Exchange exchange) {
+    exchange.forEach(channel, (key, message) -> exchange.send(channel, key, message));
+  }
+}
