@@ -45,7 +45,6 @@ import coref.server.gateway.endpoints.RestoreEndpoints;
 import coref.server.gateway.endpoints.SalvageEndpoints;
 import coref.server.gateway.endpoints.ScoringExecutor;
 import coref.server.gateway.endpoints.SnapshotEndpoints;
-import coref.server.gateway.endpoints.StaticPages;
 import coref.server.gateway.endpoints.Tickets;
 import coref.server.gateway.endpoints.UserEndpoints;
 import coref.server.gateway.growth.SplitEndpoint;

@@ -1,4 +1,4 @@
-package coref.server.gateway.endpoints;
+package coref.server.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * The files of the analysts' and operators' pages, as they are in {@code resources/pages}. They
  * hold no data, so they need no token: the pages ask the API as any other client does.
  */
-public final class StaticPages {
+final class StaticPages {
   private static final String START = "index.html";
   private static final List<String> FILES =
       List.of(
@@ -41,7 +41,7 @@ public final class StaticPages {
 
   private final Map<String, ApiResponse> replies = new HashMap<>();
 
-  public StaticPages() throws IOException {
+  StaticPages() throws IOException {
     for (String name : FILES) {
       try (InputStream file = StaticPages.class.getResourceAsStream("/pages/" + name)) {
         add(name, file.readAllBytes());
@@ -61,11 +61,11 @@ public final class StaticPages {
             .withHeader("X-Content-Type-Options", "nosniff"));
   }
 
-  public CompletableFuture<ApiResponse> start(ApiRequest request) {
+  CompletableFuture<ApiResponse> start(ApiRequest request) {
     return completedFuture(replies.get(START));
   }
 
-  public CompletableFuture<ApiResponse> file(ApiRequest request) {
+  CompletableFuture<ApiResponse> file(ApiRequest request) {
     ApiResponse reply = replies.get(request.argument());
     if (reply == null) {
       throw new ProblemException(404, "The pages have no such file; they begin at /.");
