@@ -11,7 +11,6 @@ import static coref.dataflow.plan.Plan.when;
 import coref.dataflow.Counters;
 import coref.dataflow.Stage;
 import coref.dataflow.plan.Plan;
-import coref.inference.blocking.BlockingKeyUpdates;
 import coref.inference.context.InferenceSettings.PlacementStrategy;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RoundContext.BlockingMode;
@@ -22,6 +21,7 @@ import coref.inference.stages.admission.DetectCommonValuesStage;
 import coref.inference.stages.admission.DetectCommonValuesStage.ModelToCheck;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.inference.stages.admission.UpdateQuarantineStage;
+import coref.inference.stages.attach.LookUpKeysStage;
 import coref.inference.stages.attach.ReleaseExpansionsStage;
 import coref.inference.stages.attach.SendRevisionsStage;
 import coref.inference.stages.attach.SummarizeMentionsStage;
@@ -221,7 +221,7 @@ final class Admission {
     if (pass.isSummarized && (recounts || !pass.model.model().equals(chosen))) {
       pass.isSummarized = false;
       pass.workers.discard(
-          NewMention.CHANNEL, SummaryRevision.CHANNEL, BlockingKeyUpdates.KeyUpdate.CHANNEL);
+          NewMention.CHANNEL, SummaryRevision.CHANNEL, LookUpKeysStage.Lookup.CHANNEL);
     }
     if (recounts) {
       pass.model = amender.recountCommonValues(pass.model);

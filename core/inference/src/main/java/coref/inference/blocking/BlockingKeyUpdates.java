@@ -41,9 +41,7 @@ public record BlockingKeyUpdates(
     ADD,
     REMOVE,
     /** List the entity under the key, if it is not listed yet. */
-    UPSERT,
-    /** Return the entities under the key to a new mention, without listing the mention. */
-    LOOKUP;
+    UPSERT;
 
     private static final Operation[] ALL = values();
   }

@@ -46,7 +46,7 @@ public record InferenceTables(
    */
   public static final Table UNSETTLED = new Table(5, "restless", Kind.PACKED);
 
-  /** Handle to the summary of each new mention, while its candidates are being scored. */
+  /** The summary of each new mention, while its keys are being looked up. */
   public static final Table PENDING_MENTIONS = new Table(6, "arrivals", Kind.SCRATCH);
 
   /** Handle to {@link QuarantineEntry}, for each mention that is resolved as a placeholder. */

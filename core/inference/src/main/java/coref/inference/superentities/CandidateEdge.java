@@ -12,8 +12,7 @@ import java.util.List;
  *
  * @param centerRank its {@linkplain coref.inference.blocking.BlockingKeyUpdates#rank coarse size}
  * @param keys some that they share. The first leads to the gain
- * @param gain positive; or 0 if the center has no room for the satellite in this round; or {@link
- *     #NEAR_MISS}
+ * @param gain positive; or 0 if the center has no room for the satellite in this round
  */
 public record CandidateEdge(long satellite, long center, int centerRank, long[] keys, long gain) {
   public static final Channel<CandidateEdge> CHANNEL =
@@ -27,26 +26,17 @@ public record CandidateEdge(long satellite, long center, int centerRank, long[] 
                   .signed(it.gain),
           in -> new CandidateEdge(in.key(), in.key(), in.count(), in.keys(), in.signed()));
 
-  /** They lose only a little, so they are worth another look if either changes. */
-  public static final long NEAR_MISS = -2L * FixedPoint.NAT;
-
   /**
-   * A total order that both ends agree on. Among gains of the same whole nats the lowest center
-   * wins, as it does in the blocking index, so that many similar pieces all choose the same center.
+   * A total order that both ends agree on. Among gains of the same whole nats the larger center
+   * wins: the score is indifferent between a very large entity and a small namesake with the same
+   * values, but the larger is far likelier to be meant. After that the lowest wins, as it does in
+   * the blocking index, so that many similar pieces all choose the same center.
    */
   public static final Comparator<CandidateEdge> WEAKEST_FIRST =
       Comparator.comparingLong(CandidateEdge::wholeNats)
+          .thenComparingInt(CandidateEdge::centerRank)
           .thenComparingLong(edge -> -edge.center)
           .thenComparingLong(CandidateEdge::satellite);
-
-  /**
-   * The order of a new mention's edges. The score is indifferent between a very large entity and a
-   * small namesake with the same values, but the larger is far likelier to be meant.
-   */
-  public static final Comparator<CandidateEdge> LEAST_LIKELY_FIRST =
-      Comparator.comparingLong(CandidateEdge::wholeNats)
-          .thenComparingInt(CandidateEdge::centerRank)
-          .thenComparing(WEAKEST_FIRST);
 
   /** How many keys of each edge that is not followed are looked at again. */
   private static final int KEYS_TO_REPROBE = 2;

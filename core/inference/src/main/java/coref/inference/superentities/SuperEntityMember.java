@@ -11,7 +11,6 @@ import coref.inference.schema.EntityMembers;
 /**
  * An entity that goes to the owner of a super-entity for one round.
  *
- * @param entity or the handle of a new mention, whose packed summary is then the row
  * @param row the entity, or no bytes if it is the center and stays at home
  * @param keys those of the edge that it follows
  * @param gain of that edge, or 0 if it follows none
@@ -35,11 +34,6 @@ public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain,
     if (home.sharding().shardOf(center) != home.index()) {
       counters.add(CounterNames.MOVED_MENTIONS, EntityMembers.readFrom(new ByteReader(row)).size());
     }
-  }
-
-  /** Of a new mention. */
-  public NewMention toNewMention() {
-    return new NewMention(entity, row);
   }
 
   public boolean stays() {

@@ -273,8 +273,8 @@ public final class SuperEntityWorker {
     if (shrank || 2 * after.summary().size() > 3 * before.size()) {
       return ProbeScope.ALL;
     }
-    // New mentions have already probed their own keys in this epoch, so only the keys of their near
-    // misses are probed.
+    // New mentions have already looked up their own keys in this epoch, so only those that lead to
+    // their other candidates are probed.
     boolean attached =
         after.units().stream()
             .allMatch(unit -> unit.entity() == before.id() || unit.entity() == EntityIds.NONE);

@@ -15,12 +15,12 @@ import coref.inference.entities.StoredEntity;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.attach.Attachment;
 import coref.inference.stages.attach.InitialClusteringStage;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.NewMention;
 import coref.inference.superentities.SuperEntity;
-import coref.inference.superentities.SuperEntityMember;
 import coref.inference.superentities.SuperEntityWorker;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -249,7 +249,7 @@ final class SubEntityExpanderTest {
           exchange.forEach(
               NewMention.CHANNEL, (home, mention) -> parts.add(mention.toUnit(worker.model())));
           exchange.forEach(
-              SuperEntityMember.CHANNEL,
+              Attachment.CHANNEL,
               (host, member) -> parts.add(member.toNewMention().toUnit(worker.model())));
           List<UnpackedEntity> all = List.of(UnpackedEntity.of(parts, worker.model()));
           worker.storeUnchanged(new SuperEntity(0, before, all, true, SuperEntityWorker.NO_KEYS));

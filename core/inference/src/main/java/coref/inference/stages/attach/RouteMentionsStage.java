@@ -5,77 +5,114 @@ import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
-import coref.inference.context.RoundContext;
-import coref.inference.entities.StoredEntity;
+import coref.inference.blocking.Candidate;
+import coref.inference.blocking.CandidatePairs;
 import coref.inference.schema.InferenceTables;
-import coref.inference.subentities.MoveUnit;
-import coref.inference.superentities.CandidateEdge;
 import coref.inference.superentities.NewMention;
-import coref.inference.superentities.SuperEntityMember;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.List;
 
 /**
- * Gives each new mention to exactly one owner: the old entity of its strongest edge, or else the
- * home of its name. It does for mentions what {@link
- * coref.inference.superentities.FormSuperEntitiesStage} does for entities.
+ * Gives each new mention to exactly one owner: the old entity that stands out by the votes of its
+ * keys, or else the home of its name. Nothing is scored for that, since the owner has to compute
+ * the exact gain anyway. See journal/straight-to-the-owner.md.
  */
 public record RouteMentionsStage() implements Stage {
-  /** A row of {@link InferenceTables#PENDING_MENTIONS}. */
-  public record PendingMention(long home, byte[] summary) {
-    public static PendingMention of(byte[] row) {
-      ByteReader in = new ByteReader(row);
-      return new PendingMention(in.fixed64(), in.bytes());
-    }
+  /** More than the vote of any one key. */
+  private static final double MIN_VOTES = 0.75;
 
-    byte[] toRow() {
-      return new ByteWriter(summary.length + 12).fixed64(home).bytes(summary).toBytes();
-    }
+  /** With less than so many times the votes of the next, the first round has to choose. */
+  private static final double MIN_LEAD = 1.3;
 
-    /** As an entity of its own, which is how it is scored. */
-    public byte[] asEntity(long handle, RoundContext context) {
-      MoveUnit unit = MoveUnit.newMention(handle, summary, null);
-      return StoredEntity.row(List.of(unit), null, false, context.epoch());
-    }
-  }
+  /** A rival with so many votes is looked at again, even if the owner has all of their keys. */
+  private static final double STRONG_RIVAL_VOTES = 1.1;
+
+  private static final int KEYS_PER_RIVAL = 2;
 
   @Override
   public Channels channels() {
     return new Channels()
-        .reads(CandidateEdge.CHANNEL)
-        .sends(SuperEntityMember.CHANNEL, NewMention.CHANNEL);
+        .reads(LookUpKeysStage.ANSWERS)
+        .sends(Attachment.CHANNEL, NewMention.CHANNEL);
   }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     LongSet attached = new LongOpenHashSet();
     exchange.forEachKey(
-        CandidateEdge.CHANNEL,
-        (handle, edges) -> {
-          CandidateEdge best = Collections.max(edges, CandidateEdge.LEAST_LIKELY_FIRST);
-          if (best.gain() > 0) {
-            edges.remove(best);
-            byte[] summary =
-                PendingMention.of(shard.get(InferenceTables.PENDING_MENTIONS, handle)).summary();
-            new SuperEntityMember(
-                    handle, summary, best.keys(), best.gain(), CandidateEdge.reprobeKeys(edges))
-                .send(best.center(), exchange);
-            attached.add(handle);
+        LookUpKeysStage.ANSWERS,
+        (ticket, answers) -> {
+          List<Candidate> best = Candidate.best(answers);
+          if (hasClearWinner(best)) {
+            PendingMention mention =
+                PendingMention.of(shard.get(InferenceTables.PENDING_MENTIONS, ticket));
+            exchange.send(
+                Attachment.CHANNEL, best.get(0).entity(), attachment(mention, best, answers));
+            attached.add(ticket);
           }
         });
     shard.scan(
         InferenceTables.PENDING_MENTIONS,
-        (handle, row) -> {
-          if (!attached.contains(handle)) {
+        (ticket, row) -> {
+          if (!attached.contains(ticket)) {
             PendingMention waiting = PendingMention.of(row);
-            new NewMention(handle, waiting.summary()).send(waiting.home(), exchange);
+            new NewMention(waiting.handle(), waiting.summary()).send(waiting.home(), exchange);
           }
           return true;
         });
     shard.clear(InferenceTables.PENDING_MENTIONS);
+  }
+
+  private static boolean hasClearWinner(List<Candidate> best) {
+    return !best.isEmpty()
+        && best.get(0).weight() >= MIN_VOTES
+        && (best.size() == 1 || best.get(0).weight() >= MIN_LEAD * best.get(1).weight());
+  }
+
+  private static Attachment attachment(
+      PendingMention mention, List<Candidate> best, List<CandidatePairs> answers) {
+    Candidate owner = best.get(0);
+    long[] keys = mention.keys();
+    BitSet listed = new BitSet(keys.length);
+    for (CandidatePairs answer : answers) {
+      listed.set((int) answer.key(), answer.indexOf(owner.entity()) >= 0);
+    }
+    long[] newKeys = new long[keys.length - listed.cardinality()];
+    for (int i = 0, place = -1; i < newKeys.length; i++) {
+      place = listed.nextClearBit(place + 1);
+      newKeys[i] = keys[place];
+    }
+    LongList rivalKeys = new LongArrayList(0);
+    for (Candidate rival : best.subList(1, best.size())) {
+      addKeysOf(rival, keys, listed, rivalKeys);
+    }
+    return new Attachment(
+        mention.handle(),
+        mention.summary(),
+        (float) owner.weight(),
+        newKeys,
+        rivalKeys.toLongArray());
+  }
+
+  /**
+   * Under a key that lists them both, the owner and the rival have been paired before. So it is the
+   * other keys that make the rival worth another look.
+   */
+  private static void addKeysOf(Candidate rival, long[] keys, BitSet listed, LongList rivalKeys) {
+    int fresh = 0;
+    long[] places = rival.keys();
+    for (int i = 0; i < places.length; i++) {
+      int place = (int) places[i];
+      boolean wanted =
+          (!listed.get(place) && fresh++ < KEYS_PER_RIVAL)
+              || (i < KEYS_PER_RIVAL && rival.weight() >= STRONG_RIVAL_VOTES);
+      if (wanted && !rivalKeys.contains(keys[place])) {
+        rivalKeys.add(keys[place]);
+      }
+    }
   }
 }

@@ -5,18 +5,13 @@ import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.inference.blocking.BlockingKeyUpdates;
-import coref.inference.blocking.BlockingKeyUpdates.Operation;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.context.RoundContext;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ShardLookup;
-import coref.inference.stages.attach.RouteMentionsStage.PendingMention;
 import coref.inference.stages.fitting.NewSourceDetector;
-import coref.inference.subentities.MoveUnit;
 import coref.inference.superentities.NewMention;
-import coref.inference.superentities.SuperEntityWorker;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.mentions.Mention;
@@ -29,16 +24,13 @@ import java.util.List;
  * the blocking index meanwhile. Otherwise it goes straight to a home chosen by its name.
  *
  * <p>Mentions of a hot name never probe one by one: they may all be of one very large entity, whose
- * shard would have to score each. They are grouped at their homes first.
+ * shard would have to take each. They are grouped at their homes first.
  */
 public record SummarizeMentionsStage(RoundContext context) implements Stage {
-  /** What a mention asks the blocking index. */
-  private record BlockingProbe(long[] keys, int signature) {}
-
   @Override
   public Channels channels() {
     return context.attaching()
-        ? BlockingKeyUpdates.channels(context)
+        ? new Channels().sends(LookUpKeysStage.Lookup.CHANNEL)
         : new Channels().sends(NewMention.CHANNEL);
   }
 
@@ -47,7 +39,7 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
     Model model = context.model();
     ShardLookup lookup = new ShardLookup(shard, context.tables());
     List<NewMention> newMentions = new ArrayList<>();
-    List<BlockingProbe> queries = new ArrayList<>();
+    List<PendingMention.Query> queries = new ArrayList<>();
     ValueHolders holders = new ValueHolders(context, shard);
     shard.scan(
         InferenceTables.CHANGES,
@@ -58,34 +50,17 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
             NewSourceDetector.count(handle, mention, model, counters);
             newMentions.add(NewMention.chargedTo(handle, summary, exchange.budget()));
             if (context.attaching()) {
-              // A short form waits for the rounds, when its document's fuller name has a place.
-              long[] keys =
-                  summary.followsDocument()
-                      ? new long[0]
-                      : MoveUnit.newMention(handle, summary).keys();
-              queries.add(new BlockingProbe(keys, summary.signature()));
+              queries.add(PendingMention.Query.of(handle, summary));
             }
           }
           return true;
         });
     holders.flush();
     HomeShards partitioner = new HomeShards(newMentions, context, shard.sharding());
-    if (!context.attaching()) {
+    if (context.attaching()) {
+      PendingMention.storeAll(newMentions, queries, partitioner, shard, exchange);
+    } else {
       partitioner.sendAll(exchange);
-      return;
-    }
-    for (int i = 0; i < newMentions.size(); i++) {
-      NewMention newMention = newMentions.get(i);
-      shard.put(
-          InferenceTables.PENDING_MENTIONS,
-          newMention.handle(),
-          new PendingMention(partitioner.of(i), newMention.summary()).toRow());
-      if (!partitioner.isHot(i)) {
-        BlockingProbe query = queries.get(i);
-        new BlockingKeyUpdates(
-                context, exchange, newMention.handle(), newMention.handle(), query.signature())
-            .sendAll(Operation.LOOKUP, query.keys(), 0, SuperEntityWorker.NO_KEYS);
-      }
     }
   }
 }

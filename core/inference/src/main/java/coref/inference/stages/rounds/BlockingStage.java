@@ -8,7 +8,6 @@ import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.dataflow.codec.Hashes;
 import coref.inference.blocking.BlockingIndexRow;
-import coref.inference.blocking.BlockingKeyUpdates;
 import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
 import coref.inference.blocking.CandidatePairs;
 import coref.inference.context.CounterNames;
@@ -31,9 +30,7 @@ import java.util.stream.IntStream;
  */
 public record BlockingStage(RoundContext context, boolean pairing) implements Stage.MailDriven {
   private static final int HOT_BLOCK_SIZE = 512;
-  private static final int LARGEST_TO_PAIR = 2;
   private static final int OTHERS_TO_PAIR = 4;
-  private static final int VERY_LARGE_RANK = BlockingKeyUpdates.rank(64);
 
   /** In strict pairing, a key that more entities hold pairs none that surely differ. */
   private static final int MAX_HOLDERS_IF_MISMATCHED = 8;
@@ -65,13 +62,6 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
         KeyUpdate.CHANNEL,
         (key, updates) -> {
           byte[] stored = shard.get(keys, key);
-          if (context.attaching()) {
-            pairs[0] +=
-                stored == null
-                    ? 0
-                    : answerLookups(key, BlockingIndexRow.of(stored, List.of()), updates, exchange);
-            return;
-          }
           BlockingIndexRow block = BlockingIndexRow.of(stored, updates);
           byte[] row = block.toRow();
           if (row.length == 0 && stored != null) {
@@ -86,21 +76,6 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
           }
         });
     counters.add(CounterNames.PAIRS, pairs[0]);
-  }
-
-  /** Tells new mentions of the entities that hold their key. Returns how many pairs that made. */
-  private int answerLookups(
-      long key, BlockingIndexRow block, List<KeyUpdate> mentions, Exchange exchange) {
-    int pairs = 0;
-    for (KeyUpdate mention : mentions) {
-      int[] places = others(key, block, mention);
-      List<KeyUpdate> centers = new ArrayList<>(places.length);
-      for (int place : places) {
-        centers.add(block.listed().get(place));
-      }
-      pairs += send(key, block.size() + 1, mention, centers, exchange);
-    }
-    return pairs;
   }
 
   /** Returns how many pairs it made. */
@@ -155,13 +130,10 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
     if (block.size() <= BlockingIndexRow.MAX_LISTED) {
       return FIRST_PLACES[listed.size()];
     }
-    int largest = Math.min(LARGEST_TO_PAIR, listed.size());
     if (block.size() > HOT_BLOCK_SIZE) {
-      while (largest > 0 && listed.get(largest - 1).rank() < VERY_LARGE_RANK) {
-        largest--;
-      }
-      return FIRST_PLACES[largest];
+      return FIRST_PLACES[block.veryLarge()];
     }
+    int largest = Math.min(BlockingIndexRow.LARGEST_TO_PAIR, listed.size());
     int[] others = Arrays.copyOf(FIRST_PLACES[largest], largest + OTHERS_TO_PAIR);
     long seed = context.seed(key ^ prober.entity());
     for (int draw = 0; draw < OTHERS_TO_PAIR; draw++) {

@@ -16,6 +16,7 @@ import coref.dataflow.plan.Plan;
 import coref.inference.blocking.CandidatePairs;
 import coref.inference.context.RoundContext;
 import coref.inference.stages.attach.InitialClusteringStage;
+import coref.inference.stages.attach.LookUpKeysStage;
 import coref.inference.stages.attach.RouteMentionsStage;
 import coref.inference.stages.attach.SendExpansionsStage;
 import coref.inference.superentities.FormSuperEntitiesStage;
@@ -32,11 +33,6 @@ public final class Rounds {
   private static final Plan<Search> PAIR =
       stage(BlockingStage.class, context -> new BlockingStage(context, true));
 
-  private static final Plan<Search> SCORE_PAIRS =
-      sequence(
-          stage(SelectCandidatesStage.class, SelectCandidatesStage::new),
-          stage(ScoreCandidatesStage.class, ScoreCandidatesStage::new));
-
   private static final Plan<Search> SAMPLE =
       sequence(stage(SampleSuperEntitiesStage.class, SampleSuperEntitiesStage::new), AWAIT);
 
@@ -51,7 +47,8 @@ public final class Rounds {
   private static final Plan<Search> ROUND =
       sequence(
           note(Search::beginRound),
-          SCORE_PAIRS,
+          stage(SelectCandidatesStage.class, SelectCandidatesStage::new),
+          stage(ScoreCandidatesStage.class, ScoreCandidatesStage::new),
           AWAIT,
           stopIf("no pair gains", search -> search.round().edges() == 0),
           stage(FormSuperEntitiesStage.class, FormSuperEntitiesStage::new),
@@ -112,13 +109,11 @@ public final class Rounds {
           APPLY,
           AWAIT);
 
-  /** Scores the new mentions against old entities, and sends each to its owner. */
+  /** Finds the old entities that share keys with the new mentions, and sends each to one owner. */
   public static final Plan<Search> ATTACH =
       named(
           "attach",
-          PAIR,
-          AWAIT,
-          when("a mention has a candidate", Search::isPaired, SCORE_PAIRS),
+          stage(LookUpKeysStage.class, LookUpKeysStage::new),
           Plan.stage(RouteMentionsStage.class, search -> new RouteMentionsStage()),
           note(Search::endAttaching));
 

@@ -66,6 +66,42 @@ final class MentionAttacherTest {
   }
 
   @Test
+  void norIsItScoredBeforeItReachesTheOwner() {
+    resolver.resolve(send(marias("old", 4)));
+    AtomicInteger offers = countMessages(SelectCandidatesStage.ScoreRequest.CHANNEL);
+    assertThat(resolver.resolve(send(marias("new", 1))).entities()).isOne();
+    assertThat(offers).hasValue(0);
+  }
+
+  @Test
+  void aMentionThatTheIndexLeadsToARetiredEntityStartsItsOwn() {
+    resolver.resolve(send(marias("old", 4)));
+    Table entities = InferenceTables.of(resolver.resolution().generation()).entities();
+    long retired = InvariantChecker.of(resolver, corpus).get("old0");
+    workers.run((shard, exchange, counters) -> shard.delete(entities, retired));
+
+    assertThat(resolver.resolve(send(marias("new", 2))).entities()).isEqualTo(2);
+    Map<String, Long> entityOf = new HashMap<>();
+    resolver.forEachAssignment(entityOf::put);
+    assertThat(entityOf.get("new0")).isEqualTo(entityOf.get("new1")).isNotEqualTo(retired);
+  }
+
+  @Test
+  void aMentionThatConnectsTwoOldEntitiesMergesThem() {
+    Map<String, String> home = Map.of("phone", "020 7946 0958", "email", "mokafor@example.com");
+    List<Mention> old = new ArrayList<>(marias("old", 1));
+    old.add(new Mention("other", null, Mention.Type.PERSON, "Maria Vexley", home, null));
+    assertThat(resolver.resolve(send(old)).entities()).isEqualTo(2);
+
+    Map<String, String> both = new HashMap<>(MARIA);
+    both.putAll(home);
+    Mention link =
+        new Mention("link", null, Mention.Type.PERSON, "Maria Okafor Vexley", both, null);
+    assertThat(resolver.resolve(send(List.of(link))).entities()).isOne();
+    InvariantChecker.of(resolver, corpus);
+  }
+
+  @Test
   void anEntityThatGrowsToANewRankIsListedWithItUnderAllOfItsKeys() {
     resolver.resolve(send(marias("old", 7)));
     resolver.resolve(send(marias("new", 1)));
@@ -92,8 +128,7 @@ final class MentionAttacherTest {
   }
 
   /**
-   * {@link coref.inference.stages.rounds.SelectCandidatesStage} leaves out weak candidates while
-   * attaching, and relies on this.
+   * {@link LookUpKeysStage} and {@link RouteMentionsStage} leave candidates out, and rely on it.
    */
   @Test
   void aMentionThatJoinsNobodyProbesAgainByAllOfItsKeys() {
