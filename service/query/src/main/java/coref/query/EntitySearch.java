@@ -55,8 +55,10 @@ final class EntitySearch {
   /** The same where each entity's profile has to be checked. */
   private static final int MAX_CHECKED = 300;
 
-  /** Similar names are counted only if their lists lie on so few shards. */
-  private static final int MAX_COUNTED_SHARDS = 64;
+  /**
+   * Similar names are counted only if the lists that the page has not read lie on so few shards.
+   */
+  private static final int MAX_COUNTED_SHARDS = 16;
 
   private record Total(long entities, boolean exact) {}
 
@@ -250,7 +252,9 @@ final class EntitySearch {
         (words, types) -> {
           SearchName name = new SearchName(words);
           for (NameIndexKey indexKey : anchorsOf(name, types.iterator().next())) {
-            questions.add(new SimilarNamesQuery(indexKey, name, types));
+            if (indexKey.mayHaveSimilar(name)) {
+              questions.add(new SimilarNamesQuery(indexKey, name, types));
+            }
           }
         });
     Set<Long> seen = new HashSet<>(); // A name may score differently under two anchors.
@@ -327,7 +331,11 @@ final class EntitySearch {
   private boolean isCheapToCount() {
     return similarNames != null
         && leastTotal() < MAX_COUNTED
-        && similarNames.stream().map(it -> client.sharding().shardOf(it.list())).distinct().count()
+        && similarNames.stream()
+                .filter(it -> !merge.sizes().containsKey(it))
+                .map(it -> client.sharding().shardOf(it.list()))
+                .distinct()
+                .count()
             <= MAX_COUNTED_SHARDS;
   }
 

@@ -37,6 +37,9 @@ final class PostingMerge {
   /** The most that one step takes from a list, and the most profiles that it checks. */
   private static final int MAX_STEP = 2 * SizeIndex.MAX_UNINDEXED;
 
+  /** A step costs a round trip, so it reads this many lists even if fewer might do. */
+  private static final int MIN_LISTS_READ = 8;
+
   /** A page ends after so many entities that lack a term, except on the list of the very name. */
   private static final int MAX_REJECTIONS = 2048;
 
@@ -163,8 +166,7 @@ final class PostingMerge {
   }
 
   private CompletableFuture<Void> readMore(int step) {
-    Set<Source> drained = new LinkedHashSet<>(open.keySet());
-    waiting.forEach(match -> drained.remove(match.source));
+    Set<Source> drained = bestDrained(step);
     int most = terms.isEmpty() ? step : MAX_STEP;
     return client
         .queryAll(
@@ -177,6 +179,24 @@ final class PostingMerge {
               Iterator<PostingsQuery.Answer> answer = answers.iterator();
               drained.forEach(source -> take(source, answer.next()));
             });
+  }
+
+  /**
+   * The lists of which nothing waits. Each is likely to give an entity, so those of a lower score
+   * than the first so many are left for a later step.
+   */
+  private Set<Source> bestDrained(int wanted) {
+    Set<Source> drained = new LinkedHashSet<>(open.keySet());
+    waiting.forEach(match -> drained.remove(match.source));
+    int least =
+        drained.stream()
+            .map(Source::score)
+            .sorted(Comparator.reverseOrder())
+            .skip(Math.max(wanted, MIN_LISTS_READ) - 1)
+            .findFirst()
+            .orElse(0);
+    drained.removeIf(source -> source.score < least);
+    return drained;
   }
 
   private void take(Source source, PostingsQuery.Answer answer) {

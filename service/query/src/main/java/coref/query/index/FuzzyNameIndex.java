@@ -60,7 +60,7 @@ public final class FuzzyNameIndex {
     for (NameIndexKey indexKey : NameIndexKey.keysToIndex(name, sharding)) {
       Entry entry = new Entry(indexKey.rest(name), change);
       for (int place : indexKey.prefixes(name, type)) {
-        exchange.send(Entry.CHANNEL, indexKey.key(place, name.key(type)), entry);
+        exchange.send(Entry.CHANNEL, indexKey.partOf(place).key(place, name.key(type)), entry);
       }
     }
   }
@@ -164,8 +164,12 @@ public final class FuzzyNameIndex {
       RowReader rows,
       NameIndexKey indexKey,
       NameIndexKey.PrefixRange range,
-      int most,
+      int mostOfEachPart,
       RowReader.Visitor visitor) {
+    if (!indexKey.has(range)) {
+      return true;
+    }
+    int most = indexKey.shareOf(range, mostOfEachPart);
     int[] seen = {0};
     rows.scan(
         IndexTables.FUZZY_NAMES,
@@ -193,7 +197,7 @@ public final class FuzzyNameIndex {
           range,
           most,
           (key, row) -> {
-            if (types.contains(TypeBit.in(key))) {
+            if (types.contains(TypeBit.in(key)) && range.mayAccept(row)) {
               decode(row).forEach(entry -> score(key, entry.rest, range));
             }
             return true;

@@ -1,6 +1,8 @@
 package coref.query.index;
 
 import coref.dataflow.Sharding;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.model.text.EditDistance;
@@ -12,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * An <i>anchor</i>: a word under which names are indexed in the {@link FuzzyNameIndex}. It chooses
@@ -29,12 +32,13 @@ import java.util.TreeSet;
  * its type. Names with the same key share its row.
  *
  * <p>One name in a hundred may have a word such as "services", which is more than one shard of a
- * large cluster can hold. There an anchor is salted into several parts, and a search asks them all.
+ * large cluster can hold. There an anchor is divided into several parts by a hash of the place, so
+ * the parts share the probes for typos among them.
  *
  * @param text a word; an end of one with "…" for the remainder; or consonants after "…~"
- * @param part chosen by the whole name
+ * @param part from 0 to one less than {@code parts}
  */
-public record NameIndexKey(String text, int part) {
+public record NameIndexKey(String text, int part, int parts) {
   private static final int LETTER_BITS = 5;
   private static final int LETTERS = 4;
   private static final int END_LETTERS = 3;
@@ -57,6 +61,25 @@ public record NameIndexKey(String text, int part) {
       return new PrefixRange(0, LAST_PREFIX, like);
     }
 
+    /** A test of a row's bytes that spares decoding most of those that would not be accepted. */
+    boolean mayAccept(byte[] row) {
+      for (String word : like) {
+        int wanted = lettersOf(word);
+        int letters = 0;
+        for (int at = 0; at <= row.length; at++) {
+          int next = at < row.length ? row[at] : ' ';
+          if (next > ' ') {
+            letters |= 1 << next;
+          } else if (next < 0 || Integer.bitCount(letters ^ wanted) <= 2) {
+            return true;
+          } else {
+            letters = 0;
+          }
+        }
+      }
+      return like.isEmpty();
+    }
+
     boolean accepts(String rest) {
       for (String word : like) {
         if (hasWordLike(rest, word)) {
@@ -67,13 +90,18 @@ public record NameIndexKey(String text, int part) {
     }
   }
 
+  /** A typo changes at most two bits of this set, which makes it a cheap first test. */
+  private static int lettersOf(String word) {
+    int letters = 0;
+    for (int i = 0; i < word.length(); i++) {
+      letters |= 1 << word.charAt(i);
+    }
+    return letters;
+  }
+
   /** Whether the word, or one a typo away, is among words with spaces between them. */
   private static boolean hasWordLike(String words, String word) {
-    // A typo changes at most two letters of the set of a word's letters: a cheap first test.
-    int wanted = 0;
-    for (int i = 0; i < word.length(); i++) {
-      wanted |= 1 << word.charAt(i);
-    }
+    int wanted = lettersOf(word);
     int typos = word.length() > 1 ? 1 : 0;
     int letters = 0;
     for (int from = 0, at = 0; at <= words.length(); at++) {
@@ -91,14 +119,15 @@ public record NameIndexKey(String text, int part) {
     return false;
   }
 
-  /** Where a name is filed. */
+  /** The anchors of a name. Each of its places then chooses {@linkplain #partOf a part}. */
   static List<NameIndexKey> keysToIndex(SearchName name, Sharding sharding) {
     List<String> words = longest(name, MAX_INDEXED_WORDS);
-    int part = partOf(name, sharding);
     List<NameIndexKey> anchors = new ArrayList<>(words.size());
-    words.forEach(word -> add(word, part, anchors));
+    words.forEach(word -> add(new NameIndexKey(word, 0, sharding.keyParts()), anchors));
     if (words.size() == 1) {
-      addEnds(words.get(0), words.get(0).length(), part, anchors);
+      for (String end : endsOf(words.get(0), words.get(0).length())) {
+        add(new NameIndexKey(end, 0, sharding.keyParts()), anchors);
+      }
     }
     addSounds(name, anchors);
     return anchors;
@@ -107,23 +136,26 @@ public record NameIndexKey(String text, int part) {
   /** Where to look for a name and those like it. */
   public static List<NameIndexKey> keysToSearch(SearchName name, Sharding sharding) {
     List<String> words = longest(name, MAX_SEARCHED_WORDS);
-    List<NameIndexKey> anchors = new ArrayList<>();
-    for (int part = 0; part < sharding.keyParts(); part++) {
-      for (String word : words) {
-        add(word, part, anchors);
-      }
-      if (words.size() == 1) {
-        addEnds(words.get(0), words.get(0).length() - 1, part, anchors);
-        addEnds(words.get(0), words.get(0).length() + 1, part, anchors);
-      }
+    List<String> texts = new ArrayList<>(words);
+    if (words.size() == 1) {
+      texts.addAll(endsOf(words.get(0), words.get(0).length() - 1));
+      texts.addAll(endsOf(words.get(0), words.get(0).length() + 1));
     }
+    List<NameIndexKey> anchors = new ArrayList<>();
+    texts.forEach(text -> allParts(text, sharding).forEach(part -> add(part, anchors)));
     addSounds(name, anchors);
     return anchors;
   }
 
+  public static List<NameIndexKey> allParts(String text, Sharding sharding) {
+    return IntStream.range(0, sharding.keyParts())
+        .mapToObj(part -> new NameIndexKey(text, part, sharding.keyParts()))
+        .toList();
+  }
+
   /** Where the names of one long word are that begin as this word does. */
-  public static NameIndexKey ofLoneWordsBeginningLike(String word, int part) {
-    return new NameIndexKey(word.substring(0, Math.min(word.length(), END_LETTERS)) + "…", part);
+  public static List<NameIndexKey> ofLoneWordsBeginningLike(String word, Sharding sharding) {
+    return allParts(word.substring(0, Math.min(word.length(), END_LETTERS)) + "…", sharding);
   }
 
   public static List<NameIndexKey> keysOfSounds(SearchName name) {
@@ -134,25 +166,54 @@ public record NameIndexKey(String text, int part) {
 
   /** Few names have one sound, so it needs no parts. */
   private static void addSounds(SearchName name, List<NameIndexKey> anchors) {
-    name.sounds().forEach(sound -> add(SOUND + sound.consonants(), 0, anchors));
+    name.sounds()
+        .forEach(sound -> add(new NameIndexKey(SOUND + sound.consonants(), 0, 1), anchors));
   }
 
-  static int partOf(SearchName name, Sharding sharding) {
-    return (int) ((name.key(Mention.Type.PERSON) >>> Integer.SIZE) % sharding.keyParts());
+  /** The part of this anchor that has the place. */
+  NameIndexKey partOf(int place) {
+    return parts == 1 ? this : new NameIndexKey(text, partAt(place), parts);
+  }
+
+  private int partAt(int place) {
+    return Math.floorMod(Hashes.of(place, parts), parts);
+  }
+
+  /** Whether this part may have any of these places. */
+  boolean has(PrefixRange range) {
+    return range.first != range.last || partAt(range.first) == part;
+  }
+
+  /** Of so many rows in each part, how many this one may read of the range. */
+  int shareOf(PrefixRange range, int rows) {
+    return range.first == range.last ? rows * parts : rows;
+  }
+
+  /** Whether a search for names like this one has anything to read in this part. */
+  public boolean mayHaveSimilar(SearchName name) {
+    return !otherWords(name).isEmpty()
+        || rangesLike(name).stream().anyMatch(this::has)
+        || isSound();
   }
 
   /** As long as suits a word of {@code length} letters. */
-  private static void addEnds(String word, int length, int part, List<NameIndexKey> anchors) {
+  private static List<String> endsOf(String word, int length) {
     int end = Math.min(word.length(), headOf(length));
-    add(word.substring(0, end) + "…", part, anchors);
-    add("…" + word.substring(word.length() - end), part, anchors);
+    return List.of(word.substring(0, end) + "…", "…" + word.substring(word.length() - end));
   }
 
-  private static void add(String text, int part, List<NameIndexKey> anchors) {
-    NameIndexKey indexKey = new NameIndexKey(text, part);
+  private static void add(NameIndexKey indexKey, List<NameIndexKey> anchors) {
     if (!anchors.contains(indexKey)) {
       anchors.add(indexKey);
     }
+  }
+
+  public ByteWriter writeTo(ByteWriter out) {
+    return out.string(text).varint(part).varint(parts);
+  }
+
+  public static NameIndexKey readFrom(ByteReader in) {
+    return new NameIndexKey(in.string(), in.count(), in.count());
   }
 
   private static int headOf(int length) {

@@ -51,13 +51,9 @@ final class AliasAnchors {
       words.add(reading.acronym());
       anchors.addAll(NameIndexKey.keysOfSounds(new SearchName(List.of(reading.acronym()))));
     }
-    for (int part = 0; part < sharding.keyParts(); part++) {
-      for (String word : words) {
-        anchors.add(new NameIndexKey(word, part));
-      }
-      if (company) {
-        anchors.add(NameIndexKey.ofLoneWordsBeginningLike(name.outerWord(true), part));
-      }
+    words.forEach(word -> anchors.addAll(NameIndexKey.allParts(word, sharding)));
+    if (company) {
+      anchors.addAll(NameIndexKey.ofLoneWordsBeginningLike(name.outerWord(true), sharding));
     }
     return anchors;
   }

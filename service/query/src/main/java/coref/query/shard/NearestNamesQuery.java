@@ -27,16 +27,13 @@ public record NearestNamesQuery(
 
   @Override
   public void writeTo(ByteWriter out) {
-    write(name, out.string(indexKey.text()).varint(indexKey.part()));
+    write(name, indexKey.writeTo(out));
     out.varint(TypeBit.of(type)).varint(limit);
   }
 
   static NearestNamesQuery readFrom(ByteReader in) {
     return new NearestNamesQuery(
-        new NameIndexKey(in.string(), in.count()),
-        readName(in),
-        TypeBit.in(in.count()),
-        in.count());
+        NameIndexKey.readFrom(in), readName(in), TypeBit.in(in.count()), in.count());
   }
 
   @Override

@@ -40,15 +40,12 @@ public record SimilarNamesQuery(NameIndexKey indexKey, SearchName name, Set<Ment
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.string(indexKey.text())
-        .varint(indexKey.part())
-        .string(String.join(" ", name.words()))
-        .varint(types.size());
+    indexKey.writeTo(out).string(String.join(" ", name.words())).varint(types.size());
     types.forEach(type -> out.varint(TypeBit.of(type)));
   }
 
   static SimilarNamesQuery readFrom(ByteReader in) {
-    NameIndexKey indexKey = new NameIndexKey(in.string(), in.count());
+    NameIndexKey indexKey = NameIndexKey.readFrom(in);
     SearchName name = new SearchName(List.of(in.string().split(" ", -1)));
     Set<Mention.Type> types = EnumSet.noneOf(Mention.Type.class);
     for (int left = in.count(); left > 0; left--) {

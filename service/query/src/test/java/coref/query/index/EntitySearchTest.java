@@ -12,6 +12,7 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.model.mentions.Mention;
 import coref.query.ScriptedCorpus;
+import coref.query.SearchPage;
 import coref.query.SearchRequest;
 import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.SearchHit;
@@ -627,11 +628,16 @@ class EntitySearchTest {
     return rows;
   }
 
+  /** They differ within three letters, since names that begin alike lie in one part. */
+  private static String serial(int number) {
+    return "c" + (char) ('a' + number % 26) + (char) ('a' + number / 26) + number * 111;
+  }
+
   @Test
   void aLargeClusterSpreadsTheNamesThatShareAWord() {
     try (ScriptedCorpus large = new ScriptedCorpus(4 * Sharding.SHARDS_PER_KEY_PART)) {
       for (int i = 0; i < 800; i++) {
-        String name = "Acme" + i / 16 * 111 + " Services";
+        String name = "A" + serial(i / 16) + " Services";
         large.put(new Mention("m" + i, null, COMPANY, name, Map.of("n", "" + i), null), entity(i));
       }
       SnapshotReader reader = large.publish();
@@ -641,7 +647,7 @@ class EntitySearchTest {
         assertThat(keys).as("of the 50 rows of the word").hasSizeLessThan(25);
       }
       for (int i = 16; i < 800; i += 16) {
-        assertThat(ids(reader, "Xcme" + i / 16 * 111 + " Services", null, Map.of("n", "" + i)))
+        assertThat(ids(reader, "X" + serial(i / 16) + " Services", null, Map.of("n", "" + i)))
             .containsExactly(entity(i));
       }
     }
@@ -729,6 +735,55 @@ class EntitySearchTest {
   }
 
   @Test
+  void aWordInManyPartsFindsEveryTypoAndEachPlaceIsReadInOnePart() {
+    try (ScriptedCorpus large = new ScriptedCorpus(4 * Sharding.SHARDS_PER_KEY_PART)) {
+      Random random = new Random(1);
+      List<String> names = new ArrayList<>(List.of("maria okafor", "siemens", "j okafor"));
+      while (names.size() < 14_000) {
+        StringBuilder name = new StringBuilder("maria ");
+        random.ints(9, 'a', 'z' + 1).forEach(name::appendCodePoint);
+        names.add(name.toString());
+      }
+      for (int i = 0; i < names.size(); i++) {
+        large.put(new Mention("m" + i, null, PERSON, names.get(i), Map.of(), null), entity(i));
+      }
+      SnapshotReader reader = large.publish();
+
+      for (int i = 0; i < 2; i++) {
+        for (String typo : typos(names.get(i))) {
+          assertThat(ids(reader, typo, PERSON, Map.of())).as(typo).contains(entity(i));
+        }
+      }
+      assertThat(ids(reader, "john okafor", PERSON, Map.of())).contains(entity(2));
+      assertThat(ids(reader, "okafor", PERSON, Map.of())).contains(entity(0), entity(2));
+      List<NameIndexKey> parts = NameIndexKey.allParts("maria", large.workers.sharding());
+      assertThat(NameIndexKey.rangesOfTypos("okafor"))
+          .allMatch(range -> parts.stream().filter(part -> part.has(range)).count() == 1);
+    }
+  }
+
+  @Test
+  void aFullPageOfSimilarNamesLeavesTheWorseListsUnread() {
+    for (int i = 0; i < 12; i++) {
+      add(i, "Maria Okafor " + (char) ('a' + i), Map.of());
+    }
+    for (int i = 0; i < 300; i++) {
+      add(100 + i, "Maria Okafor x" + i, Map.of());
+    }
+    SnapshotReader reader = corpus.publish();
+    corpus.requests = 0;
+
+    SearchPage page =
+        reader.search(new SearchRequest("Maria Okafor", PERSON, Map.of(), 10, true), null).join();
+
+    assertThat(page.results())
+        .hasSize(10)
+        .allMatch(it -> entities(0, 11).contains(EntityIds.parse(it.hit().entity().id())));
+    assertThat(page.totalIsExact()).isFalse();
+    assertThat(corpus.requests).isLessThan(32);
+  }
+
+  @Test
   void twoNamesWithOneKeyAreBothFound() {
     Map<Long, String> byKey = new HashMap<>();
     String name = null;
@@ -737,7 +792,8 @@ class EntitySearchTest {
       name = "Maria x" + i + " Okafor";
       twin =
           byKey.put(
-              new NameIndexKey("okafor", 0).key(0, SearchName.of(name, PERSON).key(PERSON)), name);
+              new NameIndexKey("okafor", 0, 1).key(0, SearchName.of(name, PERSON).key(PERSON)),
+              name);
     }
     add(1, name, Map.of());
     add(2, twin, Map.of());
