@@ -15,6 +15,7 @@ const ORDERS = [
   ["", "All filings"],
   ["date", "Timeline"],
 ];
+const PROFILED_MENTIONS = 200;
 const PROFILED_KEYS = 8;
 const PROFILED_VALUES = 3;
 
@@ -22,7 +23,7 @@ export async function entity(parameters) {
   const { id = "", cursor, order } = parameters;
   const [page, profile] = await Promise.all([
     get(path`entities/${id}`, { limit: PAGE, cursor, order }),
-    find(path`entities/${id}/profile`),
+    find(path`entities/${id}/profile`, { sample: PROFILED_MENTIONS }),
   ]);
   const removing = removal(page);
   const row = (mention) => {

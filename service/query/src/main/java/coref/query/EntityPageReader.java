@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import coref.inference.schema.EntityIds;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader.EntityListing;
+import coref.query.SnapshotReader.EntitySample;
 import coref.query.index.EntityPreview;
 import coref.query.results.AmbiguousIdException;
 import coref.query.results.PageCursor;
@@ -135,8 +136,24 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
    * All the mentions of an entity if they are within the limit, and otherwise stretches from all
    * over it, since neighbours on a page are alike.
    */
-  CompletableFuture<List<Mention>> sample(EntityPreview entity) {
-    return sampleHandles(entity).thenCompose(this::mentions);
+  CompletableFuture<Optional<EntitySample>> sample(long id) {
+    return members(id, new HashSet<>())
+        .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : sample(found.get()).thenApply(Optional::of));
+  }
+
+  private CompletableFuture<EntitySample> sample(EntityMembersQuery.Answer first) {
+    EntityPreview entity = first.entity();
+    return (entity.size() <= limit ? handlesOf(first) : sampleHandles(entity))
+        .thenCompose(
+            handles ->
+                mentions(handles)
+                    .thenCombine(
+                        completed(entity, client),
+                        (mentions, named) -> new EntitySample(named, mentions, handles)));
   }
 
   CompletableFuture<long[]> sampleHandles(EntityPreview entity) {

@@ -62,8 +62,16 @@ public final class SnapshotReader {
                 hit -> new Posting(EntityIds.parse(hit.entity.id()), hit.entity.size()).place());
   }
 
-  /** An entity, under its present id, and all or some of its mentions. */
-  public record EntitySample(EntityPreview entity, List<Mention> mentions) {
+  /**
+   * An entity, under its present id, and all or some of its mentions.
+   *
+   * @param handles of some of its mentions, which need not be those
+   */
+  public record EntitySample(EntityPreview entity, List<Mention> mentions, long[] handles) {
+    public EntitySample(EntityPreview entity, List<Mention> mentions) {
+      this(entity, mentions, new long[0]);
+    }
+
     public boolean isPartial() {
       return mentions.size() < entity.size();
     }
@@ -128,17 +136,7 @@ public final class SnapshotReader {
 
   /** The entity, or the successor of a retired one, with at most so many of its mentions. */
   public CompletableFuture<Optional<EntitySample>> sample(String id, int most) {
-    return preview(id)
-        .thenCompose(
-            found -> {
-              if (found.isEmpty()) {
-                return completedFuture(Optional.empty());
-              }
-              EntityPreview entity = found.get();
-              return new EntityPageReader(client, most, null)
-                  .sample(entity)
-                  .thenApply(mentions -> Optional.of(new EntitySample(entity, mentions)));
-            });
+    return new EntityPageReader(client, most, null).sample(EntityIds.parse(id));
   }
 
   /** The entity, or the successor of a retired one, without any of its mentions. */

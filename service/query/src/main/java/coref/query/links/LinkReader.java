@@ -13,9 +13,12 @@ import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
 import coref.query.shard.EntityPreviewQuery;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -28,9 +31,11 @@ import java.util.stream.Stream;
  * Finds who is named in the same filings as an entity. No link is stored, since each merge would
  * rewrite them: they are worked out on request, from a bounded number of filings.
  *
- * @param executor sorts the links
+ * @param executor sorts the links, if they are many
  */
 public record LinkReader(SnapshotReader reader, Executor executor) {
+  private static final int MAX_SORTED_INLINE = 256;
+
   /**
    * What is asked for.
    *
@@ -91,9 +96,20 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
   }
 
   private CompletableFuture<LinkPage> read(LinkRequest request, Neighbours own, Neighbours other) {
+    Map<Long, Integer> strengths = new HashMap<>();
+    own.filings()
+        .forEach(
+            (entity, filings) -> {
+              if (other == null || other.filings().containsKey(entity)) {
+                strengths.put(
+                    entity,
+                    filings.size() + (other == null ? 0 : other.filingsWith(entity).size()));
+              }
+            });
+    int weakest = weakestOnPage(strengths.values(), request);
     List<EntityPreviewQuery> linked =
-        own.filings().keySet().stream()
-            .filter(entity -> other == null || other.filings().containsKey(entity))
+        strengths.keySet().stream()
+            .filter(entity -> strengths.get(entity) >= weakest)
             .map(entity -> new EntityPreviewQuery(entity, TermFilter.NONE))
             .toList();
     return reader
@@ -114,19 +130,31 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
                 }
               }
               links.sort(Link.STRONGEST_FIRST);
-              return pageOf(links, request)
-                  .thenApply(page -> describe(own, other, links.size(), page));
+              int total = links.size() + strengths.size() - linked.size();
+              return pageOf(links, total, request)
+                  .thenApply(page -> describe(own, other, total, page));
             },
-            executor);
+            linked.size() <= MAX_SORTED_INLINE ? Runnable::run : executor);
   }
 
-  private CompletableFuture<ResultPage<Link>> pageOf(List<Link> links, LinkRequest request) {
+  /** Weaker links need no preview, unless their types decide what is on the page. */
+  private static int weakestOnPage(Collection<Integer> strengths, LinkRequest request) {
+    long from = request.cursor == null ? 0 : request.cursor.position();
+    return request.type != null || from >= strengths.size()
+        ? 0
+        : strengths.stream()
+            .sorted(Comparator.reverseOrder())
+            .skip(from + request.limit - 1)
+            .findFirst()
+            .orElse(0);
+  }
+
+  private CompletableFuture<ResultPage<Link>> pageOf(
+      List<Link> links, int total, LinkRequest request) {
     int from = (int) Math.min(links.size(), request.cursor == null ? 0 : request.cursor.position());
     int end = Math.min(links.size(), from + request.limit);
     PageCursor next =
-        end == links.size()
-            ? null
-            : new PageCursor(reader.shards().epoch(), request.fingerprint(), end);
+        end == total ? null : new PageCursor(reader.shards().epoch(), request.fingerprint(), end);
     return CompletableFutures.all(links.subList(from, end).stream().map(this::completed).toList())
         .thenApply(named -> new ResultPage<>(named, next));
   }

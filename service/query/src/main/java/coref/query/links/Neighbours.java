@@ -12,9 +12,10 @@ import coref.query.postings.PostingTables;
 import coref.query.shard.EntityOfMentionQuery;
 import coref.query.shard.PostingsQuery;
 import coref.query.shard.ShardClient;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,17 +80,33 @@ record Neighbours(long entity, Map<Long, SortedSet<String>> filings, boolean sam
                       .sum();
               return read(longer, MAX_OTHER_MENTIONS - (int) used, lists, shards);
             })
-        .thenCompose(
-            done ->
-                shards.queryAll(
-                    lists.values().stream()
-                        .flatMap(list -> list.range().postings().stream())
-                        .map(posting -> new EntityOfMentionQuery(posting.member()))
-                        .toList()))
+        .thenCompose(done -> entitiesOfOthers(sample, lists, shards))
         .thenCompose(
             entities ->
                 OtherSources.in(lists, sample.mentions(), shards)
-                    .thenApply(unlinked -> of(sample, lists, entities.iterator(), unlinked)));
+                    .thenApply(unlinked -> of(sample, lists, entities, unlinked)));
+  }
+
+  /** By handle, for all the filings' mentions but those that are known to be the entity's own. */
+  private static CompletableFuture<Map<Long, Long>> entitiesOfOthers(
+      EntitySample sample, Map<String, PostingsQuery.Answer> lists, ShardClient shards) {
+    LongSet own = new LongOpenHashSet(sample.handles());
+    List<EntityOfMentionQuery> questions =
+        lists.values().stream()
+            .flatMap(list -> list.range().postings().stream())
+            .filter(posting -> !own.contains(posting.member()))
+            .map(posting -> new EntityOfMentionQuery(posting.member()))
+            .toList();
+    return shards
+        .queryAll(questions)
+        .thenApply(
+            answers -> {
+              Map<Long, Long> entities = new HashMap<>();
+              for (int i = 0; i < questions.size(); i++) {
+                entities.put(questions.get(i).key(), answers.get(i));
+              }
+              return entities;
+            });
   }
 
   /** Reads an equal share of so many mentions from each filing's list. */
@@ -124,7 +141,7 @@ record Neighbours(long entity, Map<Long, SortedSet<String>> filings, boolean sam
   private static Neighbours of(
       EntitySample sample,
       Map<String, PostingsQuery.Answer> lists,
-      Iterator<Long> entities,
+      Map<Long, Long> entities,
       Set<Long> unlinked) {
     Map<Long, SortedSet<String>> filings = new HashMap<>();
     lists.forEach(
@@ -133,8 +150,8 @@ record Neighbours(long entity, Map<Long, SortedSet<String>> filings, boolean sam
                 .postings()
                 .forEach(
                     posting -> {
-                      long entity = entities.next();
-                      if (!unlinked.contains(posting.member())) {
+                      Long entity = entities.get(posting.member());
+                      if (entity != null && !unlinked.contains(posting.member())) {
                         filings.computeIfAbsent(entity, key -> new TreeSet<>()).add(doc);
                       }
                     }));

@@ -21,12 +21,23 @@ import java.util.function.Function;
 
 /** An entity's best record, and its mentions by date. */
 public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
+  /** The executor gives way to epochs, so a small entity is not left to wait for it. */
+  private static final int MAX_FOLDED_INLINE = 25;
+
+  private static final int MIN_SAMPLE = 100;
+
   public CompletableFuture<ApiResponse> profile(ApiRequest request) {
+    int sample = request.integer("sample", BestRecord.MAX_MENTIONS);
+    if (sample < MIN_SAMPLE || sample > BestRecord.MAX_MENTIONS) {
+      throw new BadInputException(
+          "\"sample\" is %d; expected %d to %d"
+              .formatted(sample, MIN_SAMPLE, BestRecord.MAX_MENTIONS));
+    }
     return queries.answer(
         request,
         null,
         QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
-        reader -> fromSample(request, reader, BestRecord::of),
+        reader -> fromSample(request, reader, sample, BestRecord::of),
         ProfileEndpoints::writeRecord);
   }
 
@@ -49,6 +60,7 @@ public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
             fromSample(
                 request,
                 reader,
+                BestRecord.MAX_MENTIONS,
                 sample -> Timeline.of(sample, reader.shards().epoch(), limit, cursor)),
         (timeline, json) -> {
           json.writeBooleanField("sampled", timeline.sampled());
@@ -58,10 +70,16 @@ public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
   }
 
   private <T> CompletableFuture<Optional<T>> fromSample(
-      ApiRequest request, SnapshotReader reader, Function<EntitySample, T> result) {
+      ApiRequest request, SnapshotReader reader, int most, Function<EntitySample, T> result) {
     return reader
-        .sample(request.argument(), BestRecord.MAX_MENTIONS)
-        .thenApplyAsync(sample -> sample.map(result), executor);
+        .sample(request.argument(), most)
+        .thenCompose(
+            sample ->
+                CompletableFuture.supplyAsync(
+                    () -> sample.map(result),
+                    sample.filter(it -> it.mentions().size() > MAX_FOLDED_INLINE).isPresent()
+                        ? executor
+                        : Runnable::run));
   }
 
   private static void writeRecord(BestRecord best, JsonGenerator json) throws IOException {
