@@ -30,7 +30,7 @@ The roofline is one sequential read of 1.15 GB that no task waits for, or none i
 
 This VM's disk is fast, and the thread had a core of its own. On a real node the gain should be most of the 6 s, less what the kernel's work for those reads takes from the one core. **That is not measured,** and neither is a cache that is too small for the 1.15 GB: we had no way to limit it.
 
-**A worker gives its heap back** (`HeapTrimmer`). The serial collector shrinks the heap only in a full collection, and a load leaves it at its limit of 1.58 GB. A day needs 0.75 to 0.85 GB, of which at most 0.34 are live. So a worker that has been idle for 3 s after a pass, with over 60% of its limit, collects once. A full collection took 0.06 to 0.11 s in those days.
+**A worker gives its heap back** (`HeapTrimmer`). The serial collector shrinks the heap only in a full collection, and a load leaves it at its limit of 1.58 GB. A day needs 0.75 to 0.85 GB, of which at most 0.34 are live. So a worker that has been idle for 3 s after a pass, with over 75% of its limit, collects once. A day stays below that, since fresh pages are dear on those machines. A full collection took 0.06 to 0.11 s in those days.
 
 ## What lost, or was left
 

@@ -14,7 +14,7 @@ final class HeapTrimmer {
   private static final int IDLE_SECONDS = 3;
 
   /** A day makes a heap grow to about half of its limit, and would only make it grow again. */
-  private static final double MAX_KEPT_SHARE = 0.6;
+  private static final double MAX_KEPT_SHARE = 0.75;
 
   private final ScheduledExecutorService timer;
   private Future<?> due;
