@@ -19,6 +19,7 @@ from . import (
     held_epochs,
     hostile_clients,
     idle,
+    impairments,
     lost_ledgers,
     membership,
     merging,
@@ -108,9 +109,20 @@ def _successions():
         ("kill-node-of-distributor-after-last-stage", outages.kill_node, "after-last-stage"),
     ]:
         inject = partial(succession.lose_distributor, failure=failure, moment=moment)
-        yield name, Kind(inject, "four nodes", *needs)
+        yield name, Kind(inject, "four nodes", "a larger --backlog", *needs)
     inject = partial(succession.lose_distributor, failure=outages.kill_node, moment="mid-day", twice=True)
-    yield "kill-two-distributors-mid-day", Kind(inject, "four nodes")
+    yield "kill-two-distributors-mid-day", Kind(inject, "four nodes", "a larger --backlog")
+
+
+def _impairments():
+    for name, impairment, need in [
+        ("delayed-link", impairments.delay, "namespaces"),
+        ("lossy-link", impairments.loss, "namespaces"),
+        ("hung-disk", impairments.hung_disk, "loop devices"),
+    ]:
+        for role in ("node", "distributor", "zookeeper-leader"):
+            inject = partial(impairments.impair, impairment=impairment, role=role)
+            yield f"{name}-of-{role}", Kind(inject, "four nodes", need)
 
 
 def _hangs():
@@ -139,6 +151,7 @@ KINDS = {
     **dict(_outages()),
     **dict(_workers()),
     **dict(_successions()),
+    **dict(_impairments()),
     **dict(_hangs()),
     "two-at-once": Kind(outages.two_at_once),
     "several-at-once": Kind(combinations.several_at_once),

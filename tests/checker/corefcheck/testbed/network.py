@@ -5,10 +5,14 @@ import itertools
 import os
 import random
 import socket
+import subprocess
+import sys
+from pathlib import Path
 
 from .sandbox import sh
 
 PORTS_OF_A_NODE = 16
+CLIENTS = "10.200.0.254"
 
 
 class Namespaces:
@@ -19,7 +23,10 @@ class Namespaces:
     def __init__(self):
         self._cuts = itertools.count()
         self._ip(
-            "link set lo up", "link add name lab type bridge", "addr add 10.200.0.254/24 dev lab", "link set lab up"
+            "link set lo up",
+            "link add name lab address 02:00:00:00:00:01 type bridge",
+            f"addr add {CLIENTS}/24 dev lab",
+            "link set lab up",
         )
 
     def place(self, number):
@@ -52,6 +59,28 @@ class Namespaces:
             yield
         finally:
             sh("nft", f"delete table {table}")
+
+    @contextlib.contextmanager
+    def delaying(self, node, millis, jitter):
+        """Holds each packet between the node and the other nodes for about so long, both ways and in order."""
+        name = node.name
+        self._ip(
+            f"link add name {name}a type veth peer name {name}b",
+            f"link set {name}a up arp off",
+            f"link set {name}b master lab up",
+        )
+        words = [Path(__file__).with_name("delay.py"), name, f"{name}a", millis, jitter, CLIENTS]
+        with subprocess.Popen([sys.executable, "-I", *map(str, words)], stdout=subprocess.PIPE) as relay:
+            try:
+                if not relay.stdout.readline():
+                    raise RuntimeError("delay.py did not start")
+                self._ip(f"link set {name} nomaster arp off")
+                yield
+                if relay.poll() is not None:
+                    raise RuntimeError("delay.py ended early")
+            finally:
+                relay.kill()
+                self._ip(f"link delete {name}a", f"link set {name} master lab arp on")
 
     @staticmethod
     def _match(senders, receivers, ports=()):

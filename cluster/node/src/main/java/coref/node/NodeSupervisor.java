@@ -13,6 +13,7 @@ import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
 import coref.config.NodePort;
 import coref.config.RemovedSettings;
+import coref.coordination.health.HealthCheck;
 import coref.coordination.process.ChildProcess;
 import coref.coordination.process.ChildSpec;
 import coref.coordination.process.DiskProbe;
@@ -219,6 +220,8 @@ public final class NodeSupervisor {
       watch(SERVER, NodePort.SHARD_SERVER, registration::setServerDown);
       watch(WorkerMain.NAME, NodePort.WORKER, down -> {});
       Watchdog watchdog = Watchdog.start("watchdog", () -> registration.setWithdrawn(true));
+      HealthCheck health = new HealthCheck(config.address(), registration);
+      health.start();
       long probedNanos = System.nanoTime();
       String cluster = discovery.cluster();
       do {
@@ -229,7 +232,7 @@ public final class NodeSupervisor {
           stopChildren();
         }
         if (System.nanoTime() - probedNanos >= DiskProbe.INTERVAL.toNanos()) {
-          DiskProbe.write(Path.of(config.dir()));
+          health.timeWrite(() -> DiskProbe.write(Path.of(config.dir())));
           probedNanos = System.nanoTime();
           children.forEach(ChildProcess::sendHeartbeat);
           watchdog.reset();

@@ -4,9 +4,11 @@ import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.Scheduler;
 import coref.store.ExponentialBackoff;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -26,6 +28,10 @@ final class DropHistory {
   /** About as long as the bisection of an epoch takes. */
   private static final Duration OUT_OF_MEMORY_SUSPICION = Duration.ofMinutes(5);
 
+  /** Each recent false alarm doubles it, so a cluster whose nodes often pause soon has no more. */
+  private static final ExponentialBackoff SILENCE =
+      new ExponentialBackoff(Duration.ofSeconds(2), 3);
+
   private static final class Entry {
     final Set<PeerAddress> wronglyAccused = new HashSet<>();
     long changedAt;
@@ -36,6 +42,7 @@ final class DropHistory {
 
   private final Scheduler clock;
   private final Map<PeerAddress, Entry> nodes = new HashMap<>();
+  private final Queue<Long> falseAlarms = new ArrayDeque<>();
   private Long workOutOfMemoryAt;
 
   DropHistory(Scheduler clock) {
@@ -62,7 +69,25 @@ final class DropHistory {
     entry.droppedAt = clock.nanoTime();
   }
 
-  /** Its last drop has turned out to be the fault of the work that it was given. */
+  /** A node that was given up as silent or impaired has recovered at once. */
+  synchronized void onFalseAlarm() {
+    falseAlarms.add(clock.nanoTime());
+  }
+
+  /** For how long a node may be silent during a stage. */
+  synchronized Duration maxSilence() {
+    falseAlarms.removeIf(time -> clock.since(time).compareTo(MEMORY) > 0);
+    return SILENCE.after(falseAlarms.size());
+  }
+
+  /** For how long a node may report an impairment. It has watched itself for a while before. */
+  Duration maxImpairment() {
+    return maxSilence().minus(SILENCE.after(0));
+  }
+
+  /**
+   * Its last drop has turned out to be a false alarm, or the fault of the work that it was given.
+   */
   synchronized void forgive(PeerAddress node) {
     Entry entry = change(node);
     entry.drops = Math.max(0, entry.drops - 1);

@@ -2,6 +2,7 @@ package coref.workers;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import coref.coordination.health.Impairment;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
@@ -16,6 +17,7 @@ import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.worker.EpochWorkers;
 import coref.workers.AttemptFailedException.Reason;
+import coref.workers.WorkerRegistry.Impaired;
 import coref.workers.protocol.AttemptState;
 import coref.workers.protocol.EncodedStage;
 import coref.workers.protocol.ExchangeSettings;
@@ -23,16 +25,21 @@ import coref.workers.protocol.Failure;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
 import coref.workers.protocol.RunOrder;
+import coref.workers.protocol.SilenceWatch;
 import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.View;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -44,7 +51,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>There is one remedy for every fault. The node leaves the view, and each of its shards goes to
  * its other holder. Then the stages so far are ordered again: the moved shards run them, and all
- * others only send the moved ones what they sent before.
+ * others only send the moved ones what they sent before. A node that is soon back {@linkplain
+ * AbsentNodes ends that replay}.
  *
  * <p>A lost distributor needs no other. Its successor orders the same stages again, and the shards
  * that have run them answer from memory. Where its stages differ, all shards go back to that point.
@@ -52,7 +60,10 @@ import org.slf4j.LoggerFactory;
 final class ResidentAttempt implements EpochWorkers {
   private static final Logger LOG = LoggerFactory.getLogger(ResidentAttempt.class);
 
-  private record PastStage(EncodedStage code, StageReport report) {}
+  /** How often a wait for the workers is interrupted, to see whether the view should change. */
+  private static final Duration REVIEW_INTERVAL = Duration.ofMillis(250);
+
+  private record PastStage(EncodedStage code, long began, long shardNanos, StageReport report) {}
 
   private final long id;
   private final WorkerRegistry registry;
@@ -62,6 +73,8 @@ final class ResidentAttempt implements EpochWorkers {
   private final ExchangeSettings settings;
   private final long baseFingerprint;
   private final StragglerPolicy stragglers;
+  private final AbsentNodes absent;
+  private final Set<PeerAddress> leftImpaired = new HashSet<>();
   private final List<PastStage> past = new ArrayList<>();
   private final StageOrder stageOrder = new StageOrder();
 
@@ -70,6 +83,12 @@ final class ResidentAttempt implements EpochWorkers {
 
   /** As of the last view: by shard, the last stage for which it had its mail, unless 0. */
   private Map<Integer, Integer> reached = Map.of();
+
+  /** The stage that the shards furthest behind have come to. */
+  private int replayed;
+
+  /** As in {@link AttemptState}. It spares a new view the repeat of the last stage's mail. */
+  private int mailedStage;
 
   private byte[] input;
   private BitSet mailed = new BitSet();
@@ -98,6 +117,17 @@ final class ResidentAttempt implements EpochWorkers {
     this.settings = settings;
     stragglers = new StragglerPolicy(registry.drops, runners.nodes().size());
     id = registry.open(runners.nodes());
+    absent = new AbsentNodes(registry, runners, id);
+  }
+
+  /** Those of a predecessor's view that are out of reach may return with their results. */
+  void awaitMissingRunners(View former) {
+    for (int node = 0; node < former.nodes.size(); node++) {
+      if (!runners.nodes().contains(former.nodes.get(node))) {
+        int[] shards = former.shardsOf(node).toArray();
+        absent.onLeft(former.nodes.get(node), shards, history.size() - 1, /* away= */ true);
+      }
+    }
   }
 
   @Override
@@ -113,6 +143,7 @@ final class ResidentAttempt implements EpochWorkers {
     boolean repeated = addToHistory(stage);
     StageFailures failures = new StageFailures(registry, runners, stage.name());
     while (true) {
+      reviewNodes();
       Outcome outcome = viewChanged ? announce() : new Outcome();
       boolean announced = !outcome.failed();
       if (announced && viewChanged) {
@@ -131,10 +162,14 @@ final class ResidentAttempt implements EpochWorkers {
       }
       // Even if every node stays, a new view ends the orders that are under way.
       viewChanged = true;
-      if (outcome.failure.kind() == Failure.Kind.SLOW) {
-        removeAsSlow(view.nodes.get(outcome.failure.node()));
-      } else {
-        remove(failures.judge(view, outcome.failure, announced));
+      switch (outcome.failure.kind()) {
+        case WITHDRAWN -> {}
+        case SLOW -> removeAsSlow(view.nodes.get(outcome.failure.node()));
+        default -> {
+          absent.recallReserve();
+          boolean silent = outcome.failure.kind() == Failure.Kind.SILENT;
+          remove(failures.judge(view, outcome.failure, announced), silent);
+        }
       }
     }
   }
@@ -143,6 +178,44 @@ final class ResidentAttempt implements EpochWorkers {
   void amendInput(byte[] amended) {
     input = amended;
     viewChanged = true;
+  }
+
+  /** Takes back the nodes that have returned, and removes the impaired. Says if there were any. */
+  private boolean reviewNodes() {
+    boolean changed = false;
+    for (PeerAddress node : absent.takeBack(this::workSince, replayed)) {
+      LOG.info("{} is back in stage {}, and keeps its shards", registry.nameOf(node), past.size());
+      if (leftImpaired.contains(node)) {
+        registry.drops.onFalseAlarm();
+      }
+      changed = true;
+    }
+    for (Map.Entry<PeerAddress, Impaired> impaired : registry.impaired().entrySet()) {
+      PeerAddress node = impaired.getKey();
+      if (runners.nodes().contains(node)
+          && hasLasted(impaired.getValue())
+          && stragglers.mayMove()
+          && runners.isReplaceable(node)) {
+        LOG.warn("{} is impaired, and leaves in stage {}", registry.nameOf(node), past.size());
+        stragglers.onMove();
+        leftImpaired.add(node);
+        remove(List.of(node), /* away= */ true);
+        changed = true;
+      }
+    }
+    viewChanged |= changed;
+    return changed;
+  }
+
+  /** A stage's own mail can fill a node's queues, so a delay has to outlast two barriers. */
+  private boolean hasLasted(Impaired impaired) {
+    return scheduler.since(impaired.since()).compareTo(registry.drops.maxImpairment()) >= 0
+        && (impaired.kind() != Impairment.DELAY
+            || (!past.isEmpty() && past.get(past.size() - 1).began - impaired.since() >= 0));
+  }
+
+  private long workSince(int stage) {
+    return past.stream().skip(stage).mapToLong(PastStage::shardNanos).sum();
   }
 
   /** Returns whether a predecessor has ordered the same stage, which then is in it already. */
@@ -163,7 +236,10 @@ final class ResidentAttempt implements EpochWorkers {
           history.size());
     }
     if (!repeated) {
-      viewChanged |= number < history.size();
+      if (number < history.size()) {
+        viewChanged = true;
+        mailedStage = 0; // The predecessor's tasks have used that mail up.
+      }
       history = history.before(number).followedBy(fingerprint);
     }
     return repeated;
@@ -178,7 +254,10 @@ final class ResidentAttempt implements EpochWorkers {
     mailed = outcome.mailed;
     bytesSent = outcome.bytesSent;
     history = history.withDigest(past.size(), outcome.digest);
-    past.add(new PastStage(code, report(stage, outcome, began)));
+    past.add(
+        new PastStage(
+            code, began, outcome.taskNanos / view.shards(), report(stage, outcome, began)));
+    mailedStage = past.size();
   }
 
   private void requireSameDigest(int number, String name, Outcome outcome) {
@@ -191,9 +270,10 @@ final class ResidentAttempt implements EpochWorkers {
   private void judgeSpeeds(Stage stage, Outcome outcome, long began) {
     IntFunction<String> runnerOf = shard -> registry.nameOf(runners.runner(shard));
     outcome.times.log(stage.name(), scheduler.since(began).toMillis(), runnerOf);
-    if (!stage.waitsForStorage()) {
-      registry.speeds.record(outcome.times, runnerOf);
+    if (stage.waitsForStorage()) {
+      return; // Its times are those of other nodes' disks.
     }
+    registry.speeds.record(outcome.times, runnerOf);
     // A task ends a warm-up, so a node that still asks to be spared is stalling.
     List<PeerAddress> stalling = view.nodes.stream().filter(registry::asksToBeSpared).toList();
     stragglers
@@ -207,13 +287,15 @@ final class ResidentAttempt implements EpochWorkers {
       LOG.warn("{} is slow, and leaves in stage {}", registry.nameOf(node), past.size());
       registry.drops.onSlow(node);
       registry.speeds.recordStarved(registry.nameOf(node));
-      remove(List.of(node));
+      remove(List.of(node), /* away= */ false);
     }
   }
 
-  private void remove(Collection<PeerAddress> nodes) {
+  private void remove(Collection<PeerAddress> nodes, boolean away) {
+    int stage = history.size() - 1;
+    nodes.forEach(node -> absent.onLeft(node, runners.shardsOf(node).toArray(), stage, away));
     runners.remove(nodes);
-    nodes.forEach(node -> registry.leave(id, node));
+    replayed = 0;
     viewChanged = true;
   }
 
@@ -264,7 +346,7 @@ final class ResidentAttempt implements EpochWorkers {
             secondHolders,
             sharding().keyParts(),
             settings);
-    byte[] encoded = new AttemptState(view, input, history).toBytes();
+    byte[] encoded = new AttemptState(view, input, history, mailedStage).toBytes();
     ByteWriter[] orders = new ByteWriter[view.rows()];
     Arrays.setAll(orders, row -> new ByteWriter().string(registry.version).bytes(encoded));
     for (int shard : runners.moved.stream().toArray()) {
@@ -273,9 +355,12 @@ final class ResidentAttempt implements EpochWorkers {
       orders[view.rowOf(view.runner(shard))].varint(shard).bytes(stack);
     }
     Outcome outcome =
-        ask(IntStream.range(0, view.rows()), RpcMethod.ROW_VIEW, row -> orders[row].toBytes());
+        ask(
+            IntStream.range(0, view.rows()),
+            row -> call(row, RpcMethod.ROW_VIEW, orders[row].toBytes()));
     if (!outcome.failed()) {
       runners.moved.clear();
+      mailedStage = 0;
       reached = outcome.reached;
     }
     return outcome;
@@ -294,25 +379,48 @@ final class ResidentAttempt implements EpochWorkers {
   }
 
   private Outcome order(int stage, EncodedStage code, BitSet busy, long patienceMillis) {
+    replayed = stage;
+    Duration silence = registry.drops.maxSilence();
     ByteWriter run = new RunOrder(stage, history, shardsPast(stage), code).writeTo(view.message(0));
     byte[] order =
-        view.message(0).bytes(busy.toByteArray()).varint(patienceMillis).bytes(run).toBytes();
-    return ask(busy.stream().map(view::rowOf).distinct(), RpcMethod.ROW_RUN, row -> order);
+        view.message(0)
+            .bytes(busy.toByteArray())
+            .varint(patienceMillis)
+            .varint(silence.toMillis())
+            .bytes(run)
+            .toBytes();
+    SilenceWatch watch = new SilenceWatch(scheduler, registry.transport, silence);
+    return ask(
+        busy.stream().map(view::rowOf).distinct(),
+        row ->
+            watch.watch(
+                view, Failure.DISTRIBUTOR, view.leader(row), call(row, RpcMethod.ROW_RUN, order)));
   }
 
-  private Outcome ask(IntStream rows, RpcMethod method, IntFunction<byte[]> order) {
+  private CompletableFuture<Outcome> call(int row, RpcMethod method, byte[] order) {
+    int leader = view.leader(row);
+    return Outcome.ofCall(
+        Failure.DISTRIBUTOR,
+        leader,
+        registry.transport.call(view.nodes.get(leader), method, order));
+  }
+
+  private Outcome ask(IntStream rows, IntFunction<CompletableFuture<Outcome>> call) {
     OutcomeCollector all = new OutcomeCollector();
-    for (int row : rows.toArray()) {
-      int leader = view.leader(row);
-      all.expect(
-          Outcome.ofCall(
-              Failure.DISTRIBUTOR,
-              leader,
-              registry.transport.call(view.nodes.get(leader), method, order.apply(row))));
+    rows.forEach(row -> all.expect(call.apply(row)));
+    CompletableFuture<Outcome> answer = all.close();
+    while (true) {
+      CompletableFuture<Outcome> woken = answer.copy();
+      scheduler.schedule(REVIEW_INTERVAL, () -> woken.complete(null));
+      Outcome outcome = scheduler.await(woken);
+      if (outcome != null) {
+        registry.onProgress();
+        return outcome;
+      }
+      if (reviewNodes()) {
+        return Outcome.of(Failure.ofCallee(Failure.Kind.WITHDRAWN, "the view has changed"));
+      }
     }
-    Outcome outcome = scheduler.await(all.close());
-    registry.onProgress();
-    return outcome;
   }
 
   private StageReport report(Stage stage, Outcome outcome, long began) {

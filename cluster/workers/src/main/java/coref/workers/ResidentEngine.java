@@ -3,17 +3,16 @@ package coref.workers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import coref.config.NodeConfig;
+import coref.config.NodeAddress;
 import coref.config.Release;
+import coref.coordination.health.Impairment;
 import coref.coordination.placement.ShardPlacement;
 import coref.coordination.placement.TaskAssigner;
-import coref.coordination.zookeeper.ClusterMember;
 import coref.coordination.zookeeper.ClusterMembers;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.replication.replicas.ReplicaPlan;
-import coref.rpc.EventLoop;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.Scheduler;
 import coref.store.snapshot.EpochReport.StageReport;
@@ -25,7 +24,6 @@ import coref.workers.protocol.ExchangeSettings;
 import coref.workers.protocol.ObjectCodec;
 import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.Transport;
-import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,9 +90,9 @@ public final class ResidentEngine implements EpochWorkers.Factory {
    *
    * @param term greater than that of any earlier distributor
    */
-  public ResidentEngine(NodeConfig node, long term, Supplier<ClusterMembers> members)
-      throws IOException {
-    this(registry(node, term, members), ExchangeSettings.STANDARD);
+  public ResidentEngine(
+      WorkerConnections connections, long term, Supplier<ClusterMembers> members) {
+    this(registry(connections, term, members), ExchangeSettings.STANDARD);
   }
 
   ResidentEngine(WorkerRegistry registry, ExchangeSettings settings) {
@@ -105,25 +103,15 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   }
 
   private static WorkerRegistry registry(
-      NodeConfig node, long term, Supplier<ClusterMembers> members) throws IOException {
-    EventLoop loop = new EventLoop();
+      WorkerConnections connections, long term, Supplier<ClusterMembers> members) {
+    connections.take();
     return new WorkerRegistry(
         term,
         new SecureRandom().nextLong() >>> 2,
         Release.VERSION,
-        Scheduler.of(loop),
-        Transport.of(loop, node),
-        () -> liveWorkers(members.get()));
-  }
-
-  private static Map<PeerAddress, String> liveWorkers(ClusterMembers members) {
-    Map<PeerAddress, String> workers = new LinkedHashMap<>();
-    for (ClusterMember member : members.all()) {
-      if (member.live()) {
-        workers.put(Transport.workerAt(member.address()), member.id());
-      }
-    }
-    return workers;
+        connections.scheduler,
+        connections.transport,
+        () -> WorkerConnections.liveWorkers(members.get()));
   }
 
   @Override
@@ -140,6 +128,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     }
     ResidentAttempt attempt =
         new ResidentAttempt(registry, runners, base, settings, input, history);
+    inherited.ifPresent(former -> attempt.awaitMissingRunners(former.view()));
     if (input.length > 0) {
       kept = attempt;
       input = new byte[0];
@@ -311,6 +300,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
         .filter(
             node ->
                 registry.drops.isSlow(node)
+                    || registry.impaired().containsKey(node)
                     || registry.speeds.cost(registry.nameOf(node)) >= maxCost
                     || (fewAsk && registry.asksToBeSpared(node)))
         .collect(Collectors.toSet());
@@ -388,8 +378,24 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   /** Those of them that get no tasks for now. */
   public List<String> slow() {
     Map<PeerAddress, String> usable = registry.usable();
-    usable.keySet().removeIf(it -> !registry.drops.isSlow(it) && !registry.drops.isBackingOff(it));
+    usable
+        .keySet()
+        .removeIf(
+            it ->
+                !registry.drops.isSlow(it)
+                    && !registry.drops.isBackingOff(it)
+                    && !registry.impaired().containsKey(it));
     return List.copyOf(usable.values());
+  }
+
+  /** Says which nodes have a slow link or disk now. They leave the attempt under way. */
+  public void setImpaired(Map<NodeAddress, Impairment> nodes) {
+    registry.setImpaired(nodes);
+  }
+
+  /** Whether a successor would find all that the epoch under way has done so far. */
+  public boolean canBeContinued() {
+    return kept != null;
   }
 
   /** The stage under way, or null. */

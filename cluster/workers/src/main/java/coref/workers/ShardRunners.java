@@ -113,6 +113,12 @@ final class ShardRunners {
                         .anyMatch(other -> !other.equals(node) && loads.containsKey(other)));
   }
 
+  /** Lets a node take part again, and run these shards. */
+  void giveBack(PeerAddress node, int[] shards) {
+    loads.putIfAbsent(node, 0);
+    IntStream.of(shards).forEach(shard -> assign(shard, node));
+  }
+
   /** At least one node has to stay. */
   void remove(Collection<PeerAddress> nodes) {
     nodes.forEach(loads::remove);

@@ -86,7 +86,7 @@ final class StageFailures {
     scheduler.await(lastProbes);
     PeerAddress node = culprit(view, failure);
     LOG.warn("{} leaves in {}: {}", registry.nameOf(node), stage, failure.message());
-    boolean died = running && failure.kind() == Kind.UNREACHABLE;
+    boolean died = running && failure.isLoss();
     switch (failure.kind()) {
       case BUG -> failIf(++bugs == MAX_BUGS, failure);
       case INPUT_OUTPUT -> failIf(++inputOutputFailures == MAX_INPUT_OUTPUT_FAILURES, failure);
@@ -101,7 +101,7 @@ final class StageFailures {
     Set<PeerAddress> leaving = new LinkedHashSet<>(List.of(node));
     runners.nodes().stream().filter(other -> !registry.isUsable(other)).forEach(leaving::add);
     if (leaving.size() == runners.nodes().size()) {
-      if (failure.kind() == Kind.UNREACHABLE) {
+      if (failure.isLoss()) {
         failIfOutOfMemory(Stream.concat(blamed.stream(), leaving.stream()).toList());
       }
       failIf(true, failure);
@@ -118,10 +118,14 @@ final class StageFailures {
 
   private PeerAddress culprit(View view, Failure failure) {
     PeerAddress accused = view.nodes.get(failure.node());
-    if (failure.kind() != Kind.UNREACHABLE) {
+    if (!failure.isLoss()) {
       return accused;
     }
     registry.markUnreachable(accused);
+    if (failure.kind() == Kind.SILENT) {
+      var unused = registry.probe(accused).thenRun(() -> onProbed(accused));
+      return accused;
+    }
     if (failure.reporter() == Failure.DISTRIBUTOR) {
       return accused;
     }
@@ -140,6 +144,13 @@ final class StageFailures {
     return doubted && scheduler.await(answers) ? accuser : accused;
   }
 
+  private void onProbed(PeerAddress silent) {
+    if (registry.isUsable(silent)) {
+      registry.drops.onFalseAlarm();
+      registry.drops.forgive(silent);
+    }
+  }
+
   private void failIf(boolean tooMany, Failure failure) {
     if (tooMany) {
       throw fail(Reason.of(failure), failure.message(), failure.cause());
@@ -149,7 +160,7 @@ final class StageFailures {
   private void failIfSecondRunnerDied(PeerAddress node) {
     for (int shard : runners.shardsOf(node).toArray()) {
       PeerAddress first = lostRunners.put(shard, node);
-      if (first != null && !answers(node)) {
+      if (first != null && !first.equals(node) && !answers(node)) {
         failIfOutOfMemory(List.of(node, first));
         String message =
             "the workers of %s and %s were both lost while they ran shard %d"

@@ -73,6 +73,10 @@ final class StragglerPolicy {
     return movesLeft > 0 && delay > moveNanos() ? Optional.of(node) : Optional.empty();
   }
 
+  boolean mayMove() {
+    return movesLeft > 0;
+  }
+
   void onMove() {
     movesLeft--;
   }

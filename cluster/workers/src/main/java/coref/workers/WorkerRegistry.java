@@ -1,5 +1,7 @@
 package coref.workers;
 
+import coref.config.NodeAddress;
+import coref.coordination.health.Impairment;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
@@ -38,6 +40,11 @@ final class WorkerRegistry {
   /** A distributor that has begun no attempt for so long will not continue its predecessor's. */
   private static final Duration MAX_UNDECIDED = Duration.ofSeconds(30);
 
+  /**
+   * @param since when the distributor first heard of it, without a break
+   */
+  record Impaired(Impairment kind, long since) {}
+
   private static final class Entry {
     String name;
 
@@ -61,6 +68,7 @@ final class WorkerRegistry {
   private final Map<Long, Set<PeerAddress>> attempts = new TreeMap<>();
 
   private final List<PeerAddress> seats = new ArrayList<>();
+  private Map<PeerAddress, Impaired> impaired = Map.of();
   private long nextAttempt;
   private int nextInTurn;
   private long progress;
@@ -140,6 +148,28 @@ final class WorkerRegistry {
     return reply != null && reply.asksToBeSpared();
   }
 
+  /** The furthest stage that it has been ordered to run, or -1 if it holds no attempt. */
+  synchronized int stageOf(PeerAddress node) {
+    Heartbeat.Reply reply = entry(node).reply;
+    return reply == null ? -1 : reply.stage();
+  }
+
+  /** The nodes to go around for a slow link or disk. */
+  synchronized Map<PeerAddress, Impaired> impaired() {
+    return impaired;
+  }
+
+  synchronized void setImpaired(Map<NodeAddress, Impairment> nodes) {
+    Map<PeerAddress, Impaired> next = new LinkedHashMap<>();
+    nodes.forEach(
+        (node, kind) -> {
+          Impaired before = impaired.get(Transport.workerAt(node));
+          long since = before == null ? scheduler.nanoTime() : before.since;
+          next.put(Transport.workerAt(node), new Impaired(kind, since));
+        });
+    impaired = next;
+  }
+
   synchronized boolean wasProbed(PeerAddress node) {
     return entry(node).probed;
   }
@@ -216,6 +246,11 @@ final class WorkerRegistry {
     markDecided();
     attempts.put(nextAttempt, new LinkedHashSet<>(nodes));
     return nextAttempt++;
+  }
+
+  /** The node keeps what it has of the attempt, if it hears a heartbeat within its lease. */
+  synchronized void join(long attempt, PeerAddress node) {
+    attempts.get(attempt).add(node);
   }
 
   /** The node's next heartbeat tells it to drop what it has of the attempt. */

@@ -8,14 +8,19 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import coref.config.NodeAddress;
+import coref.coordination.health.Impairment;
 import coref.dataflow.ChannelException;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
+import coref.rpc.RpcMethod;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
+import coref.store.log.Cut;
+import coref.store.worker.EpochInput;
 import coref.store.worker.EpochWorkers;
 import coref.workers.SimulatedCluster.Node;
 import coref.workers.protocol.ExchangeSettings;
@@ -28,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -93,6 +99,121 @@ class ResidentFaultsTest {
     node(5).process.pause(ofSeconds(25));
     assertThat(timeOfStage(attempt)).isLessThan(ofSeconds(4));
     assertThat(nodesIn(attempt)).isEqualTo(6);
+  }
+
+  /** A shard's replay would take twelve seconds. */
+  private EpochWorkers lateInADay() {
+    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofMillis(1000).toNanos());
+    EpochWorkers attempt = underWay();
+    for (int stage = 1; stage < 12; stage++) {
+      attempt.run(SCATTER);
+    }
+    return attempt;
+  }
+
+  @Test
+  void aNodeThatAnswersAgainEndsTheReplayAndKeepsItsShards() {
+    start(8);
+    EpochWorkers attempt = lateInADay();
+    int tasks = cluster.tasksRun();
+    node(5).process.pause(ofSeconds(4));
+
+    assertThat(timeOfStage(attempt)).isLessThan(ofSeconds(10));
+    assertThat(nodesIn(attempt)).isEqualTo(8);
+    assertThat(cluster.tasksRun() - tasks - cluster.shards).as("replayed").isBetween(1, 6);
+  }
+
+  @Test
+  void aSilentNodeIsReplacedAfterTwoSecondsUnlessThatWasLatelyAFalseAlarm() {
+    start(8);
+    EpochWorkers attempt = underWay();
+    node(5).process.pause(ofSeconds(25));
+    assertThat(timeOfStage(attempt)).isLessThan(Duration.ofMillis(2500));
+
+    for (int pauses = 0; pauses < 5; pauses++) {
+      attempt.close();
+      cluster.network.pass(ofSeconds(30));
+      attempt = underWay();
+      node(3).process.pause(Duration.ofMillis(2400));
+      timeOfStage(attempt);
+      assertThat(nodesIn(attempt)).isEqualTo(pauses == 0 ? 7 : 8);
+    }
+    assertThat(engine.slow()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatIsBackTooLateStandsInForTheNextThatIsLost() {
+    start(8);
+    EpochWorkers attempt = underWay();
+    node(1).exit(KILLED);
+    timeOfStage(attempt);
+    cluster.network.pass(ofSeconds(10));
+    int tasks = node(1).tasksRun;
+    node(0).exit(KILLED);
+    timeOfStage(attempt);
+
+    assertThat(nodesIn(attempt)).isEqualTo(7);
+    assertThat(node(1).tasksRun).isGreaterThan(tasks);
+  }
+
+  @Test
+  void aNodeThatHasLostPowerIsNotBlamedForItsPeersOldConnections() {
+    start(8);
+    underWay().close();
+    node(3).losePower();
+    cluster.network.pass(ofSeconds(30));
+
+    assertThat(nodesIn(underWay())).isEqualTo(8);
+  }
+
+  @Test
+  void anImpairedNodeLeavesInTheMiddleOfAStageAndGetsNoShardsWhileItSaysSo() {
+    start(8);
+    EpochWorkers attempt = underWay();
+    node(2).taskNanos = ofSeconds(60).toNanos();
+    cluster.network.after(ofSeconds(3), () -> impair(2, Impairment.HUNG_DISK));
+
+    assertThat(timeOfStage(attempt)).isLessThan(ofSeconds(4));
+    assertThat(engine.slow()).containsExactly("n2");
+    attempt.close();
+    node(2).taskNanos = node(1).taskNanos;
+    cluster.network.pass(ofSeconds(120));
+    assertThat(nodesIn(underWay())).isEqualTo(7);
+    engine.setImpaired(Map.of());
+    assertThat(nodesIn(underWay())).isEqualTo(8);
+  }
+
+  @Test
+  void aDelayThatEndsWithItsStageCostsNoNodeItsShards() {
+    start(8);
+    EpochWorkers attempt = lateInADay();
+    cluster.network.after(ofSeconds(1), () -> impair(2, Impairment.DELAY));
+    timeOfStage(attempt);
+    cluster.network.after(ofSeconds(1), () -> engine.setImpaired(Map.of()));
+    timeOfStage(attempt);
+    assertThat(nodesIn(attempt)).isEqualTo(8);
+
+    impair(2, Impairment.DELAY);
+    timeOfStage(attempt);
+    timeOfStage(attempt);
+    assertThat(nodesIn(attempt)).isEqualTo(7);
+  }
+
+  private void impair(int node, Impairment kind) {
+    engine.setImpaired(Map.of(new NodeAddress("n" + node, 7000), kind));
+  }
+
+  @Test
+  void aNewViewBetweenTwoStagesRepeatsNoMail() {
+    start(8);
+    EpochInput input = new EpochInput(0, List.of(Cut.EMPTY), 0, 0, 0);
+    engine.keepForSuccessor(input);
+    EpochWorkers attempt = underWay();
+    int ofOneStage = cluster.network.callsByMethod.get(RpcMethod.MAIL);
+    engine.amendKept(input);
+    timeOfStage(attempt);
+
+    assertThat(cluster.network.callsByMethod).containsEntry(RpcMethod.MAIL, 2 * ofOneStage);
   }
 
   @Test
@@ -388,10 +509,11 @@ class ResidentFaultsTest {
   }
 
   @Test
-  void aWorkerThatWakesAfterItWasDroppedDropsItsRowsAndMailAtOnce() {
+  void aWorkerThatWakesTooLateToReturnDropsItsRowsAndMailAtOnce() {
     start(4);
     EpochWorkers attempt = underWay();
     node(2).process.pause(ofSeconds(5));
+    timeOfStage(attempt);
     timeOfStage(attempt);
 
     cluster.network.pass(ofSeconds(4));

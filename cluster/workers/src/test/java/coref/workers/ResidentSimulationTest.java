@@ -3,6 +3,8 @@ package coref.workers;
 import static coref.workers.SimulatedCluster.DISTRIBUTOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.config.NodeAddress;
+import coref.coordination.health.Impairment;
 import coref.dataflow.Counters;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Stage;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -135,6 +138,7 @@ class ResidentSimulationTest {
       for (int fault = random.nextInt(3); fault > 0; fault--) {
         cluster.network.afterCalls(random.nextInt(calls), () -> injectFault(cluster, random));
       }
+      impairSomeNode(cluster, engine, random.nextInt(2 * calls), random);
       AtomicBoolean driving = new AtomicBoolean(deathsLeft-- > 0);
       cluster.network.afterCalls(
           random.nextInt(calls),
@@ -169,6 +173,18 @@ class ResidentSimulationTest {
       }
       engine = cluster.elect();
     }
+  }
+
+  private static void impairSomeNode(
+      SimulatedCluster cluster, ResidentEngine engine, int calls, Random random) {
+    NodeAddress node = new NodeAddress("n" + random.nextInt(cluster.nodes.size()), 7000);
+    Duration time = Duration.ofMillis(random.nextInt(oneOf(random, 500, 10_000)));
+    cluster.network.afterCalls(
+        calls,
+        () -> {
+          engine.setImpaired(Map.of(node, Impairment.LOSS));
+          cluster.network.after(time, () -> engine.setImpaired(Map.of()));
+        });
   }
 
   private History simulate(int seed) {

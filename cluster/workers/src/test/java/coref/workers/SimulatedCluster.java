@@ -14,6 +14,7 @@ import coref.store.worker.StageWrites;
 import coref.store.worker.TaskEnvironment;
 import coref.workers.executor.Machine;
 import coref.workers.executor.Worker;
+import coref.workers.protocol.CheckedTransport;
 import coref.workers.protocol.ExchangeSettings;
 import coref.workers.protocol.Transport;
 import coref.workers.protocol.WorkerExit;
@@ -168,7 +169,8 @@ final class SimulatedCluster {
       process = network.new Process(name);
       core = process.thread(() -> taskNanos * slowness);
       mailThread = process.thread(() -> network.random.nextInt(200_000));
-      worker = new Worker(address, version, process, this::call, this);
+      worker =
+          new Worker(address, version, process, new CheckedTransport(this::call, process), this);
       process.listen(address, worker);
     }
 
@@ -181,6 +183,12 @@ final class SimulatedCluster {
       return process
           .call(peer, method, payload)
           .whenComplete((answer, failure) -> unacknowledgedBytes -= payload.length);
+    }
+
+    /** It closes no connection, so each peer finds that out with its next call. */
+    void losePower() {
+      process.vanish();
+      exit(KILLED);
     }
 
     /** Its supervisor starts it again. */

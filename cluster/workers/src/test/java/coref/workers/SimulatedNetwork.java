@@ -114,7 +114,9 @@ final class SimulatedNetwork {
     final String host;
     private RpcHandler handler;
     private long pausedUntil;
+    private final Map<PeerAddress, Process> connections = new HashMap<>();
     private boolean dead;
+    private boolean vanished;
 
     Process(String host) {
       this.host = host;
@@ -127,6 +129,10 @@ final class SimulatedNetwork {
 
     void kill() {
       dead = true;
+    }
+
+    void vanish() {
+      vanished = true;
     }
 
     boolean isDead() {
@@ -182,7 +188,11 @@ final class SimulatedNetwork {
         world.execute(fault);
       }
       Process callee = listening.get(peer);
-      if (callee == null || callee.dead) {
+      Process connected = connections.put(peer, callee);
+      if (connected != null && connected.vanished && !connected.equals(callee)) {
+        in(latency(), () -> reply.completeExceptionally(new IOException("hung up")));
+      } else if (callee == null || callee.dead) {
+        connections.remove(peer);
         in(latency(), () -> reply.completeExceptionally(new IOException("cannot be reached")));
       } else {
         send(callee, () -> callee.answer(this, method, payload, reply));

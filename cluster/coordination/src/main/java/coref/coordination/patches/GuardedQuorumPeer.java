@@ -8,8 +8,10 @@ import coref.config.NodeConfig;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import javax.security.sasl.SaslException;
 import org.apache.jute.InputArchive;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ServerCnxnFactory;
@@ -155,6 +157,15 @@ public abstract class GuardedQuorumPeer extends QuorumPeer {
 
   final DigestTrackingDataTree tree() {
     return (DigestTrackingDataTree) getZkDb().getDataTree();
+  }
+
+  /** The children of a znode in this voter's own tree. */
+  public List<String> childrenOf(String znode) {
+    try {
+      return tree().getChildren(znode, null, null);
+    } catch (KeeperException.NoNodeException e) {
+      return List.of();
+    }
   }
 
   /** The last transaction that changed the znode in this voter's own tree, or 0. */

@@ -59,7 +59,7 @@ public final class DistributorCandidate {
       LOG.info("Ready to lead");
       String leaderZnode = election.awaitLeadership();
       LOG.info("Elected as {}", leaderZnode);
-      new DistributorTerm(node, curator, leaderZnode, standby, workers).run();
+      new DistributorTerm(node, curator, leaderZnode, standby, workers).run(() -> exit(curator));
     } catch (Exception | Error e) {
       LOG.error("Resigning", e);
     }

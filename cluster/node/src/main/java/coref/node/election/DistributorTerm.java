@@ -2,11 +2,15 @@ package coref.node.election;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.config.NodeAddress;
 import coref.config.NodeConfig;
+import coref.coordination.health.ImpairedNodes;
+import coref.coordination.health.Impairment;
 import coref.coordination.placement.PlacementController;
 import coref.coordination.process.DiskProbe;
 import coref.coordination.process.StallMeter;
 import coref.coordination.process.ThreadPriority;
+import coref.coordination.process.Watchdog;
 import coref.coordination.zookeeper.ClusterMembers;
 import coref.coordination.zookeeper.MembershipCache;
 import coref.coordination.zookeeper.NodeFolders;
@@ -32,6 +36,7 @@ import coref.workers.executor.WorkerMain;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -51,7 +56,12 @@ final class DistributorTerm {
 
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
+  private static final Duration IMPAIRMENT_INTERVAL = Duration.ofMillis(500);
+
   private final NodeConfig node;
+  private final CuratorFramework curator;
+  private final MembershipCache members;
+  private final ImpairmentWatch impairments;
   private final PlacementController placementController;
   private final ResidentEngine engine;
   private final EpochLoop epochs;
@@ -73,10 +83,13 @@ final class DistributorTerm {
       UnaryOperator<ClusterMembers> workers)
       throws IOException {
     this.node = node;
+    this.curator = curator;
+    impairments = new ImpairmentWatch(node.address(), System::nanoTime);
     long term = Long.parseLong(leaderZnode.substring(leaderZnode.length() - 10));
-    engine = new ResidentEngine(node, term, () -> workers.apply(standby.members().get()));
+    engine =
+        new ResidentEngine(standby.workers(), term, () -> workers.apply(standby.members().get()));
     leaderZnodes = new LeaderZnodes(curator, leaderZnode);
-    MembershipCache members = standby.members();
+    members = standby.members();
     Storage storage = standby.storage().fencedBy(leaderZnode);
     pointer = storage.pointer();
     placementController =
@@ -92,7 +105,11 @@ final class DistributorTerm {
             System::nanoTime);
     policy = ResignationPolicy.withGrace(() -> takeOver(standby.storage()), System::nanoTime);
     Supplier<ServingPlan> serving =
-        () -> new ServingPlan(members.get(), placementController.planned());
+        () -> {
+          ClusterMembers now = members.get();
+          return new ServingPlan(
+              impairments.asOwners(now, workers.apply(now)), placementController.planned());
+        };
     replicas =
         ResignationPolicy.withGrace(
             () -> standby.storage().leadReplicas(leaderZnode, serving), System::nanoTime);
@@ -151,10 +168,17 @@ final class DistributorTerm {
     return Duration.ofSeconds(node.setting("retention-seconds").map(Long::parseLong).orElse(600L));
   }
 
-  /** Returns when this distributor has been deposed, or should make way for another. */
-  void run() throws InterruptedException {
+  /**
+   * Returns when this distributor has been deposed, or should make way for another.
+   *
+   * @param exit is called instead if its node is impaired, since a hung disk blocks every thread
+   *     that logs
+   */
+  void run(Runnable exit) throws InterruptedException {
+    Watchdog.repeat("impairments", IMPAIRMENT_INTERVAL, () -> checkImpairments(exit));
     Thread loop = new Thread(this::runEpochs, "epochs");
     loop.start();
+    Map<NodeAddress, Impairment> logged = Map.of();
     while (loop.isAlive() && replicas.isAlive() && !engine.isStopped() && !shouldResign()) {
       try {
         placeShards(replicas.plan());
@@ -162,10 +186,29 @@ final class DistributorTerm {
       } catch (IOException e) {
         LOG.warn("Will try again: {}", e.getMessage());
       }
+      if (!impairments.avoided().equals(logged)) {
+        logged = impairments.avoided();
+        LOG.warn("The impaired nodes are now {}", logged);
+      }
       // Every node reads each new placement, so a large cluster changes it less often.
       MILLISECONDS.sleep(MAINTENANCE_INTERVAL.toMillis() * node.timeoutFactor());
     }
     LOG.warn("Resigning: {}", status());
+  }
+
+  private void checkImpairments(Runnable exit) {
+    try {
+      impairments.update(ImpairedNodes.read(curator), members.get());
+    } catch (IOException e) {
+      return;
+    }
+    engine.setImpaired(impairments.avoided());
+    Optional<String> reason = impairments.reasonToMakeWay(policy.workAtStake(isWorkAtStake()));
+    if (reason.isPresent()) {
+      new Thread(() -> LOG.warn("{}. Resigning", reason.get()), "last-line").start();
+      endTrial();
+      exit.run();
+    }
   }
 
   private boolean shouldResign() {
@@ -176,7 +219,7 @@ final class DistributorTerm {
                 epochs.status().failuresInARow(),
                 engine.hasSharedFault(),
                 DiskProbe.isFull(Path.of(node.dir())))
-            .or(() -> policy.reasonToMakeWay(stalls.stalled(), isInEpoch()));
+            .or(() -> policy.reasonToMakeWay(stalls.stalled(), isWorkAtStake()));
     if (reason.isPresent()) {
       LOG.warn(reason.get());
       endTrial();
@@ -184,8 +227,8 @@ final class DistributorTerm {
     return reason.isPresent();
   }
 
-  private boolean isInEpoch() {
-    return epochs.status().backlog() > 0 || engine.stage() != null;
+  private boolean isWorkAtStake() {
+    return (epochs.status().backlog() > 0 || engine.stage() != null) && !engine.canBeContinued();
   }
 
   /** Or else the successor would blame the mentions on trial for this distributor's end. */

@@ -41,6 +41,7 @@ final class ResignationPolicy {
     this.nanoTime = nanoTime;
     predecessorFailed = inheritedFailures >= MAX_FAILED_EPOCHS;
     healthyAt = nanoTime.getAsLong();
+    epochBeganAt = healthyAt;
   }
 
   /** A step of setting up a term, which may be repeated. */
@@ -78,14 +79,19 @@ final class ResignationPolicy {
    * cost more than beginning the epoch again would. It first builds one epoch, since the other
    * nodes may be no better. See journal/a-day-under-faults.md.
    */
-  Optional<String> reasonToMakeWay(Duration stalled, boolean inEpoch) {
-    if (!inEpoch) {
-      epochBeganAt = nanoTime.getAsLong();
-    }
-    Duration worked = Duration.ofNanos(nanoTime.getAsLong() - epochBeganAt).minus(stalled);
+  Optional<String> reasonToMakeWay(Duration stalled, boolean workIsAtStake) {
+    Duration worked = workAtStake(workIsAtStake).minus(stalled);
     return hasBuilt && stalled.compareTo(HANDOVER) > 0 && stalled.compareTo(worked) > 0
         ? Optional.of("This node keeps stalling, which has cost " + stalled.toSeconds() + " s")
         : Optional.empty();
+  }
+
+  /** For how long it has been in an epoch that a successor would have to begin again. */
+  Duration workAtStake(boolean isAtStake) {
+    if (!isAtStake) {
+      epochBeganAt = nanoTime.getAsLong();
+    }
+    return Duration.ofNanos(nanoTime.getAsLong() - epochBeganAt);
   }
 
   /**

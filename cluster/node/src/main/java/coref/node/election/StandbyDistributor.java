@@ -7,6 +7,7 @@ import coref.coordination.zookeeper.MembershipCache;
 import coref.replication.storage.ClusterStorage;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.BlobModelStore;
+import coref.workers.WorkerConnections;
 import java.io.IOException;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
@@ -14,7 +15,10 @@ import org.slf4j.LoggerFactory;
 
 /** All of a term that can be made ready before the election. */
 record StandbyDistributor(
-    ClusterStorage storage, MembershipCache members, SegmentLoadClient servers) {
+    ClusterStorage storage,
+    MembershipCache members,
+    SegmentLoadClient servers,
+    WorkerConnections workers) {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyDistributor.class);
 
   static StandbyDistributor prepare(
@@ -22,7 +26,8 @@ record StandbyDistributor(
       throws IOException {
     ClusterStorage storage = ClusterStorage.open(node, curator);
     MembershipCache members = new MembershipCache(curator);
-    return new StandbyDistributor(storage, members, servers.connect(members));
+    return new StandbyDistributor(
+        storage, members, servers.connect(members), WorkerConnections.open(node, members::get));
   }
 
   /**

@@ -3,6 +3,7 @@ package coref.node.server;
 import coref.config.GrownSize;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
+import coref.coordination.health.ImpairedNodes;
 import coref.coordination.placement.PlacementCache;
 import coref.coordination.placement.ShardPlacement;
 import coref.coordination.placement.ZoneWarnings;
@@ -163,6 +164,7 @@ final class ClusterView {
     if (!down.isEmpty()) {
       warnings.add("The shard server stays down on %s. Read server.log there.".formatted(down));
     }
+    warnings.addAll(ImpairedNodes.read(curator).warnings(members()));
     if (GrownSize.exceeds(self, placements.current().shards())) {
       warnings.add("The cluster has outgrown this node's timeouts. Run `coref cluster restart`.");
     }

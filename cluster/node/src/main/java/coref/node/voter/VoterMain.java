@@ -120,6 +120,7 @@ public final class VoterMain {
     repeat(chores, new EnsembleReconfigurer(node, peer)::step, Duration.ofSeconds(2));
     repeat(chores, new LeaderConnectivityCheck(node, peer)::step, LeaderConnectivityCheck.INTERVAL);
     repeat(chores, new LeaderStallCheck(peer)::step, Duration.ofSeconds(1));
+    repeat(chores, new SlowLinkCheck(node, peer)::step, SlowLinkCheck.INTERVAL);
     repeat(chores, new TreeDivergenceCheck(node, peer, folder)::step, Duration.ofSeconds(2));
     repeat(chores, peer::settleProposedVoters, Duration.ofSeconds(1));
     repeat(chores, peer::checkFiles, Duration.ofSeconds(1));

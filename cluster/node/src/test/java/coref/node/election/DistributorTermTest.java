@@ -9,6 +9,7 @@ import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.replication.replicas.ReplicaPlan;
 import coref.replication.storage.ClusterStorage;
 import coref.replication.storage.StorageTestCluster;
+import coref.workers.WorkerConnections;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -47,7 +48,10 @@ final class DistributorTermTest {
       try (MembershipCache members = new MembershipCache(curator)) {
         StandbyDistributor standby =
             new StandbyDistributor(
-                storage, members, (node, shards, manifest) -> new CompletableFuture<>());
+                storage,
+                members,
+                (node, shards, manifest) -> new CompletableFuture<>(),
+                WorkerConnections.open(fixture.node(0), members::get));
 
         var unused =
             new DistributorTerm(fixture.node(0), unreliable(curator), LEADER, standby, all -> all);
@@ -90,7 +94,9 @@ final class DistributorTermTest {
               loading.add(node);
               return new CompletableFuture<>();
             };
-        StandbyDistributor standby = new StandbyDistributor(storage, members, servers);
+        StandbyDistributor standby =
+            new StandbyDistributor(
+                storage, members, servers, WorkerConnections.open(fixture.node(0), members::get));
 
         var unused = new DistributorTerm(fixture.node(0), curator, LEADER, standby, all -> all);
       }

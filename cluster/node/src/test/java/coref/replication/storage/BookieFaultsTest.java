@@ -27,6 +27,8 @@ import coref.store.log.Cut;
 import coref.store.log.Cut.StreamPosition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,8 +38,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.meta.LedgerManager;
@@ -100,6 +104,25 @@ class BookieFaultsTest {
           ledgers.delete(List.of(stream));
           return null;
         });
+  }
+
+  /** A paused bookie's kernel still accepts connections. */
+  @Test
+  void aBookieThatAcceptsAndIsSilentIsHungUpOnBeforeAReadWouldTimeOut() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      CompletableFuture<Integer> outcome = new CompletableFuture<>();
+      ledgers
+          .client()
+          .getClientCtx()
+          .getBookieClient()
+          .readLac(
+              BookieId.parse("127.0.0.1:" + silent.getLocalPort()),
+              stream,
+              (code, ledger, lac, last, context) -> outcome.complete(code),
+              null);
+
+      assertThat(outcome.get()).isEqualTo(BKException.Code.BookieHandleNotAvailableException);
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package coref.replication.patches;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.config.NodeConfig;
@@ -10,6 +11,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
 import org.apache.bookkeeper.auth.AuthToken;
 import org.apache.bookkeeper.auth.BookieAuthProvider;
@@ -41,8 +43,6 @@ public final class BookieSecurity {
     settings.setClientAuthProviderFactoryClass(login.getName());
     if (tls.isPresent()) {
       settings.setTLSProviderFactoryClass(Handlers.class.getName());
-      // A silent bookie is given up as soon as one that does not accept the connection.
-      settings.setStartTLSTimeout(Handlers.TIMEOUT_SECONDS);
       settings.setProperty(
           CONTEXT, SslContextBuilder.forClient().trustManager(tls.get().trustManagers()).build());
     }
@@ -90,11 +90,35 @@ public final class BookieSecurity {
     }
   }
 
-  /** The client's side. */
+  /**
+   * The client's side. It also hangs up on a bookie that accepts the connection and then is silent,
+   * as a paused one is. BookKeeper ignores its own setting for that, and waits as long as for a
+   * read.
+   */
   public static final class LoginAfterTls extends SASLClientProviderFactory {
+    private static final int FURTHER_MILLIS_FOR_TLS = 1000;
+
+    private long timeoutMillis;
+
+    @Override
+    public void init(ClientConfiguration settings) throws IOException {
+      super.init(settings);
+      timeoutMillis = settings.getClientConnectTimeoutMillis() + FURTHER_MILLIS_FOR_TLS;
+    }
+
     @Override
     public ClientAuthProvider newProvider(ClientConnectionPeer bookie, GenericCallback<Void> done) {
       ClientAuthProvider sasl = super.newProvider(bookie, done);
+      CompletableFuture<Boolean> secured = new CompletableFuture<>();
+      var unused =
+          secured
+              .completeOnTimeout(false, timeoutMillis, MILLISECONDS)
+              .thenAccept(
+                  inTime -> {
+                    if (!inTime) {
+                      bookie.disconnect();
+                    }
+                  });
       return new ClientAuthProvider() {
         private GenericCallback<AuthToken> sendFirstToken;
 
@@ -105,12 +129,19 @@ public final class BookieSecurity {
 
         @Override
         public void onProtocolUpgrade() {
+          secured.complete(true);
           sasl.init(sendFirstToken);
         }
 
         @Override
         public void process(AuthToken token, GenericCallback<AuthToken> send) {
           sasl.process(token, send);
+        }
+
+        /** Or else the timeout would end the next connection to that bookie. */
+        @Override
+        public void close() {
+          secured.complete(true);
         }
       };
     }

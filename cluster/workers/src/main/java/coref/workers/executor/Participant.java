@@ -18,9 +18,11 @@ import coref.workers.protocol.Mail;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
 import coref.workers.protocol.RunOrder;
+import coref.workers.protocol.SilenceWatch;
 import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.View;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +101,10 @@ final class Participant {
     return supplyAsync(rewind, machine.mailThread()).exceptionally(this::failed);
   }
 
+  int furthestStage() {
+    return shards.values().stream().mapToInt(ResidentShard::furthestStage).max().orElse(0);
+  }
+
   void renewLease() {
     renewedAt = loop.nanoTime();
   }
@@ -142,13 +148,14 @@ final class Participant {
   private CompletableFuture<Outcome> runRow(ByteReader in) {
     BitSet busy = BitSet.valueOf(in.bytes());
     StragglerWatch stragglers = new StragglerWatch(loop, peers, in.varint());
+    SilenceWatch silence =
+        new SilenceWatch(loop, peers.transport(), Duration.ofMillis(in.varint()));
     byte[] order = in.bytes();
     OutcomeCollector ran = new OutcomeCollector();
-    peers
-        .ownRow()
-        .filter(busy::get)
-        .forEach(
-            node -> ran.expect(stragglers.watch(node, peers.call(node, RpcMethod.RUN, order))));
+    for (int node : peers.ownRow().filter(busy::get).toArray()) {
+      CompletableFuture<Outcome> run = peers.call(node, RpcMethod.RUN, order);
+      ran.expect(stragglers.watch(node, silence.watch(peers.view(), peers.self(), node, run)));
+    }
     return ran.close()
         .applyToEither(stragglers.verdict(), first -> first)
         .thenCompose(row -> row.failed() ? completedFuture(row) : flushRelays(row));

@@ -113,6 +113,11 @@ final class ResidentShard {
     ordered.put(stage, fingerprint);
   }
 
+  int furthestStage() {
+    Map.Entry<Integer, Long> last = ordered.lastEntry();
+    return last == null ? 0 : last.getKey();
+  }
+
   /**
    * Forgets the stages that are not in this history, and any mail that may be incomplete.
    *
@@ -126,7 +131,7 @@ final class ResidentShard {
         ordered.remove(order.getKey());
       }
     }
-    int reached = ordered.isEmpty() ? 0 : ordered.lastKey();
+    int reached = furthestStage();
     nextStage = Math.min(nextStage, reached + 1);
     for (int stage : List.copyOf(inboxes.keySet())) {
       if (stage > reached) {

@@ -130,7 +130,8 @@ public final class Worker implements RpcServer.RpcHandler {
         term,
         attempts.isEmpty() ? 0 : machine.progress(),
         machine.asksToBeSpared(),
-        machine.coreCount());
+        machine.coreCount(),
+        attempts.values().stream().mapToInt(Participant::furthestStage).max().orElse(-1));
   }
 
   private Optional<Participant> newest() {
@@ -246,7 +247,7 @@ public final class Worker implements RpcServer.RpcHandler {
     Map<Integer, ResidentShard> held = before == null ? new TreeMap<>() : before.supersede();
     attempts.values().remove(before);
     end(attempt -> attempt.id().term() != term);
-    Map<Integer, ResidentShard> shards = takeShards(peers, held, segments, origin);
+    Map<Integer, ResidentShard> shards = takeShards(state, peers.self(), held, segments, origin);
     held.values().forEach(shard -> machine.mailThread().execute(shard::close));
     Participant attempt =
         new Participant(
@@ -268,19 +269,27 @@ public final class Worker implements RpcServer.RpcHandler {
 
   /** This node's shards in a view. Those that it can go on with are taken out of the held ones. */
   private Map<Integer, ResidentShard> takeShards(
-      Peers peers, Map<Integer, ResidentShard> held, ByteReader segments, long origin) {
+      AttemptState state,
+      int self,
+      Map<Integer, ResidentShard> held,
+      ByteReader segments,
+      long origin) {
     Map<Integer, ResidentShard> shards = new TreeMap<>();
     while (segments.hasMore()) {
       int shard = segments.count();
       byte[] files = segments.bytes();
-      if (!held.containsKey(shard) || !held.get(shard).isBasedOn(files)) {
-        shards.put(shard, open(peers.view(), origin, shard, files));
+      boolean known = held.containsKey(shard) && held.get(shard).isBasedOn(files);
+      shards.put(shard, known ? held.remove(shard) : open(state.view(), origin, shard, files));
+    }
+    for (int shard : state.view().shardsOf(self).toArray()) {
+      if (!shards.containsKey(shard) && held.containsKey(shard)) {
+        shards.put(shard, held.remove(shard));
+        if (state.mailedStage() > 0) {
+          int stage = state.mailedStage();
+          shards.get(shard).onOrder(stage, state.history().fingerprint(stage));
+        }
       }
     }
-    peers
-        .view()
-        .shardsOf(peers.self())
-        .forEach(shard -> shards.computeIfAbsent(shard, held::remove));
     return shards;
   }
 

@@ -11,8 +11,10 @@ import java.util.Comparator;
  *
  * @param input a serialized {@link coref.store.worker.EpochInput}, which only distributors read.
  *     Empty if the attempt ends with its distributor
+ * @param mailedStage the stage for which every shard that this view does not move has all its mail,
+ *     though it may not have been ordered yet; or 0 if none is known
  */
-public record AttemptState(View view, byte[] input, StageHistory history) {
+public record AttemptState(View view, byte[] input, StageHistory history, int mailedStage) {
   public static final Comparator<AttemptState> OLDEST_FIRST =
       Comparator.<AttemptState>comparingLong(state -> state.view.id.term())
           .thenComparingLong(state -> state.view.id.attempt())
@@ -29,15 +31,18 @@ public record AttemptState(View view, byte[] input, StageHistory history) {
   }
 
   public AttemptState with(StageHistory later) {
-    return new AttemptState(view, input, later);
+    return new AttemptState(view, input, later, mailedStage);
   }
 
   public byte[] toBytes() {
-    return history.writeTo(new ByteWriter().bytes(view.toBytes()).bytes(input)).toBytes();
+    return history
+        .writeTo(new ByteWriter().bytes(view.toBytes()).bytes(input))
+        .varint(mailedStage)
+        .toBytes();
   }
 
   public static AttemptState of(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new AttemptState(View.of(in.bytes()), in.bytes(), StageHistory.read(in));
+    return new AttemptState(View.of(in.bytes()), in.bytes(), StageHistory.read(in), in.count());
   }
 }

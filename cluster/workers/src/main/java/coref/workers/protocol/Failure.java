@@ -20,6 +20,10 @@ public record Failure(Kind kind, int node, int reporter, String message, byte[] 
   public enum Kind {
     /** A call to the node has failed. The fault may as well be the reporter's. */
     UNREACHABLE,
+    /** It has not answered a ping for a short while, and may well return. */
+    SILENT,
+    /** The distributor has changed the view, and waits no longer. Nobody is blamed. */
+    WITHDRAWN,
     /** The node does not have the attempt, as after a restart, or runs another version. */
     REFUSED,
     /** The node knows a later distributor. */
@@ -54,6 +58,11 @@ public record Failure(Kind kind, int node, int reporter, String message, byte[] 
 
   static Throwable unwrap(Throwable failure) {
     return failure instanceof CompletionException ? failure.getCause() : failure;
+  }
+
+  /** Whether the node may have died. */
+  public boolean isLoss() {
+    return kind == Kind.UNREACHABLE || kind == Kind.SILENT;
   }
 
   /** The exception that a task threw, or null if there is none that can be read. */

@@ -27,8 +27,10 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
    * @param progress changes whenever its tasks get anywhere
    * @param asksToBeSpared whether it is still warming up or keeps stalling
    * @param cores how many tasks it runs at once
+   * @param stage the furthest that it has been ordered to run, or -1 if it holds no attempt
    */
-  public record Reply(String version, long term, long progress, boolean asksToBeSpared, int cores) {
+  public record Reply(
+      String version, long term, long progress, boolean asksToBeSpared, int cores, int stage) {
     public byte[] toBytes() {
       return new ByteWriter()
           .string(version)
@@ -36,6 +38,7 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
           .fixed64(progress)
           .varint(asksToBeSpared ? 1 : 0)
           .varint(cores)
+          .signed(stage)
           .toBytes();
     }
 
@@ -46,7 +49,8 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
           in.varint(),
           in.fixed64(),
           in.count() == 1,
-          in.hasMore() ? in.count() : 0);
+          in.hasMore() ? in.count() : 0,
+          in.hasMore() ? (int) in.signed() : -1);
     }
   }
 

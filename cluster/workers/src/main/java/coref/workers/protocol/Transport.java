@@ -7,6 +7,7 @@ import coref.rpc.EventLoop;
 import coref.rpc.RpcClient;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
+import coref.rpc.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,8 @@ public interface Transport {
             .plusSeconds(
                 Math.min(MAX_FURTHER_SECONDS, node.memoryMb() / MEMORY_MB_PER_FURTHER_SECOND))
             .plusSeconds(SECONDS_PER_TIMEOUT_STEP * (node.timeoutFactor() - 1L));
-    return new RpcClient(loop, node, silence, Duration.ofSeconds(500))::call;
+    RpcClient client = new RpcClient(loop, node, silence, Duration.ofSeconds(500));
+    return new CheckedTransport(client::call, Scheduler.of(loop));
   }
 
   static PeerAddress workerAt(NodeAddress node) {
