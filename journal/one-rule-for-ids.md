@@ -25,7 +25,7 @@ Anchors and witnesses serve only the first person to save the id. The three case
 ## What differs from the model
 
 - **The model's thinning was unsafe.** It dropped a snapshot within 25% of the one before. After {a,a,b,b}, {a,a,b,b,b} and {a,a,a,a,b,b,b} it opens a, though the second saver meant b. The product merges a run of snapshots instead. Only the mentions that were in all of them count, against the largest size, so the error is always a 300. Ids of up to 64 mentions are exact.
-- **A tie is broken by nothing.** The model lets an erased mention follow the lowest label among equal neighbours. The product evaluates the rule twice, before and after the renames, so a label must not matter. Such a mention counts for no entity until all the others are together again. At first it was dropped, which left the id in doubt for good.
+- **A tie is broken by nothing.** The model lets an erased mention follow the lowest label among equal neighbours. The product evaluates the rule twice, before and after the renames, so a label must not matter. Such a mention counts for an entity only [while that has all the others](the-last-known-wrong-answers.md#gone-mentions-after-a-merge). At first it was dropped, which left the id in doubt for good.
 - **An undone correction** is recognized by a fingerprint of type, name and attributes, which is deleted with the mention.
 
 ## How it is stored

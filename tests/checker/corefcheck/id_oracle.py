@@ -100,6 +100,8 @@ class IdOracle:
         self._entity_of: Mapping[str, str] = {}
         self._members: dict[str, frozenset[str]] = {}
         self._departures = Departures()
+        self._merges: list[tuple[int, list[frozenset[str]]]] = []
+        """For each merge, its epoch and the mentions that came from each side."""
         self._partly_seen: set[str] = set()
         """Ids that may have named other mentions in an epoch that was not seen. That may be the reason for a 300."""
 
@@ -121,7 +123,7 @@ class IdOracle:
         for mention in departed:
             beside = before[self._entity_of[mention]] if follows else None
             self._departures.add(mention, Departure(epoch, beside, mention in replaced))
-        published = self._entity_of.keys()
+        previous, published = self._entity_of, self._entity_of.keys()
         self.epoch, self._entity_of, self._members = epoch, entity_of, _grouped(entity_of)
         changed = {
             entity
@@ -130,6 +132,10 @@ class IdOracle:
         }
         if not follows:
             self._partly_seen |= changed | in_feed
+        for entity in changed & self._members.keys():
+            sides = _grouped({it: previous[it] for it in self._members[entity] if it in previous})
+            if len(sides) > 1:
+                self._merges.append((epoch, list(sides.values())))
         findings: list[Finding] = []
         for entity in sorted(changed):
             had, has = before.get(entity), self._members.get(entity)
@@ -183,7 +189,7 @@ class IdOracle:
                 yield "a candidate is missing", tally
                 break
         if entity_id not in self._partly_seen:
-            if (heir := _heir(tallies)) in self._members:
+            if (heir := _heir(tallies)) in self._members and not self._may_need_lost_neighbours(entity_id, heir):
                 yield "a needless 300", f"{heir} has over half of what it named in each of {len(tallies)} showings"
             possible = set().union(*(tally.possible for tally in tallies))
             if ANYWHERE not in possible and (strangers := set(answer.entities) - possible):
@@ -197,8 +203,26 @@ class IdOracle:
         if heir in self._members and heir not in before and entity_id not in self._partly_seen:
             has = self._members[heir]
             kept = [mention for mention in had & has if not self._departures.after(mention, self.epoch - 1)]
-            if 2 * len(kept) > len(has & published):
+            if 2 * len(kept) > len(has & published) and not self._may_need_lost_neighbours(entity_id, heir):
                 yield Finding(entity_id, "a needless new id", f"became {heir} in epoch {self.epoch}")
+
+    def _may_need_lost_neighbours(self, entity_id: str, heir: str | None) -> bool:
+        """Whether the heir has its half only by departed mentions, and the others have since merged and parted.
+
+        The service keeps counts alone, so it cannot tell those mentions' neighbours from the other side of the merge.
+        """
+        showings = self.showings[entity_id]
+        named = frozenset[str]().union(*(it.mentions for it in showings))
+        left = self._departures.among(named)
+        has = self._members.get(heir or "", frozenset())
+        is_together = all(tally.possible.keys() <= {heir} for tally in self._tallies(entity_id))
+        share = 1 / 2 if len(named) <= EXACT_MENTIONS else CLEAR_SHARE
+        if is_together or all(len(it.mentions & has - left) > share * len(it.mentions) for it in showings):
+            return False
+        first = min((it.epoch for mention in left for it in self._departures.after(mention, 0)), default=math.inf)
+        return any(
+            epoch >= first and sum(not named.isdisjoint(side) for side in sides) > 1 for epoch, sides in self._merges
+        )
 
     def _tallies(self, entity_id: str) -> list[Tally]:
         showings = self.showings[entity_id]

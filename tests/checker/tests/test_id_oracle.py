@@ -107,6 +107,16 @@ class IdOracleTest(unittest.TestCase):
         self.show(x="aJK")
         self.assertEqual(SOMEBODY_ELSE, self.show(x="JK", z="a"))
 
+    def test_a_300_is_allowed_once_the_neighbours_of_erased_mentions_have_merged_and_parted(self):
+        self.show(x="abcJK")
+        self.show(x="abc", y="JK")
+        self.show(x="a", y="JK")
+        self.assertEqual(["a needless new id"], self.show(z="aJK"))
+        self.assertEqual(["a needless 300"], self.ask("x", 300, "z"))
+        self.show(v="a", y="JK")
+        self.assertEqual([], self.ask("x", 300, "v", "y") + self.ask("x", 200, "v"))
+        self.assertEqual(SOMEBODY_ELSE, self.ask("x", 200, "y"))
+
     def test_corrected_mentions_take_no_id_along(self):
         self.show(x="abcde")
         self.assertEqual(SOMEBODY_ELSE, self.show(x="abc", y="de", replaced="abc")[:1])

@@ -29,7 +29,8 @@ public final class IdHistory {
   public static final int OPEN = Integer.MAX_VALUE;
 
   /**
-   * In place of an entity: the neighbours of these mentions, which are gone, have parted evenly.
+   * In place of an entity: the neighbours of these mentions, which are gone, have parted evenly, or
+   * were merged with others of the id.
    */
   public static final long TIED = -2;
 

@@ -9,11 +9,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -45,13 +47,12 @@ final class IdRule {
     if (last < 0) {
       return Redirect.NOWHERE;
     }
-    int view = last;
-    long size = history.views().get(view).size();
+    long size = history.views().get(last).size();
+    long tied = history.sharesOf(IdHistory.TIED).values().stream().mapToLong(it -> it).sum();
     List<Long> winners =
-        countByEntity(history, share -> share.countsIn(view) && share.entity() != IdHistory.TIED)
-            .entrySet()
-            .stream()
-            .filter(it -> 2 * it.getValue() >= size && hasHalfOfEachView(history, it.getKey()))
+        countByEntity(history, share -> share.entity() != IdHistory.TIED).entrySet().stream()
+            .filter(
+                it -> 2 * (it.getValue() + tied) >= size && hasHalfOfEachView(history, it.getKey()))
             .map(Map.Entry::getKey)
             .toList();
     if (winners.size() == 1) {
@@ -80,8 +81,7 @@ final class IdRule {
   private static boolean hasHalfOfEachView(IdHistory history, long entity) {
     int views = history.views().size();
     long[] steps = new long[views + 1];
-    history
-        .sharesOf(entity)
+    countingFor(history, entity)
         .forEach(
             (share, mentions) -> {
               if (share.first() < Math.min(share.end(), views)) {
@@ -117,7 +117,6 @@ final class IdRule {
       }
     }
     moveGone(history, byOrigin);
-    endTies(history);
     forgetSmallestEntities(history);
   }
 
@@ -166,30 +165,43 @@ final class IdRule {
 
   private static void moveGone(IdHistory history, Map<Long, List<Neighbours>> byOrigin) {
     List<Neighbours> moved = new ArrayList<>();
-    for (Share gone : goneShares(history)) {
+    List<Share> allGone = goneShares(history);
+    Set<Long> merged = allGone.isEmpty() ? Set.of() : mergedEntities(byOrigin);
+    for (Share gone : allGone) {
       long mentions = history.shares().remove(gone);
       if (gone.first() < gone.end()) {
         long place =
             gone.entity() == IdHistory.TIED
                 ? IdHistory.TIED
                 : placeOf(gone, byOrigin.getOrDefault(gone.entity(), List.of()));
-        moved.add(new Neighbours(gone.in(place), mentions));
+
+        moved.add(
+            new Neighbours(gone.in(merged.contains(place) ? IdHistory.TIED : place), mentions));
       }
     }
     moved.forEach(it -> history.add(it.share, it.mentions));
   }
 
-  /** A tie ends once all the other mentions are together again. */
-  private static void endTies(IdHistory history) {
-    List<Share> tied = List.copyOf(history.sharesOf(IdHistory.TIED).keySet());
-    if (tied.isEmpty()) {
-      return;
+  /**
+   * The entities in which mentions from several have met. The counts do not say who is who, so if
+   * those parted again, the wrong side could take along the mentions that are gone.
+   */
+  private static Set<Long> mergedEntities(Map<Long, List<Neighbours>> byOrigin) {
+    Set<Long> reached = new HashSet<>();
+    return byOrigin.values().stream()
+        .flatMap(some -> some.stream().map(it -> it.share.entity()).distinct())
+        .filter(entity -> !reached.add(entity))
+        .collect(Collectors.toSet());
+  }
+
+  /** Tied mentions count for an entity only while it has all the others. */
+  private static Map<Share, Long> countingFor(IdHistory history, long entity) {
+    Map<Share, Long> shares = new HashMap<>(history.sharesOf(entity));
+    Map<Share, Long> tied = history.sharesOf(IdHistory.TIED);
+    if (!tied.isEmpty() && shares.size() + tied.size() == history.shares().size()) {
+      shares.putAll(tied);
     }
-    Set<Long> places = countByEntity(history, share -> share.entity() != IdHistory.TIED).keySet();
-    if (places.size() == 1) {
-      long place = places.iterator().next();
-      tied.forEach(share -> history.add(share.in(place), history.shares().remove(share)));
-    }
+    return shares;
   }
 
   /** Where most of its neighbours went: those of its oldest view first, and last all of them. */
