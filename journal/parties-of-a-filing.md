@@ -16,7 +16,7 @@ Only the last was built.
 | a table of each filing's parties | an upgrade would have to fill it for every id that only looks like one, and exports and salvages would have to carry it |
 | **ask the ids `DOC#1`, `DOC#2`, ... in the pass** (`PartyNumbering`) | chosen |
 
-Parties with ids of their own leave gaps, and the asking ends at six unused numbers. So every sixth number of a gap gets a withdrawal that covers no revision. A long gap of an earlier version is marked only when a line reaches beyond it.
+Parties with ids of their own leave gaps, and the asking ends at six unused numbers. So a filing with a longer gap gets [a note of its highest number](the-last-known-wrong-answers.md).
 
 Stored filings need no migration, and the first line of a filing gets the ids that it always got. A pass with such filings has three more stages, and eight more look-ups for each filing than it has parties. Other passes have none. The cost was not measured.
 
@@ -55,6 +55,6 @@ The numbering consumes the stand-in, and notes its revision as a withdrawal of `
 
 ## What it leaves
 
-A line that is sent again with other parties but the same revision is not always a conflict. A receipt finds a conflict only under the id of a place in the sent line, and a dropped party may have none.
+A line that drops a party within its revision is [a conflict](the-last-known-wrong-answers.md) only if one pass has all of it. A client may divide a line between two requests.
 
 Parties with ids of their own cannot be found by asking, so they are not withdrawn either.

@@ -25,7 +25,7 @@ The body stays superseded too, so a replay of an earlier version's log reads the
 
 The rule for a table's row holds back up to a third of the whole-row changes in noisy sets. A sender who raises a revision means a change, so `isReplacement` lets one change pass without support.
 
-At first a new name needed nothing at all, to keep `late-revision-is-a-conflict`, whose companies had only a name. Two registers of bare company names then replaced each other in silence, as did people of one given name (`bare-names-replace-each-other`). A renaming is the same bytes, so it is now listed too, unless some value stays. A country, a status or a batch number does not count, since whole registers share one. The case, which is about the order of arrival, gave its companies a city. Two registers of one town with nothing but names and that town still pass for renamings.
+At first a new name needed nothing at all, to keep `late-revision-is-a-conflict`, whose companies had only a name. Two registers of bare company names then replaced each other in silence, as did people of one given name (`bare-names-replace-each-other`). A renaming is the same bytes, so it is now listed too, unless some value stays. A country, a status or a batch number does not count, since whole registers share one. The case, which is about the order of arrival, gave its companies a city, and then a trade, once [a town no longer counted](the-last-known-wrong-answers.md).
 
 In a table, a new surname now needs a date of birth, an identifier or a contact (`stranger-passes-for-a-marriage`). The labelled sets were not measured again.
 
