@@ -55,6 +55,4 @@ The numbering consumes the stand-in, and notes its revision as a withdrawal of `
 
 ## What it leaves
 
-A line that drops a party within its revision is [a conflict](the-last-known-wrong-answers.md) only if one pass has all of it. A client may divide a line between two requests.
-
 Parties with ids of their own cannot be found by asking, so they are not withdrawn either.

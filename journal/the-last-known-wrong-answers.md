@@ -16,6 +16,8 @@ The README listed seven known issues, and the entries of this release named ten 
 | Two registers of one town passed for renamings | a town or a county no longer vouches for a new name. Such a row is served and listed, and its saved id does not follow it (`id-follows-a-bare-renaming`) | |
 | "X per Y", "X C O Y", "X/c/o Y"; 35 more roles of companies; `18-25` and `65+`; the count of `ingest` | rules of the readers, with no new pattern on a mention's path | |
 
+The new rules for names changed no F1, to three places, on the tuning parts of 21 labelled sets.
+
 The table of keys costs a task one hash for each attribute of a new mention, and one look-up. It is written only for a new key. That was not timed. It keeps 24 bits of a key that only an erased mention had.
 
 ### Gone mentions after a merge

@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Numbers the parties of one filing, line after line. The first line numbers them by their places.
@@ -115,7 +116,13 @@ final class FilingRoster {
             out);
       }
     }
-    if (isOtherLine) {
+    // A piece of a line shows only how many parties the whole has.
+    if (isOtherLine
+        || (!isWhole
+            && mark > 0
+            && !isOutdated
+            && !PartyId.isBesideNumberedParty(first)
+            && servedIn(revision).count() > mark)) {
       reportOtherLine(line, out);
     }
     PartyId.noteOfGap(filing, slots.navigableKeySet()).ifPresent(out);
@@ -131,10 +138,7 @@ final class FilingRoster {
     Map<Integer, Integer> places = new HashMap<>();
     numbers.forEach((place, number) -> places.put(number, place));
     boolean differs = false;
-    for (PartySlot slot : slots.values()) {
-      if (!slot.isListed() || slot.isWithdrawn() || slot.body().revision() != first.revision()) {
-        continue;
-      }
+    for (PartySlot slot : servedIn(first.revision()).toList()) {
       Integer place = places.get(slot.number());
       if (place == null) {
         differs |= !PartyId.isBesideNumberedParty(first);
@@ -146,6 +150,12 @@ final class FilingRoster {
       }
     }
     return differs;
+  }
+
+  private Stream<PartySlot> servedIn(long revision) {
+    return slots.values().stream()
+        .filter(
+            slot -> slot.isListed() && !slot.isWithdrawn() && slot.body().revision() == revision);
   }
 
   private static boolean isRival(Mention party, Mention stored) {

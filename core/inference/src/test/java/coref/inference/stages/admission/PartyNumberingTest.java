@@ -312,6 +312,15 @@ final class PartyNumberingTest {
   }
 
   @Test
+  void soIsSuchALineThatComesInPieces() {
+    admit(line(0, "Ann Lee", "Bob Day", "Cy Fox"));
+    line(0, "Ann Lee", "Bob Day").forEach(party -> admit(List.of(party)));
+
+    assertThat(served()).hasSize(3);
+    assertThat(conflicts).as("one for each piece").isEqualTo(2);
+  }
+
+  @Test
   void suchLinesInOnePassAreAConflictToo() {
     admit(
         Stream.of(line(0, "Ann Lee"), line(0, "Ann Lee", "Bob Day"))
