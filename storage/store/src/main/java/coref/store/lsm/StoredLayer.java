@@ -6,6 +6,7 @@ import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.FileRange;
 import coref.store.segment.HashedKey;
+import coref.store.segment.KeyScreen;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerRow;
 import coref.store.segment.RowCursor;
@@ -56,6 +57,11 @@ record StoredLayer(LocalSegment copy, long firstKey, long lastKey) implements La
 
       private Seeker open() {
         return copy.read(reader -> reader.seeker(table));
+      }
+
+      @Override
+      public KeyScreen screen() {
+        return rows.screen();
       }
 
       @Override
