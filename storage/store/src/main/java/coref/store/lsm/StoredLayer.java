@@ -6,7 +6,6 @@ import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.FileRange;
 import coref.store.segment.HashedKey;
-import coref.store.segment.KeyScreen;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerRow;
 import coref.store.segment.RowCursor;
@@ -57,11 +56,6 @@ record StoredLayer(LocalSegment copy, long firstKey, long lastKey) implements La
 
       private Seeker open() {
         return copy.read(reader -> reader.seeker(table));
-      }
-
-      @Override
-      public KeyScreen screen() {
-        return rows.screen();
       }
 
       @Override

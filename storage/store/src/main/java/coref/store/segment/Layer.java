@@ -52,11 +52,6 @@ public interface Layer {
   interface Seeker {
     /** Null if the layer does not mention the key. The row is valid until the next call. */
     LayerRow get(HashedKey sought);
-
-    /** Only the keys that pass it need to be asked for. */
-    default KeyScreen screen() {
-      return KeyScreen.OPEN;
-    }
   }
 
   /**
