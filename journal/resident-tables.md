@@ -21,6 +21,8 @@ The roofline is one sequential read of 1.15 GB that no task waits for, or none i
 
 **A day's first stage has its tables prefetched** (`PrefetchingWorkers`, `Prefetcher`). A background thread sends them to `/dev/null`, which fills the cache without a copy and without native code. It takes the blocking index of all the node's shards first, then the entities, then the rest, and stops at the size of the worker's heap. The first three stages need none of them, and take 7 s on a real node.
 
+It sends each range twice. A page that was read once stays on the kernel's inactive list, where later ranges would push it out before its stage comes. Of 1.5 GB, a second sending moved the last 1.0 to the active list, for 0.11 s of CPU. Spilled mail and the copies for other nodes stay inactive, and so go first. The table below is of one sending.
+
 | cold days, in turn, for each new mention | before | prefetched |
 | --- | --- | --- |
 | bytes that tasks read from the disk themselves | 15,629; 15,630 | **1,580; 1,635** |
@@ -38,7 +40,8 @@ This VM's disk is fast, and the thread had a core of its own. On a real node the
 | --- | --- |
 | A tighter heap: half the young generation, and 20 to 30% free after a collection | It peaked at 563 MB for 846, and the collector took 16 µs a mention for 7. That is 0.8 s a day for 280 MB |
 | Entities resident in the heap | A prototype gained 4 to 7% of the CPU for 300 MB. Those would come out of the page cache, which holds the same rows and which the kernel can reclaim. Not taken |
-| Faster look-ups | Warm, they take about 36 µs for 42: copying from the kernel 7, filters 7, seeking in a block 4, decompressing 3, checksums 2, patches 2. We saw no change worth over 1 to 2 µs, and built none |
+| Faster look-ups | Warm, they take about 36 µs for 42: copying from the kernel 7, filters 7, seeking in a block 4, decompressing 3, checksums 2, patches 2. Asking the filters in one flat loop, without calls or divisions, took 33.8 µs for 34.5: they wait for memory. The commit is "Try asking the filters of a look-up in one flat loop" |
+| Compressing segments on their way to the other two nodes | Zstandard's fastest usual level saves 13%, and takes 2.6 to 3.6 ms a MB. On the real nodes that share of a MB costs 3 ms to send |
 | Dropping other nodes' copies from the cache once they are synced | Pages that are touched once are the first to go anyway. We could not measure it without a limit on the cache |
 | No reading ahead in the text | A day reads about 13,000 blocks of it. One by one they would take longer than the kernel's sweep |
 | Writing profiles without reading them | An update also tells the name's term index of new terms, and the history of the old size, and both need the row. A prototype without folding gained at most 4 to 6%. Not taken |

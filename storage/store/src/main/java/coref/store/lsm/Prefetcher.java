@@ -31,6 +31,9 @@ public final class Prefetcher {
   /** The kernel sends a file there without copying it, so cached pages cost next to nothing. */
   private static final Path SINK = Path.of("/dev/null");
 
+  /** Linux evicts first the pages that were read only once, and these may wait a minute for use. */
+  private static final int READINGS = 2;
+
   private final Executor thread;
   private final Consumer<FileRange> reader;
   private final long maxBytes;
@@ -88,8 +91,10 @@ public final class Prefetcher {
   private static void load(FileRange range) {
     try (FileChannel file = FileChannel.open(range.file());
         FileChannel sink = FileChannel.open(SINK, WRITE)) {
-      for (long at = range.from(), sent = 1; at < range.end() && sent > 0; at += sent) {
-        sent = file.transferTo(at, range.end() - at, sink);
+      for (int reading = 0; reading < READINGS; reading++) {
+        for (long at = range.from(), sent = 1; at < range.end() && sent > 0; at += sent) {
+          sent = file.transferTo(at, range.end() - at, sink);
+        }
       }
     } catch (IOException e) {
       // The task that needs these bytes meets the same failure, and gets another copy.
