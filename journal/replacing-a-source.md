@@ -34,18 +34,25 @@ One request has one look-up for each 256 ids, one audit entry for each 100, and 
 
 ## Measured
 
-`bench/sources 1000000`: `coref serve` and the commands with `--wait`, on 4 cores of a machine with a load of 50 to 90. One run, so only large differences count.
+`bench/sources 1000000`: `coref serve` and the commands with `--wait`, on 4 cores of a machine with a load of 50 to 90. There were two runs, of which only the second had the last three lines.
 
-| | wall | the service's CPU |
+| | wall, in seconds | the service's CPU |
 | --- | --- | --- |
-| load a register of a million into the empty service | 113 s | 158 s |
-| replace it by 99% of itself | 21 s | 29 s |
-| drop it | 61 s | 120 s |
-| load it again | 103 s | 236 s |
-| erase 100,000 of it | 14.5 s | 29 s |
-| load those 100,000 under new ids | 21 s | 22 s |
-| replace the OFAC list beside the million, unchanged | 6.0 s | 2.3 s |
+| load a register of a million into the empty service | 113, 77 | 158, 152 |
+| replace the OFAC list beside it, unchanged | 6.0, 6.7 | 2.3, 1.9 |
+| replace the register by 99% of itself | 21, 25 | 29, 31 |
+| drop it | 61, 66 | 120, 118 |
+| load it again | 103, 83 | 236, 208 |
+| erase 100,000 of it | 14.5, 12.3 | 29, 32 |
+| load those 100,000 under new ids | 21, 17 | 22, 22 |
+| withdraw 100,000 by a delta file | 21 | 36 |
+| withdraw 100,000 by tombstones | 19 | 35 |
+| withdraw 700,000 from Python | 42 | 127 |
 
-Erasing went from 17 ids a second to 6,900. It is quicker than loading them, and takes more CPU.
+Erasing went from 17 ids a second to 7,000. It is quicker than loading them, and takes about 40% more CPU. The interfaces that send bare ids cost little more than the others, so searching the backlog for each request was not the gap that we had feared.
 
-**What stands in the way:** a listing reads every mention's row, which the last line puts at 2 µs each at most. For three billion that is up to 6,000 core-seconds, through 8 streams, for a list of any size. That was not tried.
+**What stands in the way:** a listing reads every mention's row, which the second line puts at 2 µs each at most. For three billion that is up to 6,000 core-seconds, through 16 streams, for a list of any size. That was not tried.
+
+## What the histories found
+
+`random-histories` runs the commands, and kills them or the service meanwhile. It found [a flaw in the rule for ids](one-rule-for-ids.md), which any withdrawal or erasure could meet. It also had one of its own: it compared a restored service's tickets with those of the old one.

@@ -22,7 +22,7 @@ Screening took the 12 nearest names under each anchor, and the 20 best of all. F
 | The same for small sources only | A sender cannot know a source's size, and an erasure has to know whether its name was indexed |
 | **Take every name that the anchors' scans read, and go down them with the search's merge until enough entities pass** | Chosen. Only filtered requests pay |
 
-The first two were weighed on paper. `bench/sources` keeps back one name of each of 1,000 OFAC entities, and screens those names without attributes. One run, on 4 cores of a busy machine:
+The first two were weighed on paper. `bench/sources` keeps back one name of each of 1,000 OFAC entities, and screens those names without attributes. The first of two runs, on 4 cores of a busy machine; the second found 866, 850 and 859:
 
 | against | found among five | the service's CPU for 1,000 aliases | for 1,000 generated customers |
 | --- | --- | --- | --- |
@@ -33,6 +33,19 @@ The first two were weighed on paper. `bench/sources` keeps back one name of each
 A row that has no match goes through all its names, which is why customers cost twice as much. Searches with similar names took a median of 5.0 ms without a filter, 5.1 within the million, and 3.8 within the list.
 
 **What stands in the way:** a scan under an anchor reads 256 rows for each range, whatever their source. So the ten that the filter still loses will grow with the corpus, and among billions a small list needs an index of its own. That was not measured.
+
+## What a day pays
+
+`bench/directory/run 300000` on 8 shards, with and without one of five sources of nine letters in each id:
+
+| for each mention of a day | without | with |
+| --- | --- | --- |
+| the index's mail | 384 B | 403 B |
+| the index's bytes written | 501 B | 522 B |
+| the index on disk | 195 B | 205 B |
+| the index's CPU, in two runs | 102, 98 µs | 84, 102 µs |
+
+So the index grows by 5%. It is about a quarter of a day's CPU, which makes an estimated 1.2%. Timing could not confirm that. On an idle machine, `coref serve` took 150,000 mentions of a source after 200,000 with 61, 62 and 72 s of CPU before the change, and with 60, 64, 65 and 66 s after it. The medians differ by 4% for those days, and by −1% for the whole runs. Mentions without a source pay one byte in their message and one in the profile.
 
 ## The list
 

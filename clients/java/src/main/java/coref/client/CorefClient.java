@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The calls of the HTTP API. A {@link RetryingSender} takes each to any of several gateways, and
@@ -290,8 +291,8 @@ public final class CorefClient {
   }
 
   /** The lines of a short stream. */
-  public List<String> lines(String path) throws IOException, InterruptedException {
-    return new String(download(path, ResponseReceiver.inMemory()), UTF_8).lines().toList();
+  public Stream<String> lines(String path) throws IOException, InterruptedException {
+    return new String(download(path, ResponseReceiver.inMemory()), UTF_8).lines();
   }
 
   /** The length of an answer, of which nothing is kept. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.FileBackedOutputStream;
+import com.google.common.primitives.Ints;
 import coref.client.Barrier;
 import coref.client.CorefClient;
 import coref.client.EpochFailureMonitor;
@@ -12,15 +13,19 @@ import coref.client.ParallelTasks;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Some of the mentions that a source has in one snapshot, kept on disk until they are withdrawn.
  */
 public final class SourceSelection implements Closeable {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int PARALLEL_STREAMS = 8;
+  private static final int MIN_STREAMS = 4;
+  private static final int MAX_STREAMS = 16;
 
   private final CorefClient client;
   private final FileBackedOutputStream lines = new FileBackedOutputStream(8 << 20);
@@ -42,9 +47,9 @@ public final class SourceSelection implements Closeable {
     Barrier.awaitHeld(client, failures);
     SourceSelection selection = new SourceSelection(client);
     try (HeldSnapshot snapshot = new HeldSnapshot(client, "latest");
-        ParallelTasks streams = new ParallelTasks(PARALLEL_STREAMS)) {
+        ParallelTasks streams = new ParallelTasks(streamsFor(snapshot))) {
       int parts = snapshot.streamsPerSlice(1);
-      for (int part = 0; part < parts; part++) {
+      for (int part : acrossShards(parts)) {
         String path =
             "/v1/snapshots/%d/ids?source=%s&part=%d&parts=%d"
                 .formatted(snapshot.epoch(), CorefClient.encode(source), part, parts);
@@ -58,12 +63,27 @@ public final class SourceSelection implements Closeable {
     }
   }
 
+  private static int streamsFor(HeldSnapshot snapshot) {
+    return Ints.constrainToRange(
+        snapshot.figures().path("shards").asInt(), MIN_STREAMS, MAX_STREAMS);
+  }
+
+  /** Neighbouring parts lie on one shard, so in their order all streams would wait for one node. */
+  private static List<Integer> acrossShards(int parts) {
+    return IntStream.range(0, parts)
+        .boxed()
+        .sorted(Comparator.comparing(Integer::reverse, Integer::compareUnsigned))
+        .toList();
+  }
+
   private void read(String path, Predicate<String> isSelected)
       throws IOException, InterruptedException {
-    List<String> listed = client.lines(path);
+    Iterator<String> listed = client.lines(path).iterator();
     StringBuilder chosen = new StringBuilder();
+    int all = 0;
     int count = 0;
-    for (String line : listed) {
+    for (; listed.hasNext(); all++) {
+      String line = listed.next();
       if (isSelected.test(JSON.readTree(line).required("id").textValue())) {
         chosen.append(line).append('\n');
         count++;
@@ -71,7 +91,7 @@ public final class SourceSelection implements Closeable {
     }
     synchronized (this) {
       lines.write(chosen.toString().getBytes(UTF_8));
-      ofSource += listed.size();
+      ofSource += all;
       selected += count;
     }
   }
