@@ -48,6 +48,7 @@ class Kind:
         self.needs = needs
 
 
+ALWAYS_RELAYS = "server-java-options=-Dcoref.relay.reads=0"
 ROLES = ["executor", "server", "bookie", "voter", "zookeeper-leader", "distributor", "successor"]
 
 
@@ -71,7 +72,7 @@ def _outages():
                     *(["namespaces"] if failure in outages.CUTS else []),
                 ),
             )
-        needs = ["six nodes", *(["namespaces"] if failure in outages.CUTS else [])]
+        needs = ["six nodes", f"--set {ALWAYS_RELAYS}", *(["namespaces"] if failure in outages.CUTS else [])]
         yield f"{verb}-node-of-relay", Kind(partial(outages.outage, failure=failure, role="relay"), *needs)
     for moment in ("mid-round", "before-publishing", "after-publishing"):
         yield (
@@ -319,6 +320,7 @@ def missing_requirement(name, injector, number):
         "a larger --backlog": cluster.backlog > operations.LARGE_EPOCH,
         "a larger --base": not cluster.newer and injector.workload.base_size >= 20 * cluster.backlog * cluster.shards,
         "--set idle-search=off": "idle-search=off" in cluster.settings,
+        f"--set {ALWAYS_RELAYS}": ALWAYS_RELAYS in cluster.settings,
         "--old-coref": cluster.newer,
         "--failing-name": cluster.failing_name,
         "--erasures": injector.workload.erasing,

@@ -4,18 +4,18 @@ import coref.config.NodeAddress;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * A relay's rounds. Each begins after all the calls that it answers, and at most a hundred begin in
- * a second, however many gateways call. Only a gateway that has the relay to itself need not wait
+ * A relay's rounds. Each begins after all the calls that it answers, and at most one begins in an
+ * interval, however many gateways call. Only a gateway that has the relay to itself need not wait
  * for that, so that a client that sends one request after another is not slowed. Not thread-safe.
  */
 final class PacedRounds {
-  static final long INTERVAL_MILLIS = 10;
-
   private final RegisterTransport transport;
   private final Supplier<CompletableFuture<RegisterValue>> round;
+  private final LongSupplier intervalMillis;
   private CompletableFuture<RegisterValue> next = new CompletableFuture<>();
   private Set<NodeAddress> waiting = new HashSet<>();
   private Set<NodeAddress> lastServed = Set.of();
@@ -24,7 +24,11 @@ final class PacedRounds {
   /** Null once the interval since the last round's start has passed. */
   private Runnable cancelPause;
 
-  PacedRounds(RegisterTransport transport, Supplier<CompletableFuture<RegisterValue>> round) {
+  PacedRounds(
+      RegisterTransport transport,
+      Supplier<CompletableFuture<RegisterValue>> round,
+      LongSupplier intervalMillis) {
+    this.intervalMillis = intervalMillis;
     this.transport = transport;
     this.round = round;
   }
@@ -65,7 +69,7 @@ final class PacedRounds {
     }
     cancelPause =
         transport.schedule(
-            INTERVAL_MILLIS,
+            intervalMillis.getAsLong(),
             () -> {
               cancelPause = null;
               startIfDue();

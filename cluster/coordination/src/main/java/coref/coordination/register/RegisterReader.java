@@ -26,8 +26,8 @@ import java.util.function.Supplier;
  * majority of some value's own voters have named that value. Any later round hears one of those,
  * and registers only advance, so it finds no older value.
  *
- * <p>A gateway leaves its rounds to one of the {@link Relays}. The relay's round begins after the
- * call has arrived, so it proves as much as the gateway's own. Thread-safe.
+ * <p>A busy gateway leaves its rounds to one of the {@link Relays}. The relay's round begins after
+ * the call has arrived, so it proves as much as the gateway's own. Thread-safe.
  */
 public final class RegisterReader {
   private static final long READ_MILLIS = 1_800;
@@ -49,14 +49,29 @@ public final class RegisterReader {
   /** Rounds do not wait for a slow voter, so their questions to it would pile up. */
   private static final int MAX_UNANSWERED = 64;
 
-  /** A relay that has not answered by then is passed over, and the gateway asks the voters. */
-  private static final long RELAY_MILLIS = 3 * PacedRounds.INTERVAL_MILLIS;
+  /**
+   * A relay that has not answered so long after its interval is passed over, and the gateway asks
+   * the voters.
+   */
+  private static final long RELAY_MILLIS = 20;
 
   /** One whose call has failed is passed over for this long. */
   private static final long FAILED_RELAY_MILLIS = 2_000;
 
   /** A voter that is behind names an older value in each round. */
   private static final int VALUES_CACHED = 8;
+
+  interface RelayChoice {
+    long MIN_INTERVAL_MILLIS = 5;
+
+    /** In the order in which to try them. */
+    List<NodeAddress> forNextRead();
+
+    /** The least time between two rounds of a relay. */
+    default long intervalMillis() {
+      return MIN_INTERVAL_MILLIS;
+    }
+  }
 
   private final NodeAddress self;
   private final RegisterTransport transport;
@@ -69,7 +84,7 @@ public final class RegisterReader {
   private final Set<NodeAddress> fetchingFrom = new HashSet<>();
   private RegisterValue confirmed = RegisterValue.EMPTY;
   private volatile RegisterValue lastRead = RegisterValue.EMPTY;
-  private volatile Supplier<List<NodeAddress>> relays = List::of;
+  private volatile RelayChoice relays = List::of;
   private int failedRounds;
 
   /** The majority that answered first in the last round. The next asks the others only if late. */
@@ -82,7 +97,8 @@ public final class RegisterReader {
   RegisterReader(
       NodeAddress self, RegisterTransport transport, Supplier<VoterEnsemble> knownVoters) {
     this.self = self;
-    this.pacedRounds = new PacedRounds(transport, () -> new Round(false).start());
+    this.pacedRounds =
+        new PacedRounds(transport, () -> new Round(false).start(), () -> relays.intervalMillis());
     this.transport = transport;
     this.knownVoters = knownVoters;
   }
@@ -96,7 +112,7 @@ public final class RegisterReader {
   }
 
   /** From now on reads go to the first of these that answers in time. */
-  void useRelays(Supplier<List<NodeAddress>> relays) {
+  void useRelays(RelayChoice relays) {
     this.relays = relays;
   }
 
@@ -127,7 +143,7 @@ public final class RegisterReader {
 
   /** These run one at a time, so {@link #lastRead} never goes back. */
   private CompletableFuture<RegisterValue> readOnce() {
-    return relays.get().stream()
+    return relays.forNextRead().stream()
         .filter(relay -> !lateRelays.contains(relay))
         .findFirst()
         .map(relay -> relay.equals(self) ? pacedRounds.next(self) : new RelayedRead().start(relay))
@@ -145,7 +161,9 @@ public final class RegisterReader {
     private boolean hasAskedVoters;
 
     CompletableFuture<RegisterValue> start(NodeAddress relay) {
-      Runnable cancelHedge = transport.schedule(RELAY_MILLIS, () -> askVotersInPlaceOf(relay));
+      Runnable cancelHedge =
+          transport.schedule(
+              relays.intervalMillis() + RELAY_MILLIS, () -> askVotersInPlaceOf(relay));
       var unused =
           transport
               .readAt(relay, confirmed)

@@ -39,7 +39,7 @@ class RegisterSimulationTest {
   void theVotersLoadDoesNotFollowTheReads() {
     Run run = new Run(2, Bug.NONE, 1, 100);
     int few = run.questionsInASecond(200);
-    assertThat(run.questionsInASecond(2000)).isLessThan(few * 3 / 2).isLessThan(400);
+    assertThat(run.questionsInASecond(2000)).isLessThan(few * 3 / 2).isLessThan(700);
   }
 
   @Test
@@ -49,7 +49,7 @@ class RegisterSimulationTest {
     run.gateways.get(0).suspend(1500);
     run.questionsInASecond(200);
     run.cluster.run(5000);
-    assertThat(run.questionsInASecond(2000)).as("the relay is used again").isLessThan(400);
+    assertThat(run.questionsInASecond(2000)).as("the relay is used again").isLessThan(700);
     run.gateways.get(0).dead = true;
     for (int second = 0; second < 6; second++) {
       run.questionsInASecond(200);

@@ -64,7 +64,7 @@ final class ClusterView {
     this.curator = curator;
     this.membership = new MembershipCache(curator);
     this.placements = new PlacementCache(curator);
-    this.relays = new Relays(self.address(), membership::get);
+    this.relays = new Relays(self.address(), membership::get, System::nanoTime);
   }
 
   ClusterMembers members() {
@@ -227,7 +227,7 @@ final class ClusterView {
         member.live(),
         member.draining(),
         members().voters().contains(member.address()),
-        relays.get().contains(member.address()),
+        relays.all().contains(member.address()),
         IntStream.range(0, placement.shards())
             .filter(shard -> placement.servingNodes(shard).contains(member.id()))
             .count());
