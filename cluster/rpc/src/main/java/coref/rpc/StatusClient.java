@@ -102,13 +102,12 @@ public final class StatusClient {
     return voterClient.call(
         new PeerAddress(voter.host(), voter.port(NodePort.VOTER_STATUS)),
         method,
-        Bytes.concat(StatusServer.prefixOf(cluster()), payload));
+        inCluster(payload));
   }
 
-  /** A call to a handler that {@link StatusServer#forOwnCluster} guards. */
-  public CompletableFuture<byte[]> callInCluster(
-      NodeAddress node, NodePort port, RpcMethod method, byte[] payload) {
-    return call(node, port, method, Bytes.concat(StatusServer.prefixOf(cluster()), payload));
+  /** The payload as a handler takes it that {@link StatusServer#forOwnCluster} guards. */
+  public byte[] inCluster(byte[] payload) {
+    return Bytes.concat(StatusServer.prefixOf(cluster()), payload);
   }
 
   /** A folder gets its cluster once. */

@@ -151,7 +151,8 @@ public final class RpcRegisters implements RegisterTransport {
     out.bytes(known.version().hash().asBytes()).varint(known.version().zxid());
     parts.keySet().forEach(hash -> out.bytes(hash.asBytes()));
     return client
-        .callInCluster(relay, NodePort.SHARD_SERVER, RpcMethod.REGISTER_READ, out.toBytes())
+        .call(
+            relay, NodePort.SHARD_SERVER, RpcMethod.REGISTER_READ, client.inCluster(out.toBytes()))
         .thenApply(
             reply -> reply.length == 0 ? known : RegisterValue.read(new ByteReader(reply), parts));
   }

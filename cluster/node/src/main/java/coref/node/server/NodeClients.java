@@ -12,6 +12,8 @@ import coref.dataflow.codec.ByteReader;
 import coref.rpc.EventLoop;
 import coref.rpc.RpcClient;
 import coref.rpc.RpcMethod;
+import coref.rpc.StatusClient;
+import coref.rpc.StatusServer;
 import coref.server.shards.ShardLoadRequest;
 import coref.store.backup.UploadTask;
 import coref.store.snapshot.Manifest;
@@ -31,6 +33,7 @@ public final class NodeClients implements SegmentLoadClient {
   private static final Duration MAX_SILENCE = Duration.ofSeconds(5);
 
   private final RpcClient rpcClient;
+  private final StatusClient statusClient;
   private final Supplier<ClusterMembers> members;
   private SegmentStacks newest = new SegmentStacks(List.of());
   private SegmentStacks previous = newest;
@@ -39,6 +42,7 @@ public final class NodeClients implements SegmentLoadClient {
       throws IOException {
     this.rpcClient = new RpcClient(loop, self, MAX_SILENCE, Duration.ZERO);
     this.members = members;
+    this.statusClient = StatusClient.of(self);
   }
 
   @Override
@@ -75,6 +79,11 @@ public final class NodeClients implements SegmentLoadClient {
 
   private CompletableFuture<Boolean> load(String node, ShardLoadRequest request) {
     return call(node, RpcMethod.LOAD, request.toBytes()).thenApply(reply -> reply[0] == 1);
+  }
+
+  /** A call to a handler that {@link StatusServer#forOwnCluster} guards. */
+  CompletableFuture<byte[]> callInCluster(String node, RpcMethod call, byte[] payload) {
+    return call(node, call, statusClient.inCluster(payload));
   }
 
   CompletableFuture<byte[]> call(String node, RpcMethod call, byte[] payload) {

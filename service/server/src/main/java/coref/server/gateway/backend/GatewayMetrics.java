@@ -55,8 +55,7 @@ public final class GatewayMetrics {
   private final Counter cacheHit =
       Counter.builder()
           .name("coref_remembered_replies_total")
-          .help(
-              "Queries that this gateway had answered before in the same epoch, and asked no shard")
+          .help("Queries that had been answered before in the same epoch, and asked no shard")
           .withoutExemplars()
           .register(registry);
 
