@@ -12,6 +12,7 @@ import coref.query.ScriptedCorpus;
 import coref.query.links.DocumentReader.DocumentPage;
 import coref.query.links.LinkReader.LinkPage;
 import coref.query.links.LinkReader.LinkRequest;
+import coref.query.results.PageCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,30 @@ final class LinkReaderTest {
     assertThat(described(links(2, null, null))).containsExactly(id(3) + "[f]");
     assertThat(described(links(1, null, null))).isEmpty();
     assertThat(links(2, null, id(1)).together()).isEmpty();
+  }
+
+  @Test
+  void shortPagesTogetherAreTheLongPage() {
+    for (int filings = 1; filings <= 3; filings++) {
+      for (int i = 0; i < filings; i++) {
+        file("f" + filings + i, 1, 10 * filings, 10 * filings + 1, 10 * filings + 2);
+      }
+    }
+    file("other", 11, 20, 20, 30);
+    List<String> whole = described(links(1, null, null));
+    LinkReader reader = new LinkReader(corpus.publish(), Runnable::run);
+
+    List<String> paged = new ArrayList<>();
+    PageCursor cursor = null;
+    do {
+      LinkPage page =
+          reader.read(new LinkRequest(id(1), null, null, 2, cursor)).join().orElseThrow();
+      assertThat(page.total()).isEqualTo(9);
+      paged.addAll(described(page));
+      cursor = page.links().next();
+    } while (cursor != null);
+
+    assertThat(paged).hasSize(9).isEqualTo(whole);
   }
 
   /** Those from 100 on are companies. */

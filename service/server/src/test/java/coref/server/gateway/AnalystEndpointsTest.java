@@ -72,6 +72,45 @@ class AnalystEndpointsTest {
     fixture.close();
   }
 
+  @Test
+  void aLongListGetsTheMatchesThatItsRowsGetAlone() throws Exception {
+    List<String> rows =
+        IntStream.range(0, 90).mapToObj(i -> mention("r" + i, i % PEOPLE, 0)).toList();
+    StringBuilder alone = new StringBuilder();
+    for (String row : rows) {
+      alone.append(screen(row));
+    }
+    assertThat(screen(String.join("", rows))).isEqualTo(alone.toString()).contains("name_score");
+  }
+
+  private String screen(String rows) throws Exception {
+    return GatewayFixture.send(
+            fixture
+                .request("/v1/matches", GatewayFixture.TOKENS.of(TokenRole.READ))
+                .POST(BodyPublishers.ofString(rows)))
+        .response()
+        .body();
+  }
+
+  @Test
+  void aProfileReadsNoMoreMentionsThanItIsAskedTo() throws Exception {
+    fixture.resolve(
+        IntStream.range(0, 100).mapToObj(i -> mention("more" + i, 0, 0)).collect(joining()));
+    String profile =
+        "/v1/entities/"
+            + fixture.get("/v1/mentions/m0").json().path("entity").asText()
+            + "/profile";
+
+    JsonNode whole = fixture.get(profile).json();
+    JsonNode sampled = fixture.get(profile + "?sample=100").json();
+
+    assertThat(whole.path("sampled").asBoolean()).isFalse();
+    assertThat(whole.at("/names/0/mentions").asInt()).isEqualTo(163);
+    assertThat(sampled.path("sampled").asBoolean()).isTrue();
+    assertThat(sampled.at("/names/0/mentions").asInt()).isBetween(90, 100);
+    assertThat(fixture.get(profile + "?sample=0").status()).isEqualTo(400);
+  }
+
   /** People 1 and 2 are namesakes. */
   private static String mention(String id, int person, int revision) {
     return """

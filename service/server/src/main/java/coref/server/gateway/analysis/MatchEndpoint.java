@@ -8,8 +8,12 @@ import coref.client.ApiConstants;
 import coref.dataflow.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.query.CompletableFutures;
+import coref.query.SnapshotReader;
+import coref.query.names.NameSpelling;
 import coref.query.screening.Screener;
 import coref.query.screening.Screener.Match;
+import coref.query.transport.BatchingTransport;
+import coref.query.transport.ShardTransport;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.endpoints.QueryEndpoints;
 import coref.server.gateway.endpoints.ScoringExecutor;
@@ -25,10 +29,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Screens a list of mentions against one snapshot, and stores none of them. */
 public record MatchEndpoint(
@@ -38,8 +44,13 @@ public record MatchEndpoint(
     ScoringExecutor scoring) {
   public static final int MAX_ROWS = 1000;
 
-  /** So many rows of a request are screened at once. Each waits its turn behind other requests. */
-  private static final int CONCURRENT_ROWS = 4;
+  /** So many groups of rows are screened at once. Each waits its turn behind other requests. */
+  private static final int CONCURRENT_GROUPS = 4;
+
+  /**
+   * In a group of a very long list. Its memory grows with the names, of which a row may have many.
+   */
+  private static final int NAMES_PER_GROUP = 16;
 
   /** About what one match takes in the reply. */
   private static final long MATCH_BYTES = 300;
@@ -97,20 +108,46 @@ public record MatchEndpoint(
   private CompletableFuture<ApiResponse> answer(
       ApiRequest request, Manifest snapshot, List<Mention> rows, int limit, Set<String> sources) {
     request.memory().prepay(MATCH_BYTES * limit * rows.size());
-    List<CompletableFuture<byte[]>> lines = new ArrayList<>();
-    for (Mention row : rows) {
+    ShardTransport shards = queries.reader(snapshot).shards().transport();
+    boolean isLong = ScoringExecutor.runsAlone(rows.size());
+    SnapshotReader reader =
+        new SnapshotReader(snapshot, isLong ? new BatchingTransport(shards) : shards);
+    List<CompletableFuture<byte[]>> parts = new ArrayList<>();
+    for (List<Mention> group : groupsOf(rows, isLong ? NAMES_PER_GROUP : 1)) {
       CompletableFuture<byte[]> turn =
-          lines.size() < CONCURRENT_ROWS
+          parts.size() < CONCURRENT_GROUPS
               ? completedFuture(null)
-              : lines.get(lines.size() - CONCURRENT_ROWS);
-      lines.add(
-          turn.thenCompose(earlier -> matches(request, snapshot, row, limit, sources))
-              .thenApply(matches -> line(row, matches, request.memory())));
+              : parts.get(parts.size() - CONCURRENT_GROUPS);
+      parts.add(
+          turn.thenCompose(earlier -> matches(request, snapshot, reader, group, limit, sources))
+              .thenApply(matches -> lines(group, matches, request.memory())));
     }
-    return CompletableFutures.all(lines)
+    return CompletableFutures.all(parts)
         .thenApply(
             all ->
                 ApiResponse.of("application/x-ndjson", Bytes.concat(all.toArray(byte[][]::new))));
+  }
+
+  private static List<List<Mention>> groupsOf(List<Mention> rows, int names) {
+    List<List<Mention>> groups = new ArrayList<>();
+    int room = 0;
+    for (Mention row : rows) {
+      if (room <= 0) {
+        groups.add(new ArrayList<>());
+        room = names;
+      }
+      groups.get(groups.size() - 1).add(row);
+      room -= NameSpelling.allOf(row).size();
+    }
+    return groups;
+  }
+
+  private static byte[] lines(
+      List<Mention> rows, List<List<Match>> matches, GatewayMemory.Share memory) {
+    return Bytes.concat(
+        IntStream.range(0, rows.size())
+            .mapToObj(i -> line(rows.get(i), matches.get(i), memory))
+            .toArray(byte[][]::new));
   }
 
   private static byte[] line(Mention row, List<Match> matches, GatewayMemory.Share memory) {
@@ -119,18 +156,27 @@ public record MatchEndpoint(
     return line;
   }
 
-  private CompletableFuture<List<Match>> matches(
-      ApiRequest request, Manifest snapshot, Mention row, int limit, Set<String> sources) {
+  private CompletableFuture<List<List<Match>>> matches(
+      ApiRequest request,
+      Manifest snapshot,
+      SnapshotReader reader,
+      List<Mention> rows,
+      int limit,
+      Set<String> sources) {
     if (request.http().response().closed()) {
       throw ProblemException.unavailable("The client has hung up.");
     }
-    return snapshot.resolution().mentions() == 0
-        ? completedFuture(List.of())
-        : scoring.withRow(
-            snapshot,
-            scorer ->
-                new Screener(queries.reader(snapshot), scorer, scoring.executor())
-                    .matches(row, limit, sources));
+    if (snapshot.resolution().mentions() == 0) {
+      return completedFuture(Collections.nCopies(rows.size(), List.of()));
+    }
+    return scoring.withRows(
+        snapshot,
+        reader,
+        scorer -> {
+          Screener screener = new Screener(reader, scorer, scoring.executor());
+          return CompletableFutures.all(
+              rows.stream().map(row -> screener.matches(row, limit, sources)).toList());
+        });
   }
 
   private static void write(Mention row, List<Match> matches, JsonGenerator json)

@@ -270,9 +270,8 @@ public final class QueryEndpoints {
   }
 
   /** For a query that needs the model too. */
-  SnapshotReader scoringReader(Manifest snapshot) {
+  void requireCurrentModel(Manifest snapshot) {
     epochs.requireCurrentModel(snapshot);
-    return reader(snapshot);
   }
 
   private static <T> ApiResponse reply(long epoch, T found, ResultWriter<T> writer) {

@@ -46,7 +46,7 @@ public final class ScoringExecutor implements AutoCloseable {
   /** The snapshot has to have a model, which it does once it has a mention. */
   public <T> CompletableFuture<T> with(
       Manifest snapshot, Function<MentionScorer, CompletableFuture<T>> work) {
-    return admissionQueue.submit(scoring(snapshot, work));
+    return admissionQueue.submit(scoring(snapshot, queries.reader(snapshot), work));
   }
 
   /**
@@ -57,21 +57,35 @@ public final class ScoringExecutor implements AutoCloseable {
    * and lists that took turns would all end as late as the last.
    */
   public <T> CompletableFuture<T> admitList(int rows, Supplier<CompletableFuture<T>> work) {
-    if (rows > ReconciliationQueryParser.MAX_QUERIES) {
+    if (runsAlone(rows)) {
       return longLists.submit(() -> runningList.submitAdmitted(MAX_WAIT_FOR_EARLIER_LISTS, work));
     }
     return (rows > SHORT_LIST_ROWS ? longLists : shortLists).submit(work);
   }
 
+  public static boolean runsAlone(int rows) {
+    return rows > ReconciliationQueryParser.MAX_QUERIES;
+  }
+
   /** As {@link #with}, for a row of a list that was admitted. */
   public <T> CompletableFuture<T> withRow(
       Manifest snapshot, Function<MentionScorer, CompletableFuture<T>> work) {
-    return admissionQueue.submitAdmitted(MAX_WAIT_OF_A_ROW, scoring(snapshot, work));
+    return withRows(snapshot, queries.reader(snapshot), work);
+  }
+
+  /** The same for a few rows at once, which read the snapshot through this reader. */
+  public <T> CompletableFuture<T> withRows(
+      Manifest snapshot,
+      SnapshotReader reader,
+      Function<MentionScorer, CompletableFuture<T>> work) {
+    return admissionQueue.submitAdmitted(MAX_WAIT_OF_A_ROW, scoring(snapshot, reader, work));
   }
 
   private <T> Supplier<CompletableFuture<T>> scoring(
-      Manifest snapshot, Function<MentionScorer, CompletableFuture<T>> work) {
-    SnapshotReader reader = queries.scoringReader(snapshot);
+      Manifest snapshot,
+      SnapshotReader reader,
+      Function<MentionScorer, CompletableFuture<T>> work) {
+    queries.requireCurrentModel(snapshot);
     String address = snapshot.resolution().model().address();
     return () ->
         pool.call(() -> BlobModelStore.load(blobs, address))
