@@ -10,6 +10,8 @@ import coref.cli.options.OptionChecks;
 import coref.cli.service.ClusterUpCommand;
 import coref.common.BadInputException;
 import coref.node.LocalCluster;
+import coref.server.gateway.http.AccessTokens;
+import coref.server.gateway.http.TokenRole;
 import coref.tools.bench.BenchResult;
 import coref.tools.bench.BenchResultPrinter;
 import coref.tools.bench.LocalNodes;
@@ -215,6 +217,8 @@ public final class BenchCommand implements Callable<Integer> {
         !unverified,
         quality,
         QueryMix.Name.valueOf(mix.toUpperCase(Locale.ROOT)),
+        // Hundreds of clients would queue to create tokens. This one is checked in the same way.
+        parts > 1 ? new AccessTokens(ClientOptions.token()).of(TokenRole.READ) : null,
         queryCosts);
   }
 

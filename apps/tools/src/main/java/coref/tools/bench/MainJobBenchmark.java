@@ -60,6 +60,7 @@ public final class MainJobBenchmark {
    *     through the service alone: each begins a day when it sees the one before settled
    * @param pace mentions a second for a paced spell after the days, or 0 for none
    * @param quality whether to compare with resolving from scratch, and to check that ids last
+   * @param analystsToken for the mix of that name; null to create a personal one
    * @param queryCosts whether to measure each kind of question by itself, after the days
    */
   public record Settings(
@@ -72,6 +73,7 @@ public final class MainJobBenchmark {
       boolean verify,
       boolean quality,
       QueryMix.Name mix,
+      String analystsToken,
       boolean queryCosts) {
     public Settings(
         CorpusSpec corpusSpec,
@@ -92,6 +94,7 @@ public final class MainJobBenchmark {
           verify,
           quality,
           QueryMix.Name.BASIC,
+          null,
           false);
     }
   }
@@ -150,7 +153,7 @@ public final class MainJobBenchmark {
     BenchResult.FreshnessResult paced;
     QueryMix queryMix = new QueryMix(mentionSequence.corpus(), client, settings.mix);
     ServiceUnderTest asked =
-        settings.mix == QueryMix.Name.BASIC ? service : service.forAnalysts(settings.part);
+        settings.mix == QueryMix.Name.BASIC ? service : service.forAnalysts(settings.analystsToken);
     List<QueryCosts.Cost> costs;
     try (QueryLoadGenerator queryLoad =
         new QueryLoadGenerator(

@@ -2,8 +2,6 @@ package coref.tools.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.client.CorefClient;
-import coref.server.gateway.http.AccessTokens;
-import coref.server.gateway.http.TokenRole;
 import coref.tools.corpus.CorpusPart;
 import java.io.IOException;
 import java.net.URI;
@@ -32,12 +30,11 @@ public record ServiceUnderTest(List<URI> urls, String token, int cores, Supplier
   }
 
   /**
-   * With a token that each request has to confirm. One client gets a personal token, and many use
-   * the shared one for reading, which is checked in the same way.
+   * With a token that each request has to confirm: this one, or if it is null a new personal one.
    */
-  ServiceUnderTest forAnalysts(CorpusPart part) throws IOException, InterruptedException {
-    if (part.count() > 1) {
-      return new ServiceUnderTest(urls, new AccessTokens(token).of(TokenRole.READ), cores, cpu);
+  ServiceUnderTest forAnalysts(String sharedToken) throws IOException, InterruptedException {
+    if (sharedToken != null) {
+      return new ServiceUnderTest(urls, sharedToken, cores, cpu);
     }
     CorefClient admin = client();
     admin.putInOrder("/v1/users/" + ANALYST, Map.of("rights", List.of("read")));

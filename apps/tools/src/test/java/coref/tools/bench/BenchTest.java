@@ -104,6 +104,7 @@ class BenchTest {
                   false,
                   false,
                   QueryMix.Name.ANALYSTS,
+                  null,
                   false));
 
       assertThat(result.failures()).isEmpty();
