@@ -194,6 +194,17 @@ public final class ByteReader {
     return Arrays.copyOfRange(buffer, from, from + length);
   }
 
+  /** Makes something of a range of a buffer, which it must neither change nor keep. */
+  public interface Decoder<T> {
+    T apply(byte[] buffer, int from, int to);
+  }
+
+  /** Decodes what {@link #bytes()} would read, without a copy. */
+  public <T> T bytes(Decoder<T> decoder) {
+    int from = take(count());
+    return decoder.apply(buffer, from, position);
+  }
+
   private int take(int length) {
     int from = Objects.checkFromIndexSize(position, length, buffer.length);
     position += length;

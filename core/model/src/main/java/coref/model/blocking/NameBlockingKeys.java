@@ -9,7 +9,6 @@ import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
 import coref.model.features.Nicknames;
 import coref.model.text.WordNormalizer;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
@@ -17,6 +16,8 @@ import java.util.Arrays;
  * that name.
  */
 final class NameBlockingKeys {
+  private static final long[] NO_KEYS = {};
+
   final Weights weights;
   final long wholeKey;
 
@@ -66,9 +67,24 @@ final class NameBlockingKeys {
   }
 
   NameBlockingKeys(ValueWords name, Weights weights) {
+    this(name, idfs(name, weights), weights);
+  }
+
+  /** All are looked up at once, so that the cache misses overlap. */
+  private static double[] idfs(ValueWords name, Weights weights) {
+    double[] idfs = new double[name.words.length];
+    for (int i = 0; i < idfs.length; i++) {
+      idfs[i] = ValueWeighting.word(name.words[i], weights);
+    }
+    return idfs;
+  }
+
+  private NameBlockingKeys(ValueWords name, double[] idfs, Weights weights) {
     this.weights = weights;
     boolean person = weights.person();
-    String surnameWord = person ? name.last() : name.first();
+    int words = name.words.length;
+    int surnameAt = person ? words - 1 : 0;
+    String surnameWord = name.words[surnameAt];
     surname = sound(surnameWord, weights);
     String otherWord = person ? Nicknames.formal(name.first()) : heaviestAfterFirst(name);
     other = sound(otherWord, weights);
@@ -79,37 +95,44 @@ final class NameBlockingKeys {
         surnameWord.charAt(0) << 8 | (surnameWord.length() > 1 ? surnameWord.charAt(1) : 0);
     prefixKey = Kind.BEGINNING.key(other, letters, weights);
 
-    long[] keys = new long[name.words.length];
-    int count = 0;
+    long[] keys = NO_KEYS;
     boolean rare = false;
-    for (String word : name.words) {
-      rare = FrequencyClass.isRare(ValueWeighting.word(word, weights), weights);
+    for (int i = 0; i < words; i++) {
+      rare = FrequencyClass.isRare(idfs[i], weights);
       if (rare) {
-        keys[count++] = Kind.WORD.key(sound(word, weights), 0, weights);
+        long sound = i == surnameAt ? surname : sound(name.words[i], weights);
+        keys = with(keys, Kind.WORD.key(sound, 0, weights));
       }
     }
-    rareWordKeys = Arrays.copyOf(keys, count);
+    rareWordKeys = keys;
     surnameKey =
         rare || !person
             ? Kind.WORD.key(surname, 0, weights)
             : Kind.INITIAL.key(surname, otherWord.charAt(0), weights);
-    double nats = ValueWeighting.word(surnameWord, weights) + (person ? ValueWeighting.INITIAL : 0);
+    double nats = idfs[surnameAt] + (person ? ValueWeighting.INITIAL : 0);
     logSurnameEntities = weights.uniqueIdf() - nats;
     logNameEntities =
         weights.uniqueIdf() - (double) unitsOfWholeKey(name, person) / WeightedValue.PER_NAT;
-    wholeKey = wholeKey(name, weights);
-    int words = name.words.length;
+    wholeKey =
+        person ? wholeKey(sound(name.first(), weights), surname, weights) : wholeKey(name, weights);
     boolean middle = person && words > 2;
     fullKey = middle ? Kind.NAME.key(wholeKey, name.words[1].charAt(0), weights) : 0;
     shortened =
         middle && name.words[words - 2].length() > 1
-            ? new NameBlockingKeys(withoutLastWord(name), weights)
+            ? new NameBlockingKeys(
+                withoutLastWord(name), new double[] {idfs[0], idfs[words - 2]}, weights)
             : null;
-    LongArrayList aliases = new LongArrayList(0);
+    long[] aliases = NO_KEYS;
     for (ValueWords alias = name.alias; alias != null; alias = alias.alias) {
-      aliases.add(wholeKey(alias, weights));
+      aliases = with(aliases, wholeKey(alias, weights));
     }
-    aliasKeys = aliases.toLongArray();
+    aliasKeys = aliases;
+  }
+
+  private static long[] with(long[] keys, long key) {
+    long[] more = Arrays.copyOf(keys, keys.length + 1);
+    more[keys.length] = key;
+    return more;
   }
 
   /** Whether more than a few entities have the surname's key. */
@@ -124,11 +147,13 @@ final class NameBlockingKeys {
 
   /** Alike for either order of a person's names, with or without middle names. */
   static long wholeKey(ValueWords name, Weights weights) {
-    long sounds =
-        weights.person()
-            ? Hashes.of(0, sound(name.first(), weights)) + Hashes.of(0, sound(name.last(), weights))
-            : WordNormalizer.phoneticCode(name.joined());
-    return Kind.NAME.key(sounds, 0, weights);
+    return weights.person()
+        ? wholeKey(sound(name.first(), weights), sound(name.last(), weights), weights)
+        : Kind.NAME.key(WordNormalizer.phoneticCode(name.joined()), 0, weights);
+  }
+
+  private static long wholeKey(long firstSound, long lastSound, Weights weights) {
+    return Kind.NAME.key(Hashes.of(0, firstSound) + Hashes.of(0, lastSound), 0, weights);
   }
 
   private static ValueWords withoutLastWord(ValueWords name) {

@@ -1,5 +1,7 @@
 package coref.model.comparison;
 
+import coref.model.text.WordNormalizer;
+
 /**
  * Knows the registers that number each branch of a company by adding to the company's own number.
  * Other long numbers share a beginning by chance, so the layout or the check digits have to fit.
@@ -30,7 +32,7 @@ public final class BranchNumbers {
   }
 
   private static boolean isLongNumber(String code) {
-    return code.length() <= DIGITS && code.chars().allMatch(c -> c >= '0' && c <= '9');
+    return code.length() <= DIGITS && WordNormalizer.isDigits(code);
   }
 
   /**

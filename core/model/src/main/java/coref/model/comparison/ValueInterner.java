@@ -1,10 +1,14 @@
 package coref.model.comparison;
 
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.Hashes;
+import java.util.Arrays;
+
 /**
  * The values that one thread read last, in a direct-mapped cache. A search meets the same few again
  * and again, and then moves on. No score depends on what the cache holds.
  */
-final class ValueInterner {
+final class ValueInterner implements ByteReader.Decoder<WeightedValue> {
   private static final ThreadLocal<ValueInterner> OF_THREAD =
       ThreadLocal.withInitial(ValueInterner::new);
   private static final int VALUES = 1 << 10;
@@ -16,14 +20,25 @@ final class ValueInterner {
 
   private ValueInterner() {}
 
-  /** An equal value that this thread saw lately, or else this one. */
-  static WeightedValue intern(WeightedValue value) {
-    ValueInterner recent = OF_THREAD.get();
-    int at = (int) value.fingerprint & (VALUES - 1);
-    if (recent.fingerprints[at] != value.fingerprint || !value.equals(recent.values[at])) {
-      recent.fingerprints[at] = value.fingerprint;
-      recent.values[at] = value;
+  /** The value that {@link WeightedValue#writeTo} wrote. It is made only if it is not here. */
+  static WeightedValue read(ByteReader in) {
+    return in.bytes(OF_THREAD.get());
+  }
+
+  @Override
+  public WeightedValue apply(byte[] buffer, int from, int to) {
+    long fingerprint = Hashes.of(buffer, from, to);
+    if (ValueWords.isWeightyWord(buffer, from, to)) {
+      // A date or an identifier seldom comes again, and would only displace a name.
+      return new WeightedValue(Arrays.copyOfRange(buffer, from, to), fingerprint);
     }
-    return recent.values[at];
+    int at = (int) fingerprint & (VALUES - 1);
+    if (fingerprints[at] != fingerprint
+        || values[at] == null
+        || !values[at].isPackedIn(buffer, from, to)) {
+      fingerprints[at] = fingerprint;
+      values[at] = new WeightedValue(Arrays.copyOfRange(buffer, from, to), fingerprint);
+    }
+    return values[at];
   }
 }

@@ -9,7 +9,39 @@ import coref.model.text.WordNormalizer;
 public final class WordComparison {
   private WordComparison() {}
 
-  /** Null if they are unlike. */
+  /**
+   * Null if the two are unlike. What the corpus says of them overrules their letters.
+   *
+   * @param mayResemble false if their letters rule out a typo, a short form and a nickname
+   */
+  static ComparisonLevel inNames(
+      String word, String other, boolean mayResemble, NameVocabulary vocabulary) {
+    boolean person = vocabulary.person();
+    ComparisonLevel byLetters = mayResemble ? compare(word, other, person) : null;
+    byLetters = byLetters == null ? withoutArticle(word, other) : byLetters;
+    if (!person) {
+      return byLetters == null || DistinctWords.areOfTwoCompanies(word, other) ? null : byLetters;
+    }
+    if (word.length() == 1 || other.length() == 1) {
+      return byLetters;
+    }
+    if (byLetters != null && vocabulary.areOfTwoPersons(word, other)) {
+      return null;
+    }
+    if (vocabulary.areAliases(word, other)) {
+      return byLetters == null || byLetters.isNoise() ? ComparisonLevel.SPELLING : byLetters;
+    }
+    if (byLetters == null) {
+      return mayBeDiminutive(word, other) ? ComparisonLevel.LOOKALIKE : null;
+    }
+    boolean distinct =
+        byLetters.isNoise()
+            ? vocabulary.areDistinct(word, other)
+            : vocabulary.isCommon(word.length() < other.length() ? word : other);
+    return distinct && !Nicknames.related(word, other) ? ComparisonLevel.LOOKALIKE : byLetters;
+  }
+
+  /** By their letters alone. Null if they are unlike. */
   static ComparisonLevel compare(String word, String leaderWord, boolean person) {
     boolean adds = word.length() > leaderWord.length();
     String shorter = adds ? leaderWord : word;

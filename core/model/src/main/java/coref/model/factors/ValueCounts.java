@@ -35,6 +35,38 @@ final class ValueCounts implements StrictFormCost.TopValues {
   int distinct;
   long threshold;
 
+  /**
+   * The sum of the values' terms: the score, but for the costs of competing and of unrelated
+   * values, and the credit across sources.
+   */
+  long terms;
+
+  long conflictingMentions;
+
+  /** How many mentions give a value that is {@linkplain ValueComparison#isUnrelated unrelated}. */
+  long unrelated;
+
+  /** The sum of their {@link DisagreementCosts#unrelatedValueCost()}. */
+  long unrelatedRates;
+
+  /** How many mentions declare aliases. */
+  long withAliases;
+
+  /** How many give the first value, in whichever form. */
+  long withTopName;
+
+  /**
+   * No other name is given more often than this. While the top name exceeds it, a change need not
+   * count all names. No score depends on how tight it is.
+   */
+  long maxWithOtherName;
+
+  /**
+   * If the costs credit across sources: the mentions of each that {@link CostsBySource#repeats}.
+   * Copies share it, so it is never changed.
+   */
+  long[] repeats;
+
   /** Positions by value. Null until there are many values and one is looked for. */
   private Object2IntOpenHashMap<WeightedValue> index;
 
@@ -52,6 +84,14 @@ final class ValueCounts implements StrictFormCost.TopValues {
     copy.topValues = topValues;
     copy.contenders = contenders;
     copy.threshold = threshold;
+    copy.terms = terms;
+    copy.conflictingMentions = conflictingMentions;
+    copy.unrelated = unrelated;
+    copy.unrelatedRates = unrelatedRates;
+    copy.withAliases = withAliases;
+    copy.withTopName = withTopName;
+    copy.maxWithOtherName = maxWithOtherName;
+    copy.repeats = repeats;
     return copy;
   }
 

@@ -6,6 +6,7 @@ import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.ValueComparison;
 import coref.model.comparison.WeightedValue;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.Arrays;
 
 /**
  * Computes what a {@link SingleValuedFactor} would be after a change, without changing it or
@@ -456,6 +457,15 @@ final class ValueCountsDelta implements StrictFormCost.TopValues {
       }
     }
     valueCounts.closeGap(position, rows);
+    valueCounts.terms = terms;
+    valueCounts.conflictingMentions = conflictingMentions;
+    valueCounts.unrelated = unrelated;
+    valueCounts.unrelatedRates = unrelatedRates;
+    valueCounts.withAliases = withAliases;
+    valueCounts.withTopName = withTopName;
+    valueCounts.maxWithOtherName = maxWithOtherName;
+    valueCounts.repeats =
+        costs.creditsAcrossSources() ? Arrays.copyOf(repeats, costs.sources()) : null;
   }
 
   private void put(int row, ValueCounts valueCounts, int position) {

@@ -142,6 +142,9 @@ public final class IdentifierParser {
   /** A code's digits and masks, without the letters of a label or a register's prefix. */
   public static String number(String scoped) {
     String code = IdentifierScope.strip(scoped);
+    if (WordNormalizer.isDigits(code)) {
+      return withoutLeadingZeros(code);
+    }
     StringBuilder number = new StringBuilder(code.length());
     for (int i = 0; i < code.length(); i++) {
       char c = code.charAt(i);

@@ -88,6 +88,16 @@ public final class WordNormalizer {
     return false;
   }
 
+  /** Whether it has nothing else. */
+  public static boolean isDigits(String word) {
+    for (int i = 0; i < word.length(); i++) {
+      if (!isDigit(word.charAt(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public static boolean isDigit(char c) {
     return c >= '0' && c <= '9';
   }
