@@ -17,6 +17,7 @@ public final class MentionReading {
     private final AttributeKey key;
     private final String sent;
     private String text;
+    private List<String> items;
     private List<AttributeValue> values;
 
     private Attribute(AttributeKey key, String sent) {
@@ -41,10 +42,15 @@ public final class MentionReading {
       return text;
     }
 
+    /** Whether its {@link #values} are just one, which was read from this very text. */
+    public boolean isOnlyValue(String item) {
+      return values().size() == 1 && items.get(0).equals(item);
+    }
+
     /** Its {@linkplain AttributeValue#items items}. */
     public List<AttributeValue> values() {
       if (values == null) {
-        List<String> items = AttributeValue.itemsOfRepaired(key, text());
+        items = AttributeValue.itemsOfRepaired(key, text());
         values = new ArrayList<>(items.size());
         for (int i = 0; i < items.size(); i++) {
           values.add(new AttributeValue(key, items.get(i)));
