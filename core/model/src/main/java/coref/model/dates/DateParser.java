@@ -16,8 +16,6 @@ public final class DateParser {
   /** From the beginning of a month's name, in many languages, to its two digits. */
   private static final Map<String, String> MONTHS = WordList.labelled("months.txt");
 
-  private static final Pattern NUMBER_OR_WORD = Pattern.compile("\\d+|[a-z]+");
-
   private static final Pattern NUMBER = Pattern.compile("(-?)(\\d{1,19})(?:\\.0+)?\\s*");
 
   /** A time of day with its zone's offset. A camera writes the date itself with colons. */
@@ -125,17 +123,15 @@ public final class DateParser {
     List<String> numbers = new ArrayList<>();
     String month = null;
     String date = text.indexOf(':') < 0 ? text : TIME.matcher(text).replaceFirst(" ");
-    date = PART_OF_YEAR.matcher(date).replaceFirst(" ");
-    Matcher parts =
-        NUMBER_OR_WORD.matcher(
-            String.join(" ", WordNormalizer.of(date, WordNormalizer.MAX_JOINED)));
+    date = mayNamePartOfYear(date) ? PART_OF_YEAR.matcher(date).replaceFirst(" ") : date;
+    List<String> parts = numbersAndWords(date);
     boolean mayBeWeekday = false;
-    while (numbers.size() < (month == null ? 3 : 2) && parts.find()) {
-      String part = parts.group();
+    for (int i = 0; i < parts.size() && numbers.size() < (month == null ? 3 : 2); i++) {
+      String part = parts.get(i);
       if (!WordNormalizer.isDigit(part.charAt(0))) {
         String named = month == null || (mayBeWeekday && part.length() > 2) ? month(part) : null;
         // In several languages Tuesday begins as March does.
-        mayBeWeekday = named == null ? mayBeWeekday : parts.start() == 0 && named.equals("03");
+        mayBeWeekday = named == null ? mayBeWeekday : i == 0 && named.equals("03");
         month = named == null ? month : named;
       } else if (part.length() > 4) {
         // Some JSON has "/Date(-23241600000)/".
@@ -146,6 +142,33 @@ public final class DateParser {
       }
     }
     return inOrder(numbers, month, layout.orderOf(text));
+  }
+
+  /** Each word of {@link #PART_OF_YEAR} has one of these letters. */
+  private static boolean mayNamePartOfYear(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      int letter = text.charAt(i) | ' ';
+      if (letter == 'q' || letter == 'h' || letter == 'w') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** "9th May" gives 9, th and may. */
+  private static List<String> numbersAndWords(String text) {
+    List<String> parts = new ArrayList<>(4);
+    for (String word : WordNormalizer.of(text, WordNormalizer.MAX_JOINED)) {
+      for (int from = 0, to = 1; from < word.length(); to++) {
+        if (to == word.length()
+            || WordNormalizer.isDigit(word.charAt(to))
+                != WordNormalizer.isDigit(word.charAt(from))) {
+          parts.add(word.substring(from, to));
+          from = to;
+        }
+      }
+    }
+    return parts;
   }
 
   public static String month(String word) {
@@ -186,8 +209,10 @@ public final class DateParser {
           : null;
     }
     String year = numbers.remove(at);
-    if (numbers.stream().anyMatch(number -> number.length() > 2)) {
-      return year; // The first of a range of years.
+    for (String number : numbers) {
+      if (number.length() > 2) {
+        return year; // The first of a range of years.
+      }
     }
     if (month != null) {
       return year + month + String.join("", numbers);

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds a date of birth or an identifier that a context states, in the set phrases of English
@@ -38,9 +39,17 @@ final class ContextFactExtractor {
   private static final List<String> OTHER_NUMBERS =
       List.of("phone", "fax", "case", "claim", "reference", "account");
 
-  private static final Pattern OF_A_COMPANY =
-      Pattern.compile(
-          "(?i)(company|registration|registered) n\\w+\\W*$|(director|secretary|officer|shares) (of|in) ");
+  /** In lower case: what makes the next number a company's, wherever it stands before that. */
+  private static final List<String> OF_A_COMPANY =
+      Stream.of("director", "secretary", "officer", "shares")
+          .flatMap(word -> Stream.of(word + " of ", word + " in "))
+          .toList();
+
+  /** The same directly before the number, and before a word such as "number". */
+  private static final List<String> LABELS_OF_COMPANY =
+      List.of("company n", "registration n", "registered n");
+
+  private static final Pattern REST_OF_LABEL = Pattern.compile("\\w+\\W*$");
 
   private static final Map<String, String> OTHERS = WordList.labelled("others.txt");
 
@@ -63,19 +72,36 @@ final class ContextFactExtractor {
   static String identifier(String text, ParsedName name, boolean person) {
     for (Matcher code : after(IDENTIFIER_CUES, CODE, text)) {
       String before = before(code, text);
-      boolean ofACompany =
-          person
-              && (CompanyNameParser.companiesIn(before) > 0 || OF_A_COMPANY.matcher(before).find());
-      if (code.group(1).length() >= 6 && !ofACompany && !namesOtherParty(before, name, person)) {
+      if (code.group(1).length() >= 6
+          && !(person && isOfACompany(before))
+          && !namesOtherParty(before, name, person)) {
         return code.group(1);
       }
     }
     return null;
   }
 
+  /** Whether the number after this text is a company's. */
+  private static boolean isOfACompany(String before) {
+    String text = WordNormalizer.withAsciiInLowerCase(before);
+    for (String phrase : OF_A_COMPANY) {
+      if (text.contains(phrase)) {
+        return true;
+      }
+    }
+    for (String label : LABELS_OF_COMPANY) {
+      for (int at = text.indexOf(label); at >= 0; at = text.indexOf(label, at + 1)) {
+        if (REST_OF_LABEL.matcher(text).region(at + label.length(), text.length()).lookingAt()) {
+          return true;
+        }
+      }
+    }
+    return CompanyNameParser.companiesIn(before) > 0;
+  }
+
   /** False if {@link #identifier} finds none, whatever the name. */
   static boolean mayStateIdentifier(String text) {
-    return after(IDENTIFIER_CUES, CODE, text).iterator().hasNext();
+    return !after(IDENTIFIER_CUES, CODE, text).isEmpty();
   }
 
   private static String before(Matcher fact, String text) {
@@ -147,11 +173,11 @@ final class ContextFactExtractor {
 
   /** Neither "stubborn" nor "telephone number". */
   private static boolean beginsPhrase(String text, int at) {
-    return at == 0
-        || (" (,.;".indexOf(text.charAt(at - 1)) >= 0
-            && OTHER_NUMBERS.stream()
-                .noneMatch(
-                    word ->
-                        text.regionMatches(true, at - 1 - word.length(), word, 0, word.length())));
+    for (String word : OTHER_NUMBERS) {
+      if (text.regionMatches(true, at - 1 - word.length(), word, 0, word.length())) {
+        return false;
+      }
+    }
+    return at == 0 || " (,.;".indexOf(text.charAt(at - 1)) >= 0;
   }
 }

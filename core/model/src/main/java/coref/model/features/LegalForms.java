@@ -64,7 +64,8 @@ final class LegalForms {
   /** The terms of a text's first words. */
   static List<Term> terms(String written, int limit) {
     String text = written;
-    if (SyllabicNames.hasSyllables(text) || hasEnclosedForm(text)) {
+    if (!Transliteration.isLatin(text)
+        && (SyllabicNames.hasSyllables(text) || hasEnclosedForm(text))) {
       text =
           BRACKETED
               .matcher(Transliteration.normalize(text))
@@ -79,16 +80,14 @@ final class LegalForms {
       }
       words = words.subList(0, Math.min(limit, words.size()));
     }
-    List<Term> terms = new ArrayList<>(words.size());
-    for (int i = 0; i < words.size(); ) {
+    for (int i = 0; i < words.size(); i++) {
       List<String> phrase = phraseAt(words, i);
-      terms.add(
-          phrase == null
-              ? words.get(i)
-              : new Term(FORMS.get(String.join("_", phrase)), Kind.PHRASE));
-      i += phrase == null ? 1 : phrase.size();
+      if (phrase != null) {
+        words.set(i, new Term(FORMS.get(String.join("_", phrase)), Kind.PHRASE));
+        words.subList(i + 1, i + phrase.size()).clear();
+      }
     }
-    return terms;
+    return words;
   }
 
   /** Whether it has a character such as ㈱. */
@@ -117,9 +116,9 @@ final class LegalForms {
         later = later == null ? forms[i] : later;
       }
     }
-    for (int p = 0; later != null && p < PAIRS.size(); p++) {
+    for (int p = 0; last > 1 && forms[last] != null && p < PAIRS.size(); p++) {
       List<String> pair = PAIRS.get(p);
-      if (last > 1 && pair.get(1).equals(terms.get(0).word) && pair.get(2).equals(forms[last])) {
+      if (pair.get(1).equals(terms.get(0).word) && pair.get(2).equals(forms[last])) {
         forms[0] = forms[last] = pair.get(0);
       }
     }

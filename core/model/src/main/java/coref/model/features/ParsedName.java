@@ -16,6 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A name, read into words.
@@ -71,6 +72,18 @@ public record ParsedName(
           .toList();
   private static final Set<String> CHILD_OF = Set.of("bin", "ibn", "bint", "binti", "binte");
 
+  /** The words that may be something else than a part of a person's name. */
+  private static final Set<String> LISTED =
+      Stream.of(
+              TITLES.keySet(),
+              PARTICLES.keySet(),
+              GENERATIONS.keySet(),
+              LATE_GENERATIONS.keySet(),
+              CHILD_OF,
+              PostNominals.QUALIFICATIONS)
+          .flatMap(Set::stream)
+          .collect(Collectors.toSet());
+
   /** Nearly every name is told from those by its first letter or two. */
   private static final Set<String> BEGINNINGS_OF_NO_NAMES =
       MissingValues.WORDS.stream()
@@ -93,7 +106,7 @@ public record ParsedName(
 
   /** Whether it stands for no name at all, as "-" and "N/A" do. */
   public boolean isMissing() {
-    return words.equals(MISSING.words);
+    return words.size() == 1 && words.get(0).equals(MISSING.words.get(0));
   }
 
   private static boolean isMissing(String text) {
@@ -144,16 +157,21 @@ public record ParsedName(
           syllabic, null, null, NameForm.PLAIN, SyllabicNames.characters(syllabic, text));
     }
     List<String> all = givenFirst(text);
-    List<String> words = new ArrayList<>();
+    List<String> words = new ArrayList<>(all.size());
     String generation = null;
     String gender = null;
     NameForm shape = NameForm.PLAIN;
     for (int i = 0; i < all.size(); i++) {
       String word = all.get(i);
+      if (!LISTED.contains(word)) {
+        addSplittingAbd(word, 2 * all.size() <= MAX_WORDS, words);
+        continue;
+      }
       boolean last = i == all.size() - 1;
       // Omar is "mr" once it is spelled from the Arabic script.
       String title = Transliteration.isArabic(text) ? null : TITLES.get(word);
-      title = last && words.size() > 1 && PostNominals.isQualification(word) ? "none" : title;
+      title =
+          last && words.size() > 1 && PostNominals.QUALIFICATIONS.contains(word) ? "none" : title;
       // Lord and Le are family names too, and Ben is a given name.
       if (title != null && !(last && words.size() < 2)) {
         gender = title.equals("none") ? gender : title;
@@ -175,7 +193,8 @@ public record ParsedName(
     if (text.startsWith("Sr. ") && text.indexOf(',') < 0) {
       return text.substring("Sr. ".length());
     }
-    for (Map.Entry<String, String> ending : GENERATION_ENDINGS) {
+    for (int i = 0; i < GENERATION_ENDINGS.size(); i++) {
+      Map.Entry<String, String> ending = GENERATION_ENDINGS.get(i);
       if (text.endsWith(ending.getKey())) {
         return text.substring(0, text.length() - ending.getKey().length()) + ending.getValue();
       }

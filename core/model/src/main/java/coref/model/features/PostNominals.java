@@ -4,13 +4,21 @@ import coref.model.text.Transliteration;
 import coref.model.text.WordList;
 import coref.model.text.WordNormalizer;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Finds the qualifications, honours and roles after a person's name: "Ann Lee, CPA, Ph.D.". */
 final class PostNominals {
   private static final Map<String, String> LISTED = WordList.labelled("post-nominals.txt");
   private static final Map<String, String> GENERATIONS = WordList.synonyms("generations.txt");
   private static final Map<String, String> PARTICLES = WordList.labelled("particles.txt");
+
+  /** Those that are one even inside a name, as in "Lee CPA, Ann". */
+  static final Set<String> QUALIFICATIONS =
+      LISTED.keySet().stream()
+          .filter(word -> LISTED.get(word).equals("letters"))
+          .collect(Collectors.toSet());
 
   /** BArch, PharmD, P.Eng.: no name is written so. */
   private static final Pattern ABBREVIATION =
@@ -100,11 +108,6 @@ final class PostNominals {
             + (beginsWithGivenName(name) ? 1 : 0)
             + (UNPRONOUNCEABLE.matcher(letters).matches() ? 1 : 0);
     return signs > 1 && !Nicknames.isKnown(letters);
-  }
-
-  /** Whether the word is a qualification even inside a name, as in "Lee CPA, Ann". */
-  static boolean isQualification(String word) {
-    return "letters".equals(LISTED.get(word));
   }
 
   /** Whether it is written as a name is: one capital, and then none. */

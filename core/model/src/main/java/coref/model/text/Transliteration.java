@@ -180,6 +180,15 @@ public final class Transliteration {
     return kept;
   }
 
+  /** Whether it has only characters from before the other scripts. */
+  public static boolean isLatin(String text) {
+    int all = 0;
+    for (int i = 0; i < text.length(); i++) {
+      all |= FIRST_NON_LATIN - 1 - text.charAt(i);
+    }
+    return all >= 0;
+  }
+
   /** Whether it begins in the Arabic script. */
   public static boolean isArabic(String text) {
     return !text.isEmpty()

@@ -22,12 +22,22 @@ public final class WordBuffer {
     }
   }
 
-  private byte[] characters = new byte[64];
+  private byte[] characters;
 
   /** Where each word starts, and then where the last ends. */
-  private int[] starts = new int[12];
+  private int[] starts = new int[8];
 
   private int count;
+
+  /** For texts of any length. */
+  public WordBuffer() {
+    this(64);
+  }
+
+  /** For one text of this length. */
+  WordBuffer(int length) {
+    characters = new byte[length];
+  }
 
   /** An ASCII letter or digit in lower case. 0 for any other character. */
   static int lowerCase(char c) {

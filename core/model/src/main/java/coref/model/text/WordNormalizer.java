@@ -1,5 +1,6 @@
 package coref.model.text;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,7 +19,7 @@ public final class WordNormalizer {
 
   /** The first {@code limit} words of a text. An apostrophe does not end a word. */
   public static List<String> of(String text, int limit) {
-    WordBuffer buffer = new WordBuffer().read(text, limit);
+    WordBuffer buffer = new WordBuffer(text.length()).read(text, limit);
     List<String> words = new ArrayList<>(buffer.count());
     for (int i = 0; i < buffer.count(); i++) {
       words.add(buffer.word(i));
@@ -28,22 +29,22 @@ public final class WordNormalizer {
 
   /** The letters and digits of a short text, run together. */
   public static String joined(String text) {
-    return new WordBuffer().read(text, MAX_JOINED).joined();
+    return new WordBuffer(text.length()).read(text, MAX_JOINED).joined();
   }
 
   /** The same of a text of any length, however long its words are. */
   public static String allJoined(String text) {
-    char[] letters = new char[text.length()];
+    byte[] letters = new byte[text.length()];
     int length = 0;
     for (int i = 0; i < letters.length; i++) {
       char c = text.charAt(i);
       if (c >= 0x80) {
         return allJoined(Transliteration.toLatin(text));
       }
-      letters[length] = (char) WordBuffer.LOWER_CASE[c];
+      letters[length] = WordBuffer.LOWER_CASE[c];
       length += letters[length] == 0 ? 0 : 1;
     }
-    return new String(letters, 0, length);
+    return new String(letters, 0, length, StandardCharsets.ISO_8859_1);
   }
 
   /**
@@ -67,6 +68,16 @@ public final class WordNormalizer {
       last = sound;
     }
     return code;
+  }
+
+  /** Other letters stay, since the JVM's tables for them differ between versions. */
+  public static String withAsciiInLowerCase(String text) {
+    char[] characters = text.toCharArray();
+    for (int i = 0; i < characters.length; i++) {
+      int lower = WordBuffer.lowerCase(characters[i]);
+      characters[i] = lower == 0 ? characters[i] : (char) lower;
+    }
+    return new String(characters);
   }
 
   /** True only of a text that has a word. */
