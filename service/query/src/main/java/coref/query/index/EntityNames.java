@@ -6,7 +6,6 @@ import coref.dataflow.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -24,7 +23,7 @@ final class EntityNames {
   private static final int[] UNKNOWN = {TermIndex.UNKNOWN_TERMS};
 
   /** How many mentions have each name. Empty for a new entity, and once there were too many. */
-  private final Long2LongMap counts = new Long2LongArrayMap();
+  private Long2LongMap counts = new Long2LongArrayMap();
 
   private boolean tooMany;
 
@@ -41,41 +40,47 @@ final class EntityNames {
     counts.forEach((list, mentions) -> out.fixed64(list).varint(mentions));
   }
 
-  /** Counts the changed mentions, whose terms are counted already, and tells the names' lists. */
+  /**
+   * Counts the changed mentions, and sends the new terms to those of its long lists that are of
+   * names. A long list that the entity joins now gets all its terms a stage later.
+   */
   void update(
       long entity,
       List<ProfileDelta> contributions,
-      TermCounts terms,
       LongList newTerms,
+      LongSet longLists,
       Exchange exchange) {
-    Long2LongMap after = new Long2LongLinkedOpenHashMap(counts);
+    if (tooMany) {
+      return;
+    }
+    // One pass may bring any number of names.
+    Long2LongMap after =
+        contributions.size() > MAX_NAMES ? new Long2LongLinkedOpenHashMap(counts) : counts;
     for (ProfileDelta more : contributions) {
       for (long list : more.lists()) {
-        after.mergeLong(list, more.mentions(), Long::sum);
+        after.put(list, after.get(list) + more.mentions());
       }
     }
     after.values().removeIf((long mentions) -> mentions <= 0);
-    LongSet joined = new LongLinkedOpenHashSet(after.keySet());
-    joined.removeAll(counts.keySet());
-    counts.clear();
-    if (tooMany || after.size() > MAX_NAMES) {
-      (tooMany ? joined : after.keySet()).forEach(list -> send(list, entity, UNKNOWN, exchange));
-      tooMany = true;
-      return;
-    }
-    counts.putAll(after);
-    for (long list : after.keySet()) {
-      if (joined.contains(list)) {
-        sendAll(list, entity, terms, exchange);
-      } else {
-        send(list, entity, codes(newTerms), exchange);
+    tooMany = after.size() > MAX_NAMES;
+    if (!longLists.isEmpty()) {
+      EntityTerms gained = new EntityTerms(entity, tooMany ? UNKNOWN : codes(newTerms));
+      for (long list : after.keySet()) {
+        if (longLists.contains(list)) {
+          gained.send(EntityTerms.GAINED, list, exchange);
+        }
       }
     }
+    counts = tooMany ? new Long2LongArrayMap() : after;
   }
 
-  void sendAll(long list, long entity, TermCounts terms, Exchange exchange) {
-    send(
-        list, entity, tooMany || terms.hasOverflowed() ? UNKNOWN : codes(terms.inline()), exchange);
+  /** Whether the list is of one of its names, as far as it has kept them. */
+  boolean mayInclude(long list) {
+    return tooMany || counts.containsKey(list);
+  }
+
+  int[] allCodes(TermCounts terms) {
+    return tooMany || terms.hasOverflowed() ? UNKNOWN : codes(terms.inline());
   }
 
   private static int[] codes(LongList terms) {
@@ -87,11 +92,5 @@ final class EntityNames {
       codes[i] = TermIndex.code(terms.getLong(i));
     }
     return codes;
-  }
-
-  private static void send(long list, long entity, int[] codes, Exchange exchange) {
-    if (codes.length > 0) {
-      exchange.send(EntityTerms.CHANNEL, list, new EntityTerms(entity, codes));
-    }
   }
 }

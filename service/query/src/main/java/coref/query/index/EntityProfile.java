@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
@@ -16,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -75,8 +77,10 @@ public final class EntityProfile {
   }
 
   /** Gives the term index of one of its names all that it needs of the entity. */
-  void sendTerms(long list, Exchange exchange) {
-    names.sendAll(list, entity, terms, exchange);
+  void sendTerms(Channel<EntityTerms> channel, long list, Exchange exchange) {
+    if (names.mayInclude(list)) {
+      new EntityTerms(entity, names.allCodes(terms)).send(channel, list, exchange);
+    }
   }
 
   /** The size of the entity whose profile this row is. */
@@ -128,7 +132,7 @@ public final class EntityProfile {
   }
 
   /** Applies the contributions, and writes the profile. */
-  void update(Shard shard, List<ProfileDelta> contributions, Exchange exchange) {
+  void update(Shard shard, List<ProfileDelta> contributions, LongSet longLists, Exchange exchange) {
     LongList newTerms = new LongArrayList();
     for (ProfileDelta mentions : contributions) {
       size += mentions.mentions();
@@ -146,7 +150,7 @@ public final class EntityProfile {
       chooseShown(contributions);
       countSpellings(contributions);
       incomplete |= PreviewAttribute.showsLess(previewAttributes, before);
-      names.update(entity, contributions, terms, newTerms, exchange);
+      names.update(entity, contributions, newTerms, longLists, exchange);
     }
     save(shard);
   }

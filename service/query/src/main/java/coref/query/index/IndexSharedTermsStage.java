@@ -8,30 +8,43 @@ import coref.dataflow.Stage;
 import coref.query.postings.SizeIndex;
 
 /**
- * The query index's third stage: a crowded name's {@link TermIndex} takes the terms of its
- * entities, as {@link EntityNames} sent them. The {@link FuzzyNameIndex} takes the names that came
- * or went. It sends only the sizes that the {@link SizeIndex} lacks.
+ * The query index's third stage: a crowded name's {@link TermIndex} takes the terms that its
+ * entities have gained, as {@link EntityNames} sent them. The {@link FuzzyNameIndex} takes the
+ * names that came or went. The homes send the sizes that the {@link SizeIndex} lacks, and the terms
+ * of the entities that have joined a long list.
  */
 record IndexSharedTermsStage() implements Stage {
   @Override
   public Channels channels() {
     return new Channels()
-        .reads(EntityTerms.CHANNEL, FuzzyNameIndex.Entry.CHANNEL, SizeIndex.LONG_LISTS)
-        .maySend(SizeIndex.SIZE_DELTAS);
+        .reads(EntityTerms.GAINED, FuzzyNameIndex.Entry.CHANNEL, SizeIndex.LONG_LISTS)
+        .maySend(SizeIndex.SIZE_DELTAS, EntityTerms.ALL);
   }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
-    TermIndex.EntryWriter terms = new TermIndex.EntryWriter(exchange.budget());
-    exchange.forEachKey(
-        EntityTerms.CHANNEL,
-        (key, entities) -> {
-          if (new NamePostingList(shard, key).isIndexed()) {
-            entities.forEach(entity -> terms.add(key, entity));
-          }
-        });
-    terms.save(shard);
+    TermIndex.receive(EntityTerms.GAINED, shard, exchange);
     FuzzyNameIndex.receive(shard, exchange);
-    SizeIndex.sendSizes(shard, exchange, entity -> EntityProfile.sizeOf(shard, entity));
+    SizeIndex.sendSizes(
+        shard,
+        exchange,
+        entity -> EntityProfile.sizeOf(shard, entity),
+        (entity, lists) -> {
+          EntityProfile profile = new EntityProfile(shard, entity);
+          lists.forEach(list -> profile.sendTerms(EntityTerms.ALL, list, exchange));
+        });
+  }
+
+  /** Takes the terms of the entities that have joined a long list. It sends nothing. */
+  record IndexAllTermsStage() implements Stage.MailDriven {
+    @Override
+    public Channels channels() {
+      return new Channels().reads(EntityTerms.ALL);
+    }
+
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      TermIndex.receive(EntityTerms.ALL, shard, exchange);
+    }
   }
 }

@@ -139,7 +139,7 @@ public final class NamePostingList {
   }
 
   /**
-   * Applies the deltas, and writes the list. The terms of its new entities follow a stage later.
+   * Applies the deltas, and writes the list. The terms of its new entities follow two stages later.
    */
   void update(
       Shard shard,

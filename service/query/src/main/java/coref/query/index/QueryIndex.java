@@ -27,6 +27,7 @@ import coref.query.changelog.EntityLog.LogEntitiesStage;
 import coref.query.changelog.LogMentionsStage;
 import coref.query.index.ChangeDirectory.ReportListsStage;
 import coref.query.index.ChangeDirectory.WriteDirectoryStage;
+import coref.query.index.IndexSharedTermsStage.IndexAllTermsStage;
 import coref.query.index.MultiPassChanges.ForgetOriginsStage;
 import coref.query.index.MultiPassChanges.RecordOriginsStage;
 import coref.query.index.MultiPassChanges.SendMentionFlowsStage;
@@ -42,8 +43,9 @@ import java.util.Set;
  * Keeps what queries need in step with the assignment: each entity's {@link EntityProfile}, each
  * name's {@link NamePostingList}, the {@link FuzzyNameIndex}, the {@link ValueIndex} and the {@link
  * DocumentIndex}. One exchange brings them the changed mentions. A second one brings crowded names
- * the terms that their entities have under other names, and the fuzzy index the names that came or
- * went. If a long list is concerned, a third brings the {@link SizeIndex} the new sizes.
+ * the terms that their entities have gained, and the fuzzy index the names that came or went. If a
+ * long list is concerned, a third brings the {@link SizeIndex} the new sizes, and crowded names the
+ * terms of their new entities.
  */
 public final class QueryIndex {
   /** A counter: the shards that have {@link IndexTables#POSTPONED_MENTIONS}. */
@@ -77,7 +79,9 @@ public final class QueryIndex {
       stage(IndexSharedTermsStage.class, it -> new IndexSharedTermsStage());
 
   private static final Plan<QueryIndex> STORE_SIZES =
-      stage(StoreSizesStage.class, it -> new StoreSizesStage());
+      sequence(
+          stage(StoreSizesStage.class, it -> new StoreSizesStage()),
+          stage(IndexAllTermsStage.class, it -> new IndexAllTermsStage()));
 
   private static final Plan<QueryIndex> STORE_OUTDATED_SIZES =
       when("a long list has an outdated size", it -> it.outdatedSizes > 0, STORE_SIZES);

@@ -3,6 +3,8 @@ package coref.query.index;
 import static coref.query.postings.ListPlace.POSITIONS;
 import static coref.query.postings.ListPlace.POSITION_BITS;
 
+import coref.dataflow.Channel;
+import coref.dataflow.Exchange;
 import coref.dataflow.MemoryBudget;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
@@ -21,10 +23,9 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
  * that name to its position. A row is only a key: 27 bits of a hash of the list and the term, and
  * then the position.
  *
- * <p>It is append-only, and written without being read. A stale entry costs a search one look at
- * the list or at a profile, which have the truth. The entities that were on the list before it was
- * indexed are under a code of their own, and are candidates in every search. So are those that
- * {@link EntityNames} gives up on.
+ * <p>It is append-only. A stale entry costs a search one look at the list or at a profile, which
+ * have the truth. The entities that were on the list before it was indexed are under a code of
+ * their own, and are candidates in every search. So are those that {@link EntityNames} gives up on.
  */
 final class TermIndex {
 
@@ -102,6 +103,24 @@ final class TermIndex {
 
   private static long firstKey(long list, int code) {
     return Sharding.colocatedKey(list, Hashes.of(list, code) << POSITION_BITS);
+  }
+
+  /** Adds what was sent, but for positions that are candidates in every search already. */
+  static void receive(Channel<EntityTerms> channel, Shard shard, Exchange exchange) {
+    EntryWriter writer = new EntryWriter(exchange.budget());
+    exchange.forEachKey(
+        channel,
+        (list, entities) -> {
+          // An entity with too many names cannot tell their lists from those of its values.
+          if (new NamePostingList(shard, list).isIndexed()) {
+            for (EntityTerms terms : entities) {
+              if (!has(shard, list, UNKNOWN_TERMS, ListPlace.positionOf(terms.entity()))) {
+                writer.add(list, terms);
+              }
+            }
+          }
+        });
+    writer.save(shard);
   }
 
   /** Collects a task's entries, and writes them in order. */

@@ -23,7 +23,7 @@ public final class TermIndexRefill {
   public static void run(Pipeline workers, int first, int end) {
     workers.run(new RequestTermsStage(first, end));
     workers.run(new SendTermsStage());
-    workers.add(new IndexSharedTermsStage());
+    workers.add(new IndexSharedTermsStage.IndexAllTermsStage());
   }
 
   private record RequestTermsStage(int first, int end) implements Stage {
@@ -52,7 +52,7 @@ public final class TermIndexRefill {
   private record SendTermsStage() implements Stage {
     @Override
     public Channels channels() {
-      return new Channels().reads(TERM_REQUESTS).sends(EntityTerms.CHANNEL);
+      return new Channels().reads(TERM_REQUESTS).sends(EntityTerms.ALL);
     }
 
     @Override
@@ -61,7 +61,7 @@ public final class TermIndexRefill {
           TERM_REQUESTS,
           (entity, lists) -> {
             EntityProfile profile = new EntityProfile(shard, entity);
-            lists.forEach(list -> profile.sendTerms(list, exchange));
+            lists.forEach(list -> profile.sendTerms(EntityTerms.ALL, list, exchange));
           });
     }
   }

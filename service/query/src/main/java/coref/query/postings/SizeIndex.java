@@ -4,6 +4,7 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
+import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
@@ -11,6 +12,10 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.IndexTables;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -61,36 +66,67 @@ public final class SizeIndex {
     list.update(shard, changes);
   }
 
-  /** At the home of an entity whose size has changed, in the same stage as {@link #update}. */
-  public static void noteResized(long entity, Shard shard, Exchange exchange, Counters counters) {
-    if (shard.get(IndexTables.LONG_LISTS, entity) != null) {
-      tellHome(entity, 0, 0, exchange);
-      counters.add(OUTDATED, 1);
+  /** At an entity's home: the long lists that had it after the last {@link #sendSizes}. */
+  public static LongSet longListsOf(RowReader home, long entity) {
+    byte[] row = home.get(IndexTables.LONG_LISTS, entity);
+    if (row == null) {
+      return LongSets.emptySet();
     }
+    ByteReader in = new ByteReader(row);
+    in.varint();
+    return readLists(in).keySet();
+  }
+
+  private static Long2LongMap readLists(ByteReader in) {
+    Long2LongMap mentions = new Long2LongLinkedOpenHashMap();
+    while (in.hasMore()) {
+      mentions.put(in.key(), in.varint());
+    }
+    return mentions;
+  }
+
+  /**
+   * At the home of an entity on a long list whose size has changed, in the same stage as {@link
+   * #update}.
+   */
+  public static void noteResized(long entity, Exchange exchange, Counters counters) {
+    tellHome(entity, 0, 0, exchange);
+    counters.add(OUTDATED, 1);
   }
 
   private static void tellHome(long entity, long list, long mentions, Exchange exchange) {
     exchange.send(LONG_LISTS, entity, new Posting(list, mentions));
   }
 
-  /** At the homes, one stage after {@link #update}. */
-  public static void sendSizes(Shard shard, Exchange exchange, LongUnaryOperator sizeOf) {
-    exchange.forEachKey(
-        LONG_LISTS,
-        (entity, changes) ->
-            sendSize(entity, sizeOf.applyAsLong(entity), changes, shard, exchange));
+  /** Told of the long lists that an entity is on for the first time, or again. */
+  public interface JoinListener {
+    void joined(long entity, LongList lists);
   }
 
-  /** The row has the size that the copies know, and then each list with its count of mentions. */
-  private static void sendSize(
+  /** At the homes, one stage after {@link #update}. */
+  public static void sendSizes(
+      Shard shard, Exchange exchange, LongUnaryOperator sizeOf, JoinListener listener) {
+    exchange.forEachKey(
+        LONG_LISTS,
+        (entity, changes) -> {
+          LongList joined = sendSize(entity, sizeOf.applyAsLong(entity), changes, shard, exchange);
+          if (!joined.isEmpty()) {
+            listener.joined(entity, joined);
+          }
+        });
+  }
+
+  /**
+   * The row has the size that the copies know, and then each list with its count of mentions.
+   * Returns the lists that are new in it.
+   */
+  private static LongList sendSize(
       long entity, long size, List<Posting> changes, Shard shard, Exchange exchange) {
     byte[] row = shard.get(IndexTables.LONG_LISTS, entity);
     ByteReader in = new ByteReader(row == null ? new byte[1] : row);
     long oldSize = in.varint();
-    Long2LongMap before = new Long2LongLinkedOpenHashMap();
-    while (in.hasMore()) {
-      before.put(in.key(), in.varint());
-    }
+    Long2LongMap before = readLists(in);
+    LongList joined = new LongArrayList();
     Long2LongMap after = new Long2LongLinkedOpenHashMap(before);
     changes.forEach(change -> after.mergeLong(change.member(), change.mentions(), Long::sum));
     ByteWriter out = new ByteWriter().varint(size);
@@ -102,6 +138,9 @@ public final class SizeIndex {
         out.key(list).varint(entry.getLongValue());
         change += size;
         listed = true;
+        if (!before.containsKey(list)) {
+          joined.add(list);
+        }
       }
       if (change != 0) {
         exchange.send(SIZE_DELTAS, list, new Posting(entity, change));
@@ -112,6 +151,7 @@ public final class SizeIndex {
     } else if (row != null) {
       shard.delete(IndexTables.LONG_LISTS, entity);
     }
+    return joined;
   }
 
   /** Applies to the copies what {@link #sendSizes} sent. It sends nothing. */
