@@ -4,24 +4,22 @@ import coref.model.comparison.WeightedValue;
 
 /**
  * The comparisons that one thread made last, in a direct-mapped cache. A search meets the same few
- * values again and again, and then moves on. No score depends on what the cache holds.
+ * values again and again, and then moves on, so it is small enough to stay near the processor.
+ * Values are known by their identity, which those that were read close together share. No score
+ * depends on what the cache holds.
  */
 final class ComparisonCache {
   private static final ThreadLocal<ComparisonCache> OF_THREAD =
       ThreadLocal.withInitial(ComparisonCache::new);
-  private static final int COMPARISONS = 1 << 11;
+  private static final int COMPARISONS = 1 << 8;
 
   /** Scratch space for changing a factor. */
   final ValueCountsDelta scratchDelta = new ValueCountsDelta(this);
 
-  /** In threes: a value's fingerprint, its top value's, and their link. */
-  private final long[] comparisons = new long[3 * COMPARISONS];
+  /** In threes: a value, its top value, and the single-valued field and the model. */
+  private final Object[] compared = new Object[3 * COMPARISONS];
 
-  /** The two values of each comparison, since fingerprints can collide. */
-  private final WeightedValue[] compared = new WeightedValue[3 * COMPARISONS];
-
-  /** The single-valued field and the model of each link. */
-  private final CostsBySource[] comparedUnder = new CostsBySource[COMPARISONS];
+  private final int[] links = new int[COMPARISONS];
 
   private ComparisonCache() {}
 
@@ -33,21 +31,16 @@ final class ComparisonCache {
    * The {@link coref.model.comparison.ValueComparison} of a value to another, which it does not
    * equal.
    */
-  @SuppressWarnings("ReferenceEquality") // Comparing two models would take far longer.
+  @SuppressWarnings("ReferenceEquality") // Comparing their contents costs more than it saves.
   int compare(WeightedValue value, WeightedValue leader, CostsBySource costs) {
-    int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (COMPARISONS - 1));
-    if (comparisons[at] != value.fingerprint
-        || comparisons[at + 1] != leader.fingerprint
-        || comparedUnder[at / 3] != costs
-        || !value.equals(compared[at])
-        || !leader.equals(compared[at + 1])) {
-      comparisons[at + 2] = costs.compare(value, leader);
-      comparedUnder[at / 3] = costs;
-      comparisons[at] = value.fingerprint;
-      comparisons[at + 1] = leader.fingerprint;
+    int slot = (int) (value.fingerprint + (leader.fingerprint >>> 32)) & (COMPARISONS - 1);
+    int at = 3 * slot;
+    if (compared[at] != value || compared[at + 1] != leader || compared[at + 2] != costs) {
+      links[slot] = costs.compare(value, leader);
       compared[at] = value;
       compared[at + 1] = leader;
+      compared[at + 2] = costs;
     }
-    return (int) comparisons[at + 2];
+    return links[slot];
   }
 }

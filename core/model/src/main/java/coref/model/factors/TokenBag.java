@@ -111,8 +111,8 @@ final class TokenBag {
   }
 
   /**
-   * For each token of a compacted bag, its position here, or a negative number. The searches have
-   * no branch to mispredict, so the processor runs several at once.
+   * For each token of a compacted bag, its position here, or a negative number. The searches take
+   * their steps together and have no branch to mispredict, so the processor runs several at once.
    */
   int[] locate(TokenBag other) {
     int[] positions = new int[other.size];
@@ -127,13 +127,17 @@ final class TokenBag {
       Arrays.fill(positions, other.fields(), other.size, -1);
       return positions;
     }
-    for (int i = other.fields(); i < other.size; i++) {
-      int token = other.tokens[i];
-      int position = first;
-      for (int left = size - first; left > 1; left -= left >> 1) {
-        position += (left >> 1) & ((sorted[position + (left >> 1)] - token - 1) >> 31);
+    int[] sought = other.tokens;
+    int from = other.fields();
+    Arrays.fill(positions, from, positions.length, first);
+    for (int left = size - first; left > 1; left -= left >> 1) {
+      int half = left >> 1;
+      for (int i = from; i < positions.length; i++) {
+        positions[i] += half & ((sorted[positions[i] + half] - sought[i] - 1) >> 31);
       }
-      positions[i] = position | -(sorted[position] ^ token) >> 31;
+    }
+    for (int i = from; i < positions.length; i++) {
+      positions[i] |= -(sorted[positions[i]] ^ sought[i]) >> 31;
     }
     return positions;
   }

@@ -28,12 +28,17 @@ public final class Nicknames {
 
   private Nicknames() {}
 
+  /** False of most names that are not known. It is far quicker than {@link #isKnown}. */
+  public static boolean mayBeKnown(String name) {
+    return MARKS.get(mark(name));
+  }
+
   public static boolean isKnown(String name) {
-    return MARKS.get(mark(name)) && OTHERS.containsKey(name);
+    return mayBeKnown(name) && OTHERS.containsKey(name);
   }
 
   public static boolean related(String one, String other) {
-    Set<String> others = MARKS.get(mark(one)) && MARKS.get(mark(other)) ? OTHERS.get(one) : null;
+    Set<String> others = mayBeKnown(one) && mayBeKnown(other) ? OTHERS.get(one) : null;
     return others != null && others.contains(other);
   }
 
@@ -49,7 +54,7 @@ public final class Nicknames {
 
   /** A formal name that this may be short for, or else itself. */
   public static String formal(String name) {
-    return MARKS.get(mark(name)) ? FORMAL.getOrDefault(name, name) : name;
+    return mayBeKnown(name) ? FORMAL.getOrDefault(name, name) : name;
   }
 
   private static int mark(String name) {
