@@ -56,7 +56,7 @@ final class ThirdParties {
     int words = 0;
     for (int at = 0; at + 2 < text.length(); at++) {
       char previous = at == 0 ? ' ' : text.charAt(at - 1);
-      if (isSeparator(text.charAt(at)) || !(isSeparator(previous) || previous == '/')) {
+      if (!(isSeparator(previous) || previous == '/') || isSeparator(text.charAt(at))) {
         continue;
       }
       List<Marker> markers = MARKERS.get(bucket(text, at));
@@ -110,7 +110,9 @@ final class ThirdParties {
   }
 
   private static boolean isSeparator(char c) {
-    return c <= ' ' || c == '\u00a0' || c == ',' || c == ';' || c == '(' || c == '[' || c == '-';
+    return c > '['
+        ? c == '\u00a0'
+        : c <= ' ' || c == ',' || c == ';' || c == '(' || c == '[' || c == '-';
   }
 
   /** Whether the marker is whole words there, and some more follow. */

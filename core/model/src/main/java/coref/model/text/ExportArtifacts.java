@@ -74,8 +74,8 @@ public final class ExportArtifacts {
   private static boolean mayHaveNull(String text) {
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
-      boolean begins = i == 0 || text.charAt(i - 1) < 'A';
-      if (c == '\\' || (begins && (c == 'N' || c == 'n' || c == 'u'))) {
+      boolean mayBegin = c == 'N' || c == 'n' || c == 'u';
+      if (c == '\\' || (mayBegin && (i == 0 || text.charAt(i - 1) < 'A'))) {
         return NULL.matcher(text).find(Math.max(0, i - 1)); // "#N/A" begins one before.
       }
     }

@@ -4,9 +4,8 @@ import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.dataflow.codec.Hashes;
 import coref.inference.schema.IndexTables;
-import coref.model.features.AttributeKeys;
+import coref.model.features.AttributeKey;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -27,7 +26,7 @@ public final class AttributeKeyIndex {
 
   /** What the index has of a key. It is too short to give away a key of an erased mention. */
   public static int hashOf(String key) {
-    return (int) (Hashes.of(AttributeKeys.identity(key)) & 0xFFFFFF);
+    return (int) (AttributeKey.of(key).hash() & 0xFFFFFF);
   }
 
   /** Takes a mention that enters the query index. */
