@@ -4,6 +4,7 @@ import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
 import coref.dataflow.MemoryBudget;
 import coref.dataflow.Packet;
+import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.TableSet;
@@ -57,6 +58,11 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
    */
   public Result runWithoutStorage(List<StageWrites> earlier, List<Packet> received) {
     return run(List.of(), earlier, received, System.nanoTime());
+  }
+
+  /** How many rows a task has looked up or scanned so far, in the shard that its stage is given. */
+  public static long rowsRead(Shard shard) {
+    return ((EpochShard) shard).rowsRead;
   }
 
   private Result run(
