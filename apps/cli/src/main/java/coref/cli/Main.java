@@ -27,6 +27,7 @@ import coref.cli.tools.BenchCommand;
 import coref.cli.tools.EvaluateCommand;
 import coref.cli.tools.EvaluateSharesCommand;
 import coref.cli.tools.GenerateCommand;
+import coref.cli.tools.PlanCommand;
 import coref.cli.tools.SearchLossCommand;
 import coref.cli.tuning.QuestionsCommand;
 import coref.cli.tuning.SuggestionsCommand;
@@ -77,6 +78,7 @@ public final class Main {
           TokenCommand.class,
           AuditCommand.class,
           BenchCommand.class,
+          PlanCommand.class,
           CommandLine.HelpCommand.class);
 
   private Main() {}

@@ -170,6 +170,24 @@ final class ResolveCommandTest {
     return folder.resolve("base.ndjson");
   }
 
+  @Test
+  void thePlanIsPrintedButTheHelpLeavesOutCommandsForDevelopers() {
+    assertThat(run("--help")).isZero();
+    assertThat(out.toString())
+        .contains("resolve")
+        .doesNotContain("ablate", "search-loss", " plan ");
+
+    assertThat(run("plan", "feed")).isZero();
+    assertThat(out.toString())
+        .contains("InitialClusteringStage")
+        .doesNotContain("SampleSuperEntitiesStage");
+    assertThat(run("plan")).isZero();
+    assertThat(out.toString())
+        .containsSubsequence(
+            "day:", "repeat the round:", "SampleSuperEntitiesStage", "base:", "idle:");
+    assertThat(run("plan", "week")).isEqualTo(2);
+  }
+
   private int run(Object... args) {
     return Main.commandLine()
         .setOut(new PrintWriter(out, true))

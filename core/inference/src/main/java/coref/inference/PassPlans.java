@@ -75,6 +75,24 @@ final class PassPlans {
           step("take a refit one step on", Refits::afterDay),
           note(PassState::finish));
 
+  /** A small epoch's time goes to its barriers, and the rounds have over half of those. */
+  private static final Plan<PassState> FEED =
+      named(
+          "feed",
+          LEAVE_CARRIED_SEARCH,
+          Admission.READ,
+          Admission.CHOOSE_TO_ATTACH,
+          Admission.admit(
+              Admission.STORE, Admission.COUNT_VALUES, Admission.RELEASE_FROM_QUARANTINE),
+          STOP_IF_EMPTY,
+          Admission.FIT,
+          Admission.AMEND,
+          Admission.SUMMARIZE,
+          search(Searches::ofFeed, Rounds.SAMPLE_ONCE),
+          AFTER_SEARCH,
+          step("take a refit one step on", Refits::afterDay),
+          note(PassState::finish));
+
   private static final Plan<PassState> BASE =
       named(
           "base",
@@ -135,6 +153,9 @@ final class PassPlans {
   private PassPlans() {}
 
   static Plan<PassState> of(PassKind kind) {
+    if (kind instanceof PassKind.Feed) {
+      return FEED;
+    }
     if (kind instanceof PassKind.ByName) {
       return BASE;
     }

@@ -30,6 +30,11 @@ final class Searches {
     return withReview(pass, () -> SearchLimits.of(rule));
   }
 
+  static Search ofFeed(PassState pass) {
+    return new Search(
+        pass.workers, context(pass), SearchLimits.unbounded(StoppingRule.THOROUGH, null, false));
+  }
+
   /** Mentions that enter the quarantine get no round. */
   static Search ofRecovery(PassState pass) {
     RoundContext context = context(pass);

@@ -46,6 +46,7 @@ final class AttemptInput {
   private boolean replaying;
   private boolean isolated;
   private boolean closing;
+  private PassKind usualKind = PassKind.ORDINARY;
 
   AttemptInput(
       BuildAttempt.Shared shared, Manifest base, Cut cut, DraftSnapshot draft, long expectedCorpus)
@@ -160,7 +161,11 @@ final class AttemptInput {
     }
     return expectedCorpus > 0 && draft.isAtFirstPass()
         ? new PassKind.LoadStart(expectedCorpus)
-        : PassKind.ORDINARY;
+        : usualKind;
+  }
+
+  void useShortPlan() {
+    usualKind = PassKind.FEED;
   }
 
   MentionInput mentionsOf(PassScope scope) {

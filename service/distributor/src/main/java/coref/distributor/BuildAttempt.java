@@ -119,6 +119,11 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     releasesExpansions = true;
   }
 
+  /** Has the epoch leave its rounds to a later one. */
+  void useShortPlan() {
+    input.useShortPlan();
+  }
+
   /** Work that an epoch takes on before its own. */
   interface Prelude {
     Prelude NONE = attempt -> {};

@@ -208,6 +208,11 @@ final class CutDebouncer {
     return !unwatchedFor.isZero() && cut.mentionsSince(published) > steady(shards);
   }
 
+  /** Whether the waiting mentions have come while the last epoch ran, and epochs are not cheap. */
+  boolean lagsBehindFeed() {
+    return !unwatchedFor.isZero() && !window.isZero();
+  }
+
   /** What has yet to confirm the last cut, if anything. It is handed out once. */
   Optional<TentativeCut> takeTentative() {
     Optional<TentativeCut> taken = Optional.ofNullable(tentative);

@@ -15,6 +15,7 @@ import coref.distributor.maintenance.MaintenanceTask;
 import coref.distributor.maintenance.MaintenanceTask.NextEpoch;
 import coref.distributor.maintenance.MaintenanceTask.Problem;
 import coref.distributor.maintenance.MaintenanceTask.Turn;
+import coref.distributor.maintenance.ShortEpochSchedule;
 import coref.distributor.maintenance.SplitTask;
 import coref.inference.context.InferenceSettings;
 import coref.store.ExponentialBackoff;
@@ -114,6 +115,7 @@ public final class EpochLoop implements AutoCloseable {
   private final QuarantineRetrySchedule retries;
   private final RefitRetrySchedule refits;
   private final ExpansionSchedule expansions;
+  private final ShortEpochSchedule shortEpochs = new ShortEpochSchedule();
   private final IdleSearchScheduler idle;
   private final Semaphore wakeUps = new Semaphore(0);
   private final EpochRateLimit rate = new EpochRateLimit(System::nanoTime);
@@ -422,6 +424,14 @@ public final class EpochLoop implements AutoCloseable {
       BuildAttempt.Prelude slice = idle.shareOfEpoch(base, cut, storage.log(), ordinary);
       boolean releases = base.equals(published) && expansions.isDue(base, waiting(base, cut));
       BuildAttempt.Prelude prelude = releases ? slice.then(BuildAttempt::releaseExpansions) : slice;
+      if (ordinary
+          && !releases
+          && refitRequests == base.refitRequests()
+          && debouncer.lagsBehindFeed()
+          && shortEpochs.takeIfDue(base, status.backlog)) {
+        LOG.info("epoch {}: leaving the rounds to a later epoch", base.epoch() + 1);
+        prelude = prelude.then(BuildAttempt::useShortPlan);
+      }
       try {
         return builder.build(base, cut, refitRequests, expectedCorpus, prelude, later);
       } catch (TentativeCut.BurstResumedException e) {

@@ -36,6 +36,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "ablate",
+    hidden = true,
     description =
         "Score and F1 after each round, for the search and the paper's baselines, as CSV.")
 public final class AblateCommand implements Runnable {

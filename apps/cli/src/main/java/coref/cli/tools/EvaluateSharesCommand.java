@@ -18,6 +18,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "evaluate-shares",
+    hidden = true,
     description = {
       "Evaluates an assignment of a generated corpus that is too large for one machine.",
       "bench/ladder/check runs these steps. See docs/corpus.md."

@@ -31,6 +31,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "search-loss",
+    hidden = true,
     description = {
       "Draws whole true entities, and tells how much recall the search lost, and how much the model.",
       "The truth is a file, or the options of a generated corpus. It asks a running service, unless it is given what `resolve` wrote."

@@ -86,6 +86,9 @@ public final class CounterNames {
   /** Entities whose probes wait for the next epoch, but are not worth an epoch of their own. */
   public static final String POSTPONED = "postponed";
 
+  /** The shards that have taken up only some of the probes that earlier epochs have left. */
+  public static final String SHARDS_WITH_OLD_PROBES = "shards_with_old_probes";
+
   /** Entities that a round has changed, and that have yet to look for candidates. */
   public static final String PROBING = "probing";
 

@@ -8,10 +8,17 @@ import coref.inference.stages.fitting.BaseSurvey;
  */
 public sealed interface PassKind {
   PassKind ORDINARY = new Ordinary();
+  PassKind FEED = new Feed();
   PassKind AFTER_STEPS = new AfterSteps();
   PassKind RESTORED = new Restored();
 
   record Ordinary() implements PassKind {}
+
+  /**
+   * Takes a few mentions of a steady feed. It attaches them, and leaves the rounds to a later
+   * epoch, which its snapshot calls for by not being settled.
+   */
+  record Feed() implements PassKind {}
 
   /**
    * Begins a load by fitting a model. What is stored must be little enough to rescore in one epoch.
