@@ -2,7 +2,7 @@
  * The search for the most probable partition of the mentions, after Singh, Subramanya, Pereira and
  * McCallum (ACL 2011). The paper's {@code moves}, {@code subentities} and {@code superentities}
  * each have a package, and {@code stages} has one for each phase of an epoch. {@link EpochResolver}
- * resolves one epoch by running those phases in order:
+ * resolves one pass by running its plan, from {@link PassPlans}. A day's has these phases:
  *
  * <pre>
  * stages.admission  new mentions are stored, once each
