@@ -9,6 +9,7 @@ import static coref.dataflow.plan.Plan.stopIf;
 import static coref.dataflow.plan.Plan.when;
 
 import coref.dataflow.plan.Plan;
+import coref.inference.context.CounterNames;
 import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.context.RoundContext.BlockingMode;
 import coref.inference.context.RoundContext.Marks;
@@ -75,11 +76,11 @@ final class PassPlans {
           step("take a refit one step on", Refits::afterDay),
           note(PassState::finish));
 
-  /** A small epoch's time goes to its barriers, and the rounds have over half of those. */
+  /** A small epoch's time goes to its barriers, and most of those to rounds that move little. */
   private static final Plan<PassState> FEED =
       named(
           "feed",
-          LEAVE_CARRIED_SEARCH,
+          note(pass -> pass.totals.add(CounterNames.SHORT_PASSES, 1)),
           Admission.READ,
           Admission.CHOOSE_TO_ATTACH,
           Admission.admit(
@@ -88,7 +89,7 @@ final class PassPlans {
           Admission.FIT,
           Admission.AMEND,
           Admission.SUMMARIZE,
-          search(Searches::ofFeed, Rounds.SAMPLE_ONCE),
+          search(Searches::ofFeed, Rounds.SEARCH_ONE_ROUND),
           AFTER_SEARCH,
           step("take a refit one step on", Refits::afterDay),
           note(PassState::finish));

@@ -30,9 +30,9 @@ final class Searches {
     return withReview(pass, () -> SearchLimits.of(rule));
   }
 
+  /** It takes up the probes of the last such pass. Those that it leaves count as unsettled. */
   static Search ofFeed(PassState pass) {
-    return new Search(
-        pass.workers, context(pass), SearchLimits.unbounded(StoppingRule.THOROUGH, null, false));
+    return new Search(pass.workers, context(pass), SearchLimits.of(StoppingRule.THOROUGH));
   }
 
   /** Mentions that enter the quarantine get no round. */

@@ -119,7 +119,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     releasesExpansions = true;
   }
 
-  /** Has the epoch leave its rounds to a later one. */
+  /** Has the epoch run only one round. */
   void useShortPlan() {
     input.useShortPlan();
   }

@@ -429,7 +429,7 @@ public final class EpochLoop implements AutoCloseable {
           && refitRequests == base.refitRequests()
           && debouncer.lagsBehindFeed()
           && shortEpochs.takeIfDue(base, status.backlog)) {
-        LOG.info("epoch {}: leaving the rounds to a later epoch", base.epoch() + 1);
+        LOG.info("epoch {}: following the short plan", base.epoch() + 1);
         prelude = prelude.then(BuildAttempt::useShortPlan);
       }
       try {

@@ -3,6 +3,8 @@ package coref.distributor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.TestPopulation;
+import coref.inference.context.CounterNames;
+import coref.inference.schema.InferenceTables;
 import coref.model.mentions.Mention;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
@@ -22,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Feeds the real loop, and checks the invariants of every snapshot. */
+/** Feeds the real loop. Each snapshot has to be sound, and settled just if no probe is left. */
 @Timeout(300)
 final class ShortEpochsTest {
   private static final int BASE = 3000;
@@ -62,15 +64,16 @@ final class ShortEpochsTest {
         });
 
     assertThat(shapes()).startsWith("FsssFsssFssF");
-    for (Manifest snapshot : snapshots.subList(0, 11)) {
-      assertThat(snapshot.resolution().settled()).isEqualTo(!isShort(snapshot));
-    }
+    assertThat(snapshots)
+        .allMatch(snapshot -> isShort(snapshot) || snapshot.resolution().settled())
+        .anyMatch(snapshot -> !snapshot.resolution().settled());
     assertThat(snapshots.stream().filter(ShortEpochsTest::isShort))
-        .allMatch(snapshot -> snapshot.report().stages().size() <= 17);
+        .allMatch(snapshot -> snapshot.report().stages().size() <= 19)
+        .allMatch(snapshot -> snapshot.report().rounds().size() <= 2);
   }
 
   @Test
-  void evidenceThatAShortEpochTakesJoinsOldEntitiesOnceASnapshotIsSettled() throws Exception {
+  void aShortEpochJoinsOldEntitiesByItsEvidence() throws Exception {
     Map<String, String> byAddress =
         Map.of("address", "17 Quillon Road", "birth_date", "1961-03-14");
     Map<String, String> byNumber = Map.of("identifier", "40417735");
@@ -91,11 +94,10 @@ final class ShortEpochsTest {
           return batch;
         });
 
-    assertThat(shapes()).startsWith("FssF");
-    assertThat(assignments.get(2).get("a")).isNotEqualTo(assignments.get(2).get("b"));
-    assertThat(snapshots.get(2).resolution().settled()).isFalse();
-    Map<String, String> settled = assignments.get(assignments.size() - 1);
-    assertThat(settled.get("a")).isEqualTo(settled.get("b")).isEqualTo(settled.get("link"));
+    assertThat(shapes()).startsWith("Fs");
+    assertThat(assignments.get(0).get("a")).isNotEqualTo(assignments.get(0).get("b"));
+    Map<String, String> after = assignments.get(1);
+    assertThat(after.get("a")).isEqualTo(after.get("b")).isEqualTo(after.get("link"));
   }
 
   @Test
@@ -151,6 +153,11 @@ final class ShortEpochsTest {
       assertThat(entities.values().stream().flatMap(List::stream))
           .hasSameSizeAs(sent.keySet())
           .allMatch(mention -> mention.equals(sent.get(mention.id())));
+      assertThat(
+              stored.digests().keySet().stream()
+                  .anyMatch(table -> table.endsWith(InferenceTables.UNSETTLED.name())))
+          .as("probes are left")
+          .isEqualTo(!snapshot.resolution().settled());
       Map<String, String> entityOf = new HashMap<>();
       entities.forEach((id, members) -> members.forEach(it -> entityOf.put(it.id(), id)));
       snapshots.add(snapshot);
@@ -163,8 +170,7 @@ final class ShortEpochsTest {
     return String.join("", snapshots.stream().map(it -> isShort(it) ? "s" : "F").toList());
   }
 
-  /** Whether no round has followed the first sampling. */
   private static boolean isShort(Manifest snapshot) {
-    return snapshot.report().rounds().size() == 1;
+    return snapshot.report().totals().containsKey(CounterNames.SHORT_PASSES);
   }
 }

@@ -86,6 +86,9 @@ public final class CounterNames {
   /** Entities whose probes wait for the next epoch, but are not worth an epoch of their own. */
   public static final String POSTPONED = "postponed";
 
+  /** The passes that have followed a feed's short plan. */
+  public static final String SHORT_PASSES = "short_passes";
+
   /** The shards that have taken up only some of the probes that earlier epochs have left. */
   public static final String SHARDS_WITH_OLD_PROBES = "shards_with_old_probes";
 

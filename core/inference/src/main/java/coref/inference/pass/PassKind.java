@@ -15,8 +15,8 @@ public sealed interface PassKind {
   record Ordinary() implements PassKind {}
 
   /**
-   * Takes a few mentions of a steady feed. It attaches them, and leaves the rounds to a later
-   * epoch, which its snapshot calls for by not being settled.
+   * Takes a few mentions of a steady feed, and runs one round. If that leaves any search, its
+   * snapshot calls for another epoch by not being settled.
    */
   record Feed() implements PassKind {}
 

@@ -7,7 +7,7 @@ import coref.store.snapshot.Manifest;
 
 /**
  * Decides which of a feed's epochs follow the {@linkplain PassKind.Feed short plan}. Their
- * snapshots are not settled, so after a few of them an ordinary epoch runs the rounds for all. See
+ * snapshots are not settled, so after a few of them an ordinary epoch searches to the end. See
  * journal/short-epochs.md.
  */
 public final class ShortEpochSchedule {

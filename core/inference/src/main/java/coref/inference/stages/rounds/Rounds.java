@@ -43,10 +43,6 @@ public final class Rounds {
   private static final Plan<Search> APPLY_PAGES =
       when("pages of mentions have moved", search -> search.round().pagesMoved() > 0, APPLY);
 
-  /** Stores the keys by which the paired entities are to probe again in a later pass. */
-  private static final Plan<Search> KEEP_PAIRS =
-      stage(ApplyEntityUpdatesStage.class, context -> new ApplyEntityUpdatesStage(context, true));
-
   /** The paper's round, once the candidates are paired. */
   private static final Plan<Search> ROUND =
       sequence(
@@ -77,7 +73,13 @@ public final class Rounds {
               Search::isFutile,
               discard(CandidatePairs.CHANNEL),
               APPLY_PAGES),
-          stopIf("no round is left", search -> !search.hasRoundsLeft(), KEEP_PAIRS, AWAIT),
+          stopIf(
+              "no round is left",
+              search -> !search.hasRoundsLeft(),
+              stage(
+                  ApplyEntityUpdatesStage.class,
+                  context -> new ApplyEntityUpdatesStage(context, true)),
+              AWAIT),
           ROUND);
 
   /** Samples the mentions that the search has marked, and then those that this marks. */
@@ -118,6 +120,17 @@ public final class Rounds {
   private static final Plan<Search> FIRST_SAMPLING =
       sequence(Plan.stage(InitialClusteringStage.class, Search::firstSampling), AWAIT);
 
+  /** Takes the place of {@link #SEARCH} in a pass that leaves all further rounds to later ones. */
+  public static final Plan<Search> SEARCH_ONE_ROUND =
+      named(
+          "search",
+          FIRST_SAMPLING,
+          PAIR,
+          AWAIT,
+          stopIf("no entity has a candidate", search -> !search.isPaired(), APPLY_PAGES),
+          ROUND,
+          LEAVE_PROBES);
+
   /** It follows the stages that send the new mentions and the revisions to their owners. */
   public static final Plan<Search> SEARCH =
       named(
@@ -129,17 +142,6 @@ public final class Rounds {
               PLACE_RANDOMLY.abridged("the paper's baseline")),
           FOLLOW_EDGES,
           EXPAND);
-
-  /** Takes the place of {@link #SEARCH} in a pass that leaves the rounds to a later one. */
-  public static final Plan<Search> SAMPLE_ONCE =
-      named(
-          "search",
-          FIRST_SAMPLING,
-          PAIR,
-          AWAIT,
-          stopIf("no entity has a candidate", search -> !search.isPaired(), APPLY_PAGES),
-          step("leave the pairs to a later epoch", Search::leavePairs),
-          KEEP_PAIRS);
 
   /**
    * It follows a stage that has sampled, and one that has found {@link CandidatePairs} in its own

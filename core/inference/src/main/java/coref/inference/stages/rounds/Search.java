@@ -89,11 +89,6 @@ public final class Search {
     current().add(left, round().probing());
   }
 
-  /** Counts them as one, so that the stage which stores them need not be awaited. */
-  void leavePairs() {
-    current().add(CounterNames.UNSETTLED, 1);
-  }
-
   /** While a merge in steps is under way another epoch follows anyway, and expands. */
   boolean mayExpand() {
     return limits.rule().settles()
