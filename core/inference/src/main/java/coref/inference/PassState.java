@@ -31,6 +31,9 @@ import java.util.List;
 
 /** What the distributor knows of the pass under way. The steps of the pass add to it in turn. */
 final class PassState {
+  /** With so many, all shards wait longer for the stages of a small expansion than it takes. */
+  private static final int MANY_SHARDS = 64;
+
   final Pipeline workers;
   final ResolutionState previous;
   final PassSpec spec;
@@ -128,7 +131,10 @@ final class PassState {
     if (expansionsSoFar() >= StoppingRule.MAX_EXPANSIONS) {
       return Marks.TRANSFERS;
     }
-    return attaches() ? Marks.QUEUING_LARGE : Marks.ANY;
+    if (!attaches()) {
+      return Marks.ANY;
+    }
+    return workers.sharding().shards() < MANY_SHARDS ? Marks.QUEUING_LARGE : Marks.QUEUING_ALL;
   }
 
   /** How many there have been since the last mention or decision, or the last step of a refit. */

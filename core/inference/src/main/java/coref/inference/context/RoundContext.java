@@ -27,12 +27,14 @@ public record RoundContext(
     ANY,
     /** The same, but the marks of a large expansion are only queued, and call for nothing yet. */
     QUEUING_LARGE,
+    /** Those of every expansion are only queued. */
+    QUEUING_ALL,
     /** Only for a step of a merge, and not to expand their sub-entity. */
     TRANSFERS,
     NONE;
 
     public boolean allowExpansions() {
-      return this == ANY || this == QUEUING_LARGE;
+      return this != TRANSFERS && this != NONE;
     }
   }
 

@@ -157,7 +157,9 @@ public final class SuperEntityWorker {
       return;
     }
     boolean queues =
-        context.marks() == RoundContext.Marks.QUEUING_LARGE && SubEntityExpander.isLarge(units);
+        context.marks() == RoundContext.Marks.QUEUING_ALL
+            || (context.marks() == RoundContext.Marks.QUEUING_LARGE
+                && SubEntityExpander.isLarge(units));
     long marked = SubEntityExpander.mark(units, queues, exchange);
     queued += queues ? marked : 0;
     expanded += queues ? 0 : marked;

@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Strangers who were sealed into one entity, however they got there. */
 final class SubEntityExpanderTest {
@@ -151,6 +153,29 @@ final class SubEntityExpanderTest {
 
     assertThat(resolver.resolve(source(List.of())).queuedExpansions()).isZero();
     assertThat(mentionsOfLucasWithHenry()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"32,false", "64,true"})
+  void aSmallExpansionIsQueuedOnlyAmongManyShards(int shards, boolean queued) {
+    Map<String, String> own = Map.of("identifier", "77314321", "address", "17 polwick Road");
+    List<Mention> filings = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      Map<String, String> attrs = new HashMap<>(own);
+      String typo = "19%d-0%d-1%d".formatted(20 + i % 71, 1 + i % 9, i % 7);
+      attrs.put("birth_date", i % 4 == 0 ? typo : "1961-03-14");
+      filings.add(new Mention("f" + i, null, Mention.Type.PERSON, "Quorra Zyxwell", attrs, null));
+    }
+    try (InMemoryResolver fixed =
+        new InMemoryResolver(shards, 2, InferenceSettings.STANDARD, TestPopulation.MODEL)) {
+      fixed.resolve(source(filings.subList(0, 110)));
+      long before = fixed.totals().get(CounterNames.EXPANDED);
+
+      ResolutionState day = fixed.advance(source(filings.subList(110, filings.size())), false);
+      assertThat(day.settled()).isTrue();
+      assertThat(day.queuedExpansions() > 0).isEqualTo(queued);
+      assertThat(fixed.totals().get(CounterNames.EXPANDED) == before).isEqualTo(queued);
+    }
   }
 
   private long mentionsOfLucasWithHenry() {
