@@ -14,7 +14,7 @@ import java.util.List;
  * A row of the blocking index: how many entities hold one key, and which, up to a cap. Of a fuller
  * block the largest are listed, since they are the likeliest to be meant.
  *
- * <p>Most rows are one small entity, in eight bytes. A row is a list of varints: an even one is a
+ * <p>Most rows are one entity, in eight or nine bytes. A row is a list of varints: an even one is a
  * {@linkplain EntityIds#reverseBits flipped} id of rank 0, and an odd one is that plus one,
  * followed by a rank. If that rank is 0, the number is no id, but counts the holders that are not
  * listed. Each id ends with the entity's {@link EntitySignature}.
@@ -28,7 +28,6 @@ public record BlockingIndexRow(long size, List<KeyUpdate> listed) {
   /** So many of a crowded block's largest entities are candidates for all who probe it. */
   public static final int LARGEST_TO_PAIR = 2;
 
-  private static final int VERY_LARGE_RANK = BlockingKeyUpdates.rank(64);
   private static final int POSTING_BYTES = 5 + EntitySignature.BYTES;
   private static final byte[] NO_ROW = new byte[0];
 
@@ -78,7 +77,7 @@ public record BlockingIndexRow(long size, List<KeyUpdate> listed) {
   /** How many of the first {@link #LARGEST_TO_PAIR} are very large. */
   public int veryLarge() {
     int count = Math.min(LARGEST_TO_PAIR, listed.size());
-    while (count > 0 && listed.get(count - 1).rank() < VERY_LARGE_RANK) {
+    while (count > 0 && listed.get(count - 1).rank() < BlockingKeyUpdates.VERY_LARGE_RANK) {
       count--;
     }
     return count;

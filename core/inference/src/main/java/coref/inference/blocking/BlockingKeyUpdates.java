@@ -5,6 +5,7 @@ import coref.dataflow.Channels;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
 import coref.inference.subentities.MoveUnit;
@@ -30,6 +31,8 @@ public record BlockingKeyUpdates(
 
   /** A key is rare if no more entities than this hold it. */
   private static final int MAX_RARE_BLOCK_SIZE = 8;
+
+  static final int VERY_LARGE_RANK = rank(64);
 
   private static final int PROBE_IF_RARE = 4;
   private static final int PROBE_ALWAYS = 8;
@@ -58,7 +61,11 @@ public record BlockingKeyUpdates(
     REVIEW
   }
 
-  /** One entity's update for one key. */
+  /**
+   * One entity's update for one key.
+   *
+   * @param centerHash two bytes. If they agree by chance, one pair is not made
+   */
   public record KeyUpdate(long entity, int flags, int signature, int centerHash) {
     public static final Channel<KeyUpdate> CHANNEL =
         Channel.of(
@@ -73,17 +80,25 @@ public record BlockingKeyUpdates(
 
     private static void write(
         long entity, int flags, int signature, int centerHash, ByteWriter out) {
-      out.key(entity).varint(flags).fixed(signature, EntitySignature.BYTES);
+      out.key(entity).varint(flags);
+      if (!isRemoval(flags)) {
+        out.fixed(signature, EntitySignature.BYTES);
+      }
       if ((flags & PROBE_IF_RARE) != 0) {
-        out.fixed32(centerHash);
+        out.fixed(centerHash, Short.BYTES);
       }
     }
 
     private static KeyUpdate read(ByteReader in) {
       long entity = in.key();
       int flags = in.count();
+      int signature = isRemoval(flags) ? EntitySignature.UNKNOWN : in.fixed24();
       return new KeyUpdate(
-          entity, flags, in.fixed24(), (flags & PROBE_IF_RARE) == 0 ? 0 : in.fixed32());
+          entity, flags, signature, (flags & PROBE_IF_RARE) == 0 ? 0 : in.fixed16());
+    }
+
+    private static boolean isRemoval(int flags) {
+      return (flags & 3) == Operation.REMOVE.ordinal();
     }
 
     public Operation operation() {
@@ -99,10 +114,24 @@ public record BlockingKeyUpdates(
       return (flags & PROBE_LARGER_ONLY) == 0;
     }
 
+    /** Whether their signatures differ by more than a typo can cause. */
+    public boolean surelyDiffers(KeyUpdate other) {
+      return EntitySignature.mismatches(signature, other.signature) > 0;
+    }
+
+    /**
+     * Those of their signatures. Two entities of several mentions each count one at least: if they
+     * were one party, they would share more than one common key. That does not hold for the pieces
+     * of a very large entity, which crowd each other's keys.
+     */
     public int mismatches(KeyUpdate other, boolean strict) {
-      return strict
-          ? EntitySignature.strictMismatches(signature, other.signature)
-          : EntitySignature.mismatches(signature, other.signature);
+      boolean bothHaveSeveral =
+          Math.min(rank(), other.rank()) > 0 && Math.max(rank(), other.rank()) < VERY_LARGE_RANK;
+      return Math.max(
+          bothHaveSeveral ? 1 : 0,
+          strict
+              ? EntitySignature.strictMismatches(signature, other.signature)
+              : EntitySignature.mismatches(signature, other.signature));
     }
 
     public int rank() {
@@ -118,9 +147,12 @@ public record BlockingKeyUpdates(
     return rank(size);
   }
 
-  /** The size in powers of eight: coarse, since a change of rank rewrites all of the postings. */
+  /**
+   * 0 for a lone mention, and from there the size in powers of eight: coarse, since a change of
+   * rank rewrites all of the postings. See journal/lone-mentions-travel.md.
+   */
   public static int rank(long size) {
-    return (Long.SIZE - 1 - Long.numberOfLeadingZeros(size)) / 3;
+    return size <= 1 ? 0 : 1 + (Long.SIZE - 1 - Long.numberOfLeadingZeros(size)) / 3;
   }
 
   /**
@@ -191,7 +223,11 @@ public record BlockingKeyUpdates(
     if (usesIndex(context)) {
       int flags = operation.ordinal() | probes | rank << FLAGS;
       KeyUpdate.write(
-          entity, flags, signature, Long.hashCode(center), exchange.begin(KeyUpdate.CHANNEL, key));
+          entity,
+          flags,
+          signature,
+          (int) Hashes.of(0, center),
+          exchange.begin(KeyUpdate.CHANNEL, key));
     }
   }
 

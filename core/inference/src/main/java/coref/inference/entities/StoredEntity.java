@@ -162,7 +162,21 @@ public final class StoredEntity {
     return head(new ChunkReader(row), Integer.MAX_VALUE);
   }
 
-  /** The same from a row that is streamed; empty if the sum has more than {@code maxBytes}. */
+  /** The same for scoring alone. A lone mention then stands as its own sum, without its handle. */
+  public static byte[] headToScore(byte[] row) {
+    ByteReader in = new ByteReader(row);
+    EntityMembers members = EntityMembers.readFrom(in);
+    if (members.handles().length != 1 || !members.pages().isEmpty()) {
+      return head(row);
+    }
+    in.varint(); // The stamp.
+    in.skipBytes().varint(); // The sum that is left out, and whether the mention is unpublished.
+    ByteWriter out = new ByteWriter(row.length);
+    new EntityMembers(new long[0], List.of()).writeTo(out);
+    return out.varint(0).raw(row, in.position(), row.length - in.position()).toBytes();
+  }
+
+  /** The head of a row that is streamed; empty if the sum has more than {@code maxBytes}. */
   public static byte[] head(ChunkReader row, int maxBytes) {
     long[] handles = EntityMembers.readHandles(row);
     EntityMembers.forEachPage(row, page -> {});

@@ -26,7 +26,7 @@ public record FormatVersions(
   private static final int RECORD = 10;
 
   // When a derived table changes, set its family's number to one above the higher of these two.
-  private static final int GENERATIONS = 12;
+  private static final int GENERATIONS = 16;
   private static final int DIRECTORY = 15;
 
   /** {@code SearchNameTest} keeps it true. It changes with ICU's transliterations, too. */

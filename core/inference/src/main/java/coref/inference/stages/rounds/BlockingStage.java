@@ -32,7 +32,7 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
   private static final int HOT_BLOCK_SIZE = 512;
   private static final int OTHERS_TO_PAIR = 4;
 
-  /** In strict pairing, a key that more entities hold pairs none that surely differ. */
+  /** A key that more entities hold pairs none that surely differ. */
   private static final int MAX_HOLDERS_IF_MISMATCHED = 8;
 
   /** For each n, the array 0 to n - 1. */
@@ -109,9 +109,7 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
     boolean strict = context.pairsStrictly();
     int count = 0;
     for (KeyUpdate center : centers) {
-      if (!strict
-          || holders <= MAX_HOLDERS_IF_MISMATCHED
-          || satellite.mismatches(center, /* strict= */ false) == 0) {
+      if (holders <= MAX_HOLDERS_IF_MISMATCHED || !satellite.surelyDiffers(center)) {
         candidates[count] = center.entity();
         mismatches[count++] = (byte) satellite.mismatches(center, strict);
       }
