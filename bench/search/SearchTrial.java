@@ -97,6 +97,10 @@ public final class SearchTrial {
   }
 
   private Stage metered(Stage stage) {
+    return Stage.of(stage.channels(), meteredBody(stage));
+  }
+
+  private Stage meteredBody(Stage stage) {
     return (shard, exchange, counters) -> {
       Counted counted = new Counted(shard, new HashMap<>());
       long start = THREADS.getCurrentThreadCpuTime();
@@ -105,6 +109,9 @@ public final class SearchTrial {
       scoredByShard.addAndGet(shard.index(), counters.get(CounterNames.PROPOSALS));
       nanos.addAndGet(took);
       sums.merge("us in " + stage.name(), took / 1e3, Double::sum);
+      exchange.flush();
+      double sent = IntStream.range(0, shards).mapToLong(exchange::bytesTo).sum();
+      sums.merge("bytes sent by " + stage.name(), sent, Double::sum);
       counted.counts.forEach(
           (table, counts) -> {
             sums.merge("rows read in " + table, (double) counts[0], Double::sum);
