@@ -25,7 +25,7 @@ OF_EPOCHS = {"EpochDigestTest", "ResidentEpochsTest", "ChannelDeclarationsTest",
 WITH_TLS = {"rpc", "coordination", "replication", "workers", "node"}
 
 # They install packages, so they cannot run in a network of their own.
-ONLINE = {"test_release.py", "test_spark.py", "python-numbered-file-replaces-rows"}
+ONLINE = {"test_extract.py", "test_release.py", "test_spark.py", "python-numbered-file-replaces-rows"}
 
 
 @dataclass(frozen=True)

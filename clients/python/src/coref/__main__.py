@@ -6,6 +6,7 @@ import sys
 from collections.abc import Sequence
 
 from . import jar
+from .extract import command as extract
 
 _BAD_USAGE = 2
 _SERVICES = ("serve", "demo")
@@ -23,6 +24,8 @@ def _needs_archive(arguments: Sequence[str]) -> bool:
 
 def main() -> int:
     arguments = sys.argv[1:]
+    if arguments[:1] == ["extract"]:
+        return extract.main(arguments[1:])
     if _needs_archive(arguments):
         print(
             "coref: the Python package cannot run a cluster's nodes or Spark. "

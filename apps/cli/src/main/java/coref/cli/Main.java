@@ -18,6 +18,7 @@ import coref.cli.client.UserCommand;
 import coref.cli.client.VerifyCommand;
 import coref.cli.demo.DemoCommand;
 import coref.cli.export.ExportCommand;
+import coref.cli.ingest.ExtractCommand;
 import coref.cli.ingest.IngestCommand;
 import coref.cli.service.ClusterCommand;
 import coref.cli.service.NodeCommand;
@@ -59,6 +60,7 @@ public final class Main {
           SearchLossCommand.class,
           VerifyCommand.class,
           ServeCommand.class,
+          ExtractCommand.class,
           IngestCommand.class,
           SearchCommand.class,
           MatchCommand.class,
