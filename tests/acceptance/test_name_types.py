@@ -28,6 +28,7 @@ def test_a_short_form_follows_the_full_name_of_its_document():
 
 def test_a_name_follows_a_clear_majority_of_the_other_documents():
     assert settled("c Volcker", "p Volcker", "p Volcker") == "p Volcker"
+    assert settled("c Volcker", *["p Paul Volcker, p Volcker, c Volcker, c Volcker"] * 2) == "p Volcker"
     assert settled("c Volcker", "p Volcker") == "c Volcker"
     assert settled("c Morgan", *["p Morgan"] * 3, *["c Morgan"] * 2) == "c Morgan"
 
