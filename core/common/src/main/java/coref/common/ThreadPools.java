@@ -101,4 +101,11 @@ public final class ThreadPools {
         ? cause
         : new IllegalStateException(e.getCause());
   }
+
+  /** Ends a long task that was abandoned, since other work is waiting for its core. */
+  public static void checkInterrupted() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new CancellationException("interrupted");
+    }
+  }
 }

@@ -115,7 +115,9 @@ final class Admission {
           pass -> pass.spec.releasesExpansions() && pass.resumes,
           stage(
               ReleaseExpansionsStage.class,
-              pass -> new ReleaseExpansionsStage(pass.previous.generation())));
+              pass ->
+                  new ReleaseExpansionsStage(
+                      pass.previous.generation(), pass.read > 0, pass.epoch())));
 
   /** It has to come just before the first sampling. */
   static final Plan<PassState> SEND_REVISIONS =

@@ -92,6 +92,9 @@ final class BuildAttempt implements PassPlanner.PassRunner {
 
   private boolean releasesExpansions;
 
+  /** If not null, a pass is abandoned on this signal, unless it has begun to write. */
+  private PreemptionSignal yieldsTo;
+
   BuildAttempt(Shared shared, Manifest base, Cut cut, long refitRequests, long expectedCorpus)
       throws IOException {
     this.environment = shared.environment();
@@ -176,6 +179,18 @@ final class BuildAttempt implements PassPlanner.PassRunner {
       EpochBuilder.index(
           pipeline, same, base.epoch() + 1, PassPosition.ONLY, search, /* logged= */ true);
       commit(same, pipeline, workers, MergeTiming.CATCHING_UP.adapt(limits));
+    }
+    return finish(start);
+  }
+
+  /** An epoch that only does the queued expansions. It yields until it begins to write. */
+  Manifest buildExpansions(PreemptionSignal signal) throws IOException {
+    long start = System.nanoTime();
+    releaseExpansions();
+    yieldsTo = signal;
+    if (runPass(PassSpec.of(MentionInput.NOTHING), /* last= */ true, /* limited= */ true)
+        .isPresent()) {
+      throw new ShardOverflowException("its decisions are regrouped in steps");
     }
     return finish(start);
   }
@@ -277,10 +292,17 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         limited ? search.taskBytes() + indivisibleBytes : MemoryBoundedWorkers.NO_LIMIT;
     boolean refit = last && refitRequests > base.refitRequests();
     try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
+      AtomicBoolean writing = new AtomicBoolean();
+      Workers yielding =
+          yieldsTo == null
+              ? workers
+              : new PreemptibleWorkers(workers, () -> !writing.get() && yieldsTo.isWorkWaiting());
       Pipeline pipeline =
           disk.beginPass(
               new MemoryBoundedWorkers(
-                  workers, taskBytes, peak -> indivisibleBytes = Math.max(indivisibleBytes, peak)));
+                  yielding,
+                  taskBytes,
+                  peak -> indivisibleBytes = Math.max(indivisibleBytes, peak)));
       PassResult outcome =
           resolve(
               pipeline,
@@ -295,6 +317,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
       // A refit ends most loads, and its review would leave their merges to the first days.
       RefitProgress underWay = outcome.resolution().refit();
       boolean reviewing = underWay != null && underWay.phase() == RefitPhase.REVIEWING;
+      writing.set(true);
       commit(outcome, pipeline, workers, reviewing && input.mentions() == 0);
       return next;
     }

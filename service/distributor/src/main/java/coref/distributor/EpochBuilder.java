@@ -200,6 +200,18 @@ final class EpochBuilder {
     return next;
   }
 
+  /**
+   * The snapshot after the queued expansions. A failure is no failed attempt.
+   *
+   * @throws PreemptibleWorkers.PreemptedException if other work came first
+   */
+  Manifest buildExpansions(Manifest base, Cut cut, PreemptionSignal signal) throws IOException {
+    BuildAttempt attempt = new BuildAttempt(shared, base, cut, base.refitRequests(), 0);
+    Manifest next = attempt.buildExpansions(signal);
+    diskBudget.built(attempt.disk().allowance(), attempt.disk().merging(), next);
+    return next;
+  }
+
   boolean isCompactionDue(Manifest base) {
     return !base.isEmpty() && base.resolution().settled() && diskBudget.isCompactionDue(base);
   }

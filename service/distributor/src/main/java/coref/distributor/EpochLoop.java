@@ -260,6 +260,10 @@ public final class EpochLoop implements AutoCloseable {
       debouncer.idle();
       report(problem);
       status = LoopStatus.IDLE;
+      if (published.resolution().settled() && expansions.isDue(published, Waiting.NOTHING)) {
+        expandWhileIdle(published, cut, collector, publisher);
+        return true;
+      }
       if (builder.isCompactionDue(published)) {
         mergeWhileIdle(published, cut, collector, publisher);
         return true;
@@ -324,6 +328,29 @@ public final class EpochLoop implements AutoCloseable {
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
   }
 
+  private void expandWhileIdle(
+      Manifest published, Cut cut, GarbageCollector collector, SnapshotPublisher publisher)
+      throws IOException, DeposedException, InterruptedException {
+    Manifest next;
+    try {
+      next = builder.buildExpansions(published, cut, () -> isWorkWaiting(published));
+    } catch (PreemptibleWorkers.PreemptedException e) {
+      LOG.info("the queued expansions are abandoned for other work");
+      discardAttempts(collector);
+      return;
+    } catch (IOException | RuntimeException | VirtualMachineError e) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedException();
+      }
+      LOG.warn("the queued expansions failed, and get an ordinary epoch: {}", e.toString());
+      expansions.failedAlone();
+      discardAttempts(collector);
+      return;
+    }
+    publisher.publish(next);
+    endTurn(next);
+  }
+
   private void mergeWhileIdle(
       Manifest published, Cut cut, GarbageCollector collector, SnapshotPublisher publisher)
       throws IOException, DeposedException, InterruptedException {
@@ -382,7 +409,7 @@ public final class EpochLoop implements AutoCloseable {
         || erasures.areNewTo(published)
         || refitRequests != published.refitRequests()
         || builder.hasBackgroundWork(published)
-        || expansions.isDue(published, Waiting.NOTHING);
+        || (expansions.hasFailedAlone() && expansions.isDue(published, Waiting.NOTHING));
   }
 
   private static boolean mentionsWait(Manifest published, Cut cut) {

@@ -2,11 +2,16 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.dataflow.Counters;
+import coref.dataflow.Sharding;
+import coref.dataflow.Stage;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.model.mentions.Mention;
 import coref.store.log.LogEntry;
+import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.EpochWorkers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,8 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +37,8 @@ final class QueuedExpansionsTest {
   private LocalTestEnvironment local;
   private EpochLoop loop;
   private int strangers;
+  private long queued;
+  private volatile UnaryOperator<Stage> onStage = stage -> stage;
 
   @BeforeEach
   void queueAnExpansion() throws Exception {
@@ -38,7 +47,7 @@ final class QueuedExpansionsTest {
     EpochBuilder builder =
         new EpochBuilder(
             local.environment,
-            local.workers,
+            (base, mentions) -> new InterceptingWorkers(local.workers.begin(base, mentions)),
             search,
             models -> EpochBuilder.inference(models, search),
             clock::get);
@@ -54,7 +63,8 @@ final class QueuedExpansionsTest {
     appendFilings(2000, 2600);
     Manifest day = turn(Duration.ofHours(1));
     assertThat(day.resolution().settled()).isTrue();
-    assertThat(day.resolution().queuedExpansions()).isGreaterThan(1024);
+    queued = day.resolution().queuedExpansions();
+    assertThat(queued).isGreaterThan(2000);
   }
 
   @AfterEach
@@ -71,6 +81,49 @@ final class QueuedExpansionsTest {
     Manifest next = turn(Duration.ofSeconds(1));
     assertThat(next.epoch()).isEqualTo(day + 1);
     assertThat(hasExpanded(next)).isTrue();
+    assertThat(next.resolution().queuedExpansions()).isZero();
+  }
+
+  @Test
+  void mentionsThatComeMeanwhileDoNotWaitForIt() throws Exception {
+    long day = latest().epoch();
+    onStage =
+        stage ->
+            !stage.name().contains("InitialClustering")
+                ? stage
+                : Stage.of(stage.channels(), (shard, exchange, counters) -> hangBesideAMention());
+    assertThat(turn(Duration.ofSeconds(5)).epoch()).isEqualTo(day);
+
+    onStage = stage -> stage;
+    Manifest next = turn(Duration.ZERO);
+    assertThat(next.resolution().mentions()).isEqualTo(strangers + 2600);
+    assertThat(hasExpanded(next)).isFalse();
+    assertThat(local.storage.pointer().progress().attempts().failures()).isZero();
+    assertThat(hasExpanded(turn(Duration.ofSeconds(5)))).isTrue();
+  }
+
+  private void hangBesideAMention() {
+    try {
+      synchronized (this) {
+        appendStrangers(1);
+      }
+      new CountDownLatch(1).await();
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Test
+  void ifItFailsInALullAnOrdinaryEpochTakesItUp() throws Exception {
+    long day = latest().epoch();
+    onStage =
+        stage -> {
+          throw new IllegalStateException("a node is lost");
+        };
+    assertThat(turn(Duration.ofSeconds(5)).epoch()).isEqualTo(day);
+
+    onStage = stage -> stage;
+    assertThat(hasExpanded(turn(Duration.ZERO))).isTrue();
   }
 
   @Test
@@ -79,6 +132,7 @@ final class QueuedExpansionsTest {
       appendStrangers(1);
       assertThat(hasExpanded(turn(Duration.ofSeconds(30)))).isEqualTo(half == 4);
     }
+    assertThat(queued - latest().resolution().queuedExpansions()).isBetween(600L, 1150L);
   }
 
   @Test
@@ -89,9 +143,9 @@ final class QueuedExpansionsTest {
     }
   }
 
-  private static boolean hasExpanded(Manifest snapshot) {
+  private boolean hasExpanded(Manifest snapshot) {
     boolean taken = snapshot.report().totals().containsKey(CounterNames.QUEUES_TAKEN);
-    assertThat(snapshot.resolution().queuedExpansions() == 0).isEqualTo(taken);
+    assertThat(snapshot.resolution().queuedExpansions() < queued).isEqualTo(taken);
     return taken;
   }
 
@@ -150,6 +204,34 @@ final class QueuedExpansionsTest {
   private void append(List<Mention> mentions) throws IOException {
     for (LogEntry batch : LogEntry.of(mentions)) {
       local.storage.log().appender().append(batch).join();
+    }
+  }
+
+  private final class InterceptingWorkers implements EpochWorkers {
+    private final EpochWorkers workers;
+
+    InterceptingWorkers(EpochWorkers workers) {
+      this.workers = workers;
+    }
+
+    @Override
+    public Counters run(Stage stage) {
+      return workers.run(onStage.apply(stage));
+    }
+
+    @Override
+    public Sharding sharding() {
+      return workers.sharding();
+    }
+
+    @Override
+    public List<StageReport> reports() {
+      return workers.reports();
+    }
+
+    @Override
+    public void close() {
+      workers.close();
     }
   }
 }

@@ -1,5 +1,6 @@
 package coref.inference.sampler;
 
+import coref.common.ThreadPools;
 import coref.inference.moves.CandidateSampler;
 import coref.inference.moves.LocalBlockingIndex;
 import coref.inference.moves.MentionMoves;
@@ -177,6 +178,7 @@ public final class Sampler {
   private void hillClimb(long size) {
     long budget = work.work() + WORK_PER_MENTION * size;
     while (work.work() < budget && proposeFromQueue()) {
+      ThreadPools.checkInterrupted();
       int unit = move.units.getInt(0);
       OwnedEntity source = entities.entityOf(unit);
       if (acceptOrReject(0) && entities.unit(unit).entity() != EntityIds.NONE) {

@@ -1,5 +1,6 @@
 package coref.inference.subentities;
 
+import coref.common.ThreadPools;
 import coref.inference.schema.EntityMembers.MemberPage;
 import coref.model.Model;
 import coref.model.Summary;
@@ -85,6 +86,7 @@ public final class SubEntityCollapser {
       subEntities.add(own);
     }
     for (MoveUnit unit : ordered) {
+      ThreadPools.checkInterrupted();
       SubEntity best = null;
       long most = subEntities.size() < MAX_SUB_ENTITIES ? MARGIN : Long.MIN_VALUE;
       for (SubEntity subEntity : subEntities) {

@@ -5,6 +5,7 @@ import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.Hashes;
 import coref.inference.context.InferenceSettings;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.EntityIds;
@@ -65,10 +66,12 @@ public final class SubEntityExpander {
   /** About what a value weighs that few entities have. */
   private static final long TELLING = 5L * FixedPoint.NAT;
 
-  /** The row of a mark. That of a mention to be transferred is the id of its target instead. */
+  /**
+   * The row of a mark. That of a queued one is a positive byte: into how many parts of {@link
+   * #MAX_MENTIONS_AT_ONCE} its expansion divides. That of a mention to be transferred is the id of
+   * its target.
+   */
   private static final byte[] EXPAND = {0};
-
-  private static final byte[] QUEUED = {1};
 
   /** A mention's row in {@link InferenceTables#MENTIONS_TO_EXPAND}. */
   public static final Channel<byte[]> MENTION_MARKS = Channel.ofBytes("mention_marks");
@@ -173,12 +176,17 @@ public final class SubEntityExpander {
 
   /** Whether they have too many collapsed mentions to be expanded while new ones wait. */
   public static boolean isLarge(List<MoveUnit> units) {
-    return size(units.stream().filter(MoveUnit::isCollapsed).toList()) > MAX_MENTIONS_AT_ONCE;
+    return parts(units) > 1;
+  }
+
+  private static int parts(List<MoveUnit> units) {
+    long collapsed = size(units.stream().filter(MoveUnit::isCollapsed).toList());
+    return 1 + (int) (Math.min(MAX_MENTIONS, collapsed) - 1) / MAX_MENTIONS_AT_ONCE;
   }
 
   /** Marks the collapsed mentions, of the most divided sub-entities first, and returns how many. */
   public static long mark(List<MoveUnit> units, boolean queued, Exchange exchange) {
-    byte[] mark = queued ? QUEUED : EXPAND;
+    byte[] mark = queued ? new byte[] {(byte) parts(units)} : EXPAND;
     Comparator<MoveUnit> mostDividedFirst =
         Comparator.comparingDouble(
             unit -> -(double) unit.summary().conflictingMentions() / unit.size());
@@ -228,7 +236,7 @@ public final class SubEntityExpander {
   }
 
   private static boolean isQueued(byte[] mark) {
-    return Arrays.equals(mark, QUEUED);
+    return mark.length == EXPAND.length && mark[0] > 0;
   }
 
   /** The marked mentions of a shard, ascending, without those that are only queued. */
@@ -247,14 +255,19 @@ public final class SubEntityExpander {
   /**
    * Turns queued marks into ordinary ones, and returns how many stay queued. An entity may have
    * been queued on several days, and its home takes little more than one expansion at a time.
+   *
+   * @param hurried whether new mentions wait for the epoch. A large expansion then gives only a
+   *     random part, as large as a small expansion
    */
-  public static long release(ShardLookup lookup, Shard shard) {
+  public static long release(ShardLookup lookup, Shard shard, boolean hurried, long epoch) {
     long share = MAX_MENTIONS / shard.sharding().shards() + 1;
     long most = share + (long) (4 * Math.sqrt((double) share));
     Long2LongOpenHashMap released = new Long2LongOpenHashMap();
     long left = 0;
     for (long handle : handlesWith(SubEntityExpander::isQueued, shard)) {
-      if (released.addTo(lookup.assignment(handle).entity(), 1) < most) {
+      int parts = hurried ? shard.get(InferenceTables.MENTIONS_TO_EXPAND, handle)[0] : 1;
+      if (Hashes.of(handle, epoch) % parts == 0
+          && released.addTo(lookup.assignment(handle).entity(), 1) < most) {
         shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, EXPAND);
       } else {
         left++;

@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Decides which epoch takes up the {@linkplain coref.inference.updates.SubEntityExpander queue of
- * large expansions}: one of its own in the first lull, or else one with mentions, once the queue
- * has waited too long. See journal/queued-expansions.md.
+ * large expansions}: one of its own in the first lull, which yields to any other work, or else one
+ * with mentions, once the queue has waited too long. See journal/queued-expansions.md.
  */
 public final class ExpansionSchedule {
   /** What else the epoch has to do, and so how long the queue yields to it. */
@@ -33,6 +33,7 @@ public final class ExpansionSchedule {
   private long takenAt;
 
   private boolean wasEmpty;
+  private boolean hasFailedAlone;
 
   /** The clock is monotonic, in nanoseconds. */
   public ExpansionSchedule(LongSupplier clock) {
@@ -50,8 +51,18 @@ public final class ExpansionSchedule {
             || (waiting == Waiting.NOTHING && now - publishedAt >= waiting.nanos));
   }
 
+  /** The epoch of a lull has failed. Only an ordinary one can divide its work, or give it up. */
+  public void failedAlone() {
+    hasFailedAlone = true;
+  }
+
+  public boolean hasFailedAlone() {
+    return hasFailedAlone;
+  }
+
   /** Call it for each epoch that {@link #isDue} was asked about. */
   public void epochPublished(Manifest published) {
+    hasFailedAlone = false;
     publishedAt = clock.getAsLong();
     if (wasEmpty || published.report().totals().getOrDefault(CounterNames.QUEUES_TAKEN, 0L) > 0) {
       takenAt = publishedAt;

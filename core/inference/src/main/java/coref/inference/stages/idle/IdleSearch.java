@@ -20,7 +20,6 @@ import coref.inference.stages.rounds.Search;
 import coref.inference.stages.rounds.SearchLimits;
 import coref.inference.stages.rounds.StoppingRule;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 
 /**
  * The search that goes on when no mentions wait, and looks where a day cannot afford to.
@@ -84,12 +83,5 @@ public final class IdleSearch {
         previous.afterMoves(totals.get(CounterNames.GAIN), totals.get(CounterNames.ENTITIES)),
         totals,
         rounds);
-  }
-
-  /** Ends the task of a slice that was abandoned, since new mentions are waiting for its core. */
-  static void checkInterrupted() {
-    if (Thread.currentThread().isInterrupted()) {
-      throw new CancellationException("interrupted");
-    }
   }
 }

@@ -1,5 +1,6 @@
 package coref.inference.stages.idle;
 
+import coref.common.ThreadPools;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -36,7 +37,7 @@ record ResampleEntitiesStage(RoundContext context, Slice slice) implements Stage
         (id, row) -> ids.add(id));
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
     for (long id : ids) {
-      IdleSearch.checkInterrupted();
+      ThreadPools.checkInterrupted();
       StoredEntity entity = worker.load(id);
       if (entity.size() > 1 && entity.size() <= MAX_MENTIONS) {
         worker.sample(

@@ -1,5 +1,6 @@
 package coref.inference.stages.idle;
 
+import coref.common.ThreadPools;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -57,7 +58,7 @@ record ScanBlockingKeysStage(RoundContext context, Slice slice) implements Stage
     shard.scan(
         context.tables().entities(),
         (id, row) -> {
-          IdleSearch.checkInterrupted();
+          ThreadPools.checkInterrupted();
           collect(context.entity(id, row, model), holders, exchange);
           return true;
         });

@@ -1,5 +1,6 @@
 package coref.inference.stages.idle;
 
+import coref.common.ThreadPools;
 import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
@@ -102,7 +103,7 @@ record ScoreBlocksStage(RoundContext context) implements Stage {
         holders.stream().map(member -> model.read(new ByteReader(member.summary))).toList();
     BlockValueIndex index = new BlockValueIndex(units, seed);
     for (int i = 1; i < holders.size(); i++) {
-      IdleSearch.checkInterrupted();
+      ThreadPools.checkInterrupted();
       BlockMember member = holders.get(i);
       List<ScoredCandidate> scored = new ArrayList<>(0);
       IntList similar = index.mostSimilarBefore(i);
