@@ -179,8 +179,8 @@ final class ResolveCommandTest {
 
     assertThat(run("plan", "feed")).isZero();
     assertThat(out.toString())
-        .contains("InitialClusteringStage")
-        .doesNotContain("SampleSuperEntitiesStage");
+        .containsOnlyOnce("SampleSuperEntitiesStage")
+        .doesNotContain("repeat");
     assertThat(run("plan")).isZero();
     assertThat(out.toString())
         .containsSubsequence(
