@@ -170,6 +170,7 @@ KINDS = {
     "slow-node": Kind(gray_failures.slow_node),
     "slow-node-of-distributor": Kind(partial(gray_failures.slow_node, role="distributor")),
     "slow-node-of-zookeeper-leader": Kind(partial(gray_failures.slow_node, role="zookeeper-leader")),
+    "starved-tasks-mid-day": Kind(impairments.starve_tasks, "a larger --backlog", "four nodes"),
     "large-epoch": Kind(operations.large_epoch, "a larger --backlog"),
     "merges-interrupted": Kind(merging.interrupt_merges, "a larger --backlog", "--set idle-search=off"),
     "days-under-faults": Kind(operations.days_under_faults, "a larger --backlog", "four nodes", "namespaces"),

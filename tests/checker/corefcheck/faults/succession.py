@@ -63,10 +63,10 @@ def send_day(injector: Injector, nodes: list[Node]) -> Callable[[], object]:
     return lambda: list(answers)
 
 
-def await_mid_day(injector: Injector, node: Node, start: int) -> int | None:
-    """The number of the day's epoch, a second after the log, from `start` on, has shown its beginning."""
+def await_mid_day(injector: Injector, node: Node, start: int, after: float = 1) -> int | None:
+    """The number of the day's epoch, so many seconds after the log, from `start` on, has shown its beginning."""
     epoch = wait_for(lambda: _day_in(injector, node.log("distributor")[start:])[0], 60, every=0.02)
-    time.sleep(1)
+    time.sleep(after)
     return epoch
 
 

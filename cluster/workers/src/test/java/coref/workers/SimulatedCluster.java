@@ -30,6 +30,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -140,7 +141,7 @@ final class SimulatedCluster {
     private Executor core;
     private Executor mailThread;
     private long unacknowledgedBytes;
-    private long cpuNanos;
+    long cpuNanos;
     private Duration exitedAt;
     private int exitCode;
 
@@ -263,6 +264,12 @@ final class SimulatedCluster {
     @Override
     public long threadCpuNanos() {
       return cpuNanos;
+    }
+
+    @Override
+    public LongSupplier threadCpuFromNow() {
+      long before = cpuNanos;
+      return () -> cpuNanos - before;
     }
 
     @Override

@@ -11,6 +11,7 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.replication.replicas.ReplicaPlan;
+import coref.rpc.RpcMethod;
 import coref.store.worker.EpochWorkers;
 import coref.workers.SimulatedCluster.Node;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -258,6 +260,44 @@ class StragglersTest {
         });
     assertThat(loans[0]).isPositive();
     assertThat(engine.slow()).isEmpty();
+  }
+
+  /**
+   * Runs a pass in which one task goes on for three seconds with this share of its core, unless it
+   * is interrupted. Returns for how long it did. The other processes go on from inside that task.
+   */
+  private Duration longTaskGetting(double share) {
+    Node slow = cluster.nodes.get(0);
+    Duration step = Duration.ofNanos(10_000);
+    Duration[] ran = {Duration.ZERO};
+    try (EpochWorkers attempt = cluster.begin(engine);
+        InMemoryWorkers oneProcess = new InMemoryWorkers(SHARDS, 1)) {
+      for (int number = 0; number < 4; number++) {
+        int last = slow.tasksBegun + (number == 1 ? SHARDS / NODES : -1);
+        cluster.beforeTask =
+            (node, task) -> {
+              while (node.equals(slow) && node.tasksBegun == last && ran[0].toSeconds() < 3) {
+                if (Thread.currentThread().isInterrupted()) {
+                  throw new CancellationException();
+                }
+                cluster.network.pass(step);
+                ran[0] = ran[0].plus(step);
+                slow.cpuNanos += (long) (share * step.toNanos());
+              }
+            };
+        Stage stage = number < 3 ? new Scatter(number, 5, 16, true, false) : new Scatter.ListRows();
+        assertThat(resultOf(attempt, stage)).isEqualTo(resultOf(oneProcess, stage));
+      }
+    }
+    return ran[0];
+  }
+
+  @Test
+  void aTaskThatIsStarvedIsOvertakenByABorrowerButAHeavyOneIsLeftAlone() {
+    assertThat(longTaskGetting(0.05)).isBetween(Duration.ofMillis(200), Duration.ofSeconds(1));
+    start();
+    assertThat(longTaskGetting(0.9)).isEqualTo(Duration.ofSeconds(3));
+    assertThat(cluster.network.callsByMethod).doesNotContainKey(RpcMethod.RETURN);
   }
 
   @Test

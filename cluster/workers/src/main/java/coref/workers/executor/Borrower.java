@@ -4,14 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import coref.dataflow.Stage;
-import coref.dataflow.TableSet;
 import coref.rpc.RpcMethod;
+import coref.rpc.Scheduler;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.View;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -30,11 +32,15 @@ final class Borrower {
 
   private static final Duration MIN_FORECAST_TASK = Duration.ofMillis(50);
 
+  /** A node may be starved at any moment, so in a stage of longer tasks it is asked again. */
+  private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(300);
+
   interface ShardOpener {
     ResidentShard open(int shard, byte[] segments);
   }
 
   private final Peers peers;
+  private final Scheduler loop;
   private final Machine machine;
   private final ShardOpener opener;
   private final RunOrder order;
@@ -42,16 +48,22 @@ final class Borrower {
   private final Supplier<Stage> stage;
   private final AtomicBoolean hasForecast = new AtomicBoolean();
 
-  /** Those that this node's own tasks have read. It asks for the writes to no others. */
-  private volatile TableSet tables = TableSet.NONE;
+  /** It asks for the writes to no tables but those that this node's own tasks have read. */
+  private volatile Lender.Request request;
 
   // Guarded by this.
   private ResidentShard running;
   private boolean stopped;
 
   Borrower(
-      Peers peers, Machine machine, ShardOpener opener, RunOrder order, Supplier<Stage> stage) {
+      Peers peers,
+      Scheduler loop,
+      Machine machine,
+      ShardOpener opener,
+      RunOrder order,
+      Supplier<Stage> stage) {
     this.peers = peers;
+    this.loop = loop;
     this.machine = machine;
     this.opener = opener;
     this.order = order;
@@ -61,19 +73,32 @@ final class Borrower {
 
   /**
    * @param own the outcome of this node's tasks
+   * @param cpuNanos what they have used
    */
-  void start(Outcome own) {
+  void start(Outcome own, long cpuNanos) {
     long nanos = own.taskNanos / Math.max(1, own.shardsRun);
     long resultBytes = (own.bytesWritten + own.bytesSent) / Math.max(1, own.shardsRun);
     if (own.failed() || nanos < MIN_TASK.toNanos() || resultBytes > Loan.maxResultBytes(machine)) {
       return;
     }
-    tables = own.tablesRead;
+    request =
+        new Lender.Request(number, peers.self(), nanos, cpuNanos / own.shardsRun, own.tablesRead);
+    askInTurn(IntStream.of(lenders()).boxed().toList());
+  }
 
+  private void askInTurn(List<Integer> lenders) {
+    List<Integer> later = new CopyOnWriteArrayList<>();
     CompletableFuture<Void> asked = completedFuture(null);
-    for (int lender : lenders()) {
-      asked = asked.thenCompose(done -> borrowAll(lender, nanos));
+    for (int lender : lenders) {
+      asked = asked.thenCompose(done -> borrowAll(lender, later));
     }
+    var unused =
+        asked.thenRun(
+            () -> {
+              if (!later.isEmpty() && request.nanos() >= MIN_FORECAST_TASK.toNanos()) {
+                loop.schedule(ASK_AGAIN_AFTER, () -> askInTurn(later));
+              }
+            });
   }
 
   /**
@@ -101,39 +126,44 @@ final class Borrower {
         .toArray();
   }
 
-  private CompletableFuture<Void> borrowAll(int lender, long nanos) {
+  /**
+   * @param later is given the lender if that is to be asked again
+   */
+  private CompletableFuture<Void> borrowAll(int lender, List<Integer> later) {
     if (isStopped()) {
       return completedFuture(null);
     }
-    byte[] request =
-        tables
-            .writeTo(peers.view().message(0).varint(number).varint(peers.self()).varint(nanos))
-            .toBytes();
     return peers
-        .call(lender, RpcMethod.BORROW, request)
+        .call(lender, RpcMethod.BORROW, request.writeTo(peers.view().message(0)).toBytes())
         .thenCompose(
-            answer ->
-                answer.failed() || answer.loan.length == 0
-                    ? completedFuture(null)
-                    : supplyAsync(() -> run(Loan.of(answer.loan)), machine.cores())
-                        .thenCompose(result -> giveBack(lender, result, nanos)));
+            answer -> {
+              if (!answer.failed() && answer.loan.length > 0) {
+                return supplyAsync(() -> run(Loan.of(answer.loan)), machine.cores())
+                    .thenCompose(result -> giveBack(lender, result, later));
+              }
+              if (answer.mayLendLater) {
+                later.add(lender);
+              }
+              return completedFuture(null);
+            });
   }
 
-  private CompletableFuture<Void> giveBack(int lender, Loan result, long nanos) {
+  private CompletableFuture<Void> giveBack(int lender, Loan result, List<Integer> later) {
     byte[] encoded = result.toBytes();
     byte[] message = peers.view().message(encoded.length).bytes(encoded).toBytes();
     var unused = peers.call(lender, RpcMethod.RETURN, message);
     if (result.isRefusal()) {
       stop();
     }
-    return borrowAll(lender, nanos);
+    return borrowAll(lender, later);
   }
 
   private Loan run(Loan task) {
     ResidentShard shard = opener.open(task.shard(), task.head());
     try {
       setRunning(shard);
-      return shard.runBorrowed(task, order, stage.get(), tables, Loan.maxResultBytes(machine));
+      return shard.runBorrowed(
+          task, order, stage.get(), request.tables(), Loan.maxResultBytes(machine));
     } catch (RuntimeException | StackOverflowError e) {
       // If the task is at fault, it fails on its runner too, and is reported there.
       if (!isStopped()) {

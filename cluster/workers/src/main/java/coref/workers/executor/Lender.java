@@ -1,6 +1,8 @@
 package coref.workers.executor;
 
 import coref.dataflow.TableSet;
+import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.rpc.Scheduler;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
@@ -18,16 +20,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a node's tasks of one stage, and lends those that have yet to begin to idle {@link
- * Borrower}s. Thread-safe. See journal/stragglers.md.
+ * Borrower}s. One that is starved is lent while it runs, and the first result counts. Thread-safe.
+ * See journal/stragglers.md and journal/lending-a-running-task.md.
  *
  * <p>A shard keeps its runner, which stores a returned result as if it were its own, so views and
  * recovery know nothing of loans. No failure of a loan is reported: the task is then run here.
  */
 final class Lender {
+  private static final Logger LOG = LoggerFactory.getLogger(Lender.class);
+
   /** The transfer both ways, on a slow network. */
   private static final long NANOS_PER_BYTE = 20;
 
@@ -51,7 +60,30 @@ final class Lender {
   /** The next task is chosen among so many. Sorting hundreds would take longer than running it. */
   private static final int CHOICES_PER_CORE = 8;
 
+  /** A task that has outrun a usual one is taken to need so many times its CPU so far. */
+  private static final double HEAVY_TASK_GROWTH = 1.5;
+
   private record Task(ResidentShard shard, CompletableFuture<Outcome> outcome) {}
+
+  /**
+   * @param cpuNanos what it has used so far
+   */
+  private record Running(Task task, long began, LongSupplier cpuNanos) {}
+
+  /**
+   * An idle node's request, with what each of its own tasks of the stage took.
+   *
+   * @param tables those that they read
+   */
+  record Request(int stage, int borrower, long nanos, long cpuNanos, TableSet tables) {
+    ByteWriter writeTo(ByteWriter out) {
+      return tables.writeTo(out.varint(stage).varint(borrower).varint(nanos).varint(cpuNanos));
+    }
+
+    static Request read(ByteReader in) {
+      return new Request(in.count(), in.count(), in.varint(), in.varint(), TableSet.read(in));
+    }
+  }
 
   private final View view;
   private final RunOrder order;
@@ -64,6 +96,11 @@ final class Lender {
   // Guarded by this.
   private final List<Task> waiting = new ArrayList<>();
   private final Map<Integer, Task> lent = new HashMap<>();
+
+  /** By shard. One that was lent while it ran is in {@link #raced} instead. */
+  private final Map<Integer, Running> running = new HashMap<>();
+
+  private final Map<Integer, Task> raced = new HashMap<>();
   private int begun;
 
   /** By node: how long it expects its own tasks to take. */
@@ -121,7 +158,9 @@ final class Lender {
   private void runNext(Executor threads) {
     for (Task task : leastWorthLendingFirst(nextFew())) {
       if (begin(task)) {
-        task.outcome.complete(runner.apply(task.shard));
+        Outcome outcome = runner.apply(task.shard);
+        end(task);
+        task.outcome.complete(outcome);
         break;
       }
     }
@@ -165,33 +204,87 @@ final class Lender {
     return new ArrayList<>(waiting);
   }
 
+  /** Called on the thread that runs it. */
   private synchronized boolean begin(Task task) {
     boolean first = waiting.remove(task);
-    begun += first ? 1 : 0;
+    if (first) {
+      begun++;
+      running.put(task.shard.index, new Running(task, loop.nanoTime(), machine.threadCpuFromNow()));
+    }
     return first;
   }
 
-  /**
-   * A task that the borrower would finish sooner than this node. Called on the mail thread.
-   *
-   * @param borrowerNanos what each of its own tasks took
-   * @param tables those that they read
-   */
-  Optional<Loan> lend(int borrowerStage, int borrower, long borrowerNanos, TableSet tables) {
+  private synchronized void end(Task task) {
+    running.remove(task.shard.index);
+    raced.remove(task.shard.index);
+  }
+
+  private boolean isFor(Request request, Task task) {
+    return request.stage == stage && view.secondHolder(task.shard.index) == request.borrower;
+  }
+
+  /** Whether a task is left that might be lent to this borrower later. */
+  synchronized boolean mayLendLater(Request request) {
+    return !order.stage().waitsForStorage()
+        && Stream.concat(waiting.stream(), running.values().stream().map(Running::task))
+            .anyMatch(task -> isFor(request, task));
+  }
+
+  /** A task that the borrower would finish sooner than this node. Called on the mail thread. */
+  Optional<Loan> lend(Request request) {
     long nanosLeft = nanosLeft();
-    long affordableBytes = (long) (nanosLeft / MIN_SPEEDUP - borrowerNanos) / NANOS_PER_BYTE;
-    long maxBytes = Math.min(affordableBytes, Loan.maxBytes(machine));
     for (Task task : waiting()) {
-      if (borrowerStage == stage && view.secondHolder(task.shard.index) == borrower) {
-        Optional<Loan> loan = task.shard.copyTask(stage, tables, maxBytes);
-        if (loan.isPresent() && markLent(task)) {
-          loop.schedule(
-              MIN_TIMEOUT.plusNanos(TIMEOUT_FACTOR * nanosLeft), () -> recall(task.shard.index));
+      Optional<Loan> loan = copyIfWorthIt(request, task, nanosLeft, request.nanos);
+      if (loan.isPresent() && markLent(task)) {
+        loop.schedule(
+            MIN_TIMEOUT.plusNanos(TIMEOUT_FACTOR * nanosLeft), () -> recall(task.shard.index));
+        return loan;
+      }
+    }
+    return order.stage().waitsForStorage() ? Optional.empty() : lendRunning(request);
+  }
+
+  /** A heavy task would take the borrower as long, so only one that gets little CPU is worth it. */
+  private Optional<Loan> lendRunning(Request request) {
+    for (Running run : running()) {
+      long elapsed = loop.since(run.began).toNanos();
+      double used = Math.max(1, run.cpuNanos.getAsLong());
+      double needed = Math.max(request.cpuNanos, HEAVY_TASK_GROWTH * used);
+      long nanosLeft = (long) (elapsed * (needed - used) / used);
+      if (2 * elapsed >= request.nanos) {
+        Optional<Loan> loan =
+            copyIfWorthIt(request, run.task, nanosLeft, Math.max(request.nanos, (long) needed));
+        if (loan.isPresent() && markRaced(run.task)) {
           return loan;
         }
       }
     }
     return Optional.empty();
+  }
+
+  private Optional<Loan> copyIfWorthIt(
+      Request request, Task task, long ownNanos, long borrowerNanos) {
+    long affordableBytes = (long) (ownNanos / MIN_SPEEDUP - borrowerNanos) / NANOS_PER_BYTE;
+    long maxBytes = Math.min(affordableBytes, Loan.maxBytes(machine));
+    return isFor(request, task)
+        ? task.shard.copyTask(stage, request.tables, maxBytes)
+        : Optional.empty();
+  }
+
+  private synchronized List<Running> running() {
+    return List.copyOf(running.values());
+  }
+
+  private synchronized boolean markRaced(Task task) {
+    if (running.remove(task.shard.index) == null) {
+      return false;
+    }
+    raced.put(task.shard.index, task);
+    return true;
+  }
+
+  private synchronized Task endRace(int shard) {
+    return raced.remove(shard);
   }
 
   /** At the pace so far, if the task under way is half done. */
@@ -228,6 +321,11 @@ final class Lender {
     if (result.isRefusal()) {
       recall(result.shard());
       return;
+    }
+    Task racing = endRace(result.shard());
+    if (racing != null && racing.shard.storeResult(order, result)) {
+      LOG.info("A borrower has overtaken this node's task of shard {}", result.shard());
+      racing.outcome.complete(runner.apply(racing.shard));
     }
     Task task = endLoan(result.shard());
     if (task != null) {

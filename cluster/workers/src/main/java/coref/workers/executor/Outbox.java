@@ -8,9 +8,11 @@ import coref.workers.protocol.Outcome;
 import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.View;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,6 +36,7 @@ final class Outbox {
   private final ByteWriter[] batches;
   private final boolean gridOnly;
   private final Queue<Iterator<byte[]>> waiting = new ArrayDeque<>();
+  private final Set<Integer> senders = new HashSet<>();
   private final Outcome used = new Outcome();
   private final CompletableFuture<Outcome> delivered = new CompletableFuture<>();
   private long unacknowledgedBytes;
@@ -53,8 +56,14 @@ final class Outbox {
     gridOnly = batches.length > view.settings.directNodes();
   }
 
-  void send(Iterator<byte[]> chunks) {
-    change(() -> waiting.add(chunks));
+  /** Both runs of a task that was lent may offer its mail. Only the first offer is taken. */
+  void send(int shard, Iterator<byte[]> chunks) {
+    change(
+        () -> {
+          if (senders.add(shard)) {
+            waiting.add(chunks);
+          }
+        });
   }
 
   /** Says that no more mail follows. */

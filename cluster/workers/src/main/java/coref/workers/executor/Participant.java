@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.base.Suppliers;
 import coref.dataflow.Stage;
-import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
@@ -186,7 +185,7 @@ final class Participant {
     cpuAtStart = machine.processCpuNanos();
     AtomicLong cpu = new AtomicLong();
     stopBorrowing();
-    Borrower next = new Borrower(peers, machine, opener, order, stage);
+    Borrower next = new Borrower(peers, loop, machine, opener, order, stage);
     borrower = next;
     lender =
         new Lender(
@@ -207,7 +206,7 @@ final class Participant {
       ran = ran.thenApply(own -> countingOverlapsOnce(own, began));
     }
     if (order.ahead().isEmpty()) {
-      var unused = ran.thenAccept(next::start);
+      var unused = ran.thenAccept(own -> next.start(own, cpu.get()));
     }
     OutcomeCollector all = new OutcomeCollector();
     all.expect(out.delivered());
@@ -234,7 +233,7 @@ final class Participant {
     long cpuBefore = machine.threadCpuNanos();
     Outcome outcome = new Outcome();
     try {
-      outcome.add(shard.run(order, stage.get(), out::send));
+      outcome.add(shard.run(order, stage.get(), mail -> out.send(shard.index, mail)));
     } catch (RuntimeException | Error e) {
       return failed(e);
     }
@@ -261,9 +260,9 @@ final class Participant {
         () -> {
           Outcome answer = new Outcome();
           if (current != null) {
-            current
-                .lend(in.count(), in.count(), in.varint(), TableSet.read(in))
-                .ifPresent(task -> answer.loan = task.toBytes());
+            Lender.Request request = Lender.Request.read(in);
+            current.lend(request).ifPresent(task -> answer.loan = task.toBytes());
+            answer.mayLendLater = current.mayLendLater(request);
           }
           return answer;
         };

@@ -46,7 +46,19 @@ final class ResidentShard {
   /** A stage that has been run, with the places of its writes and its mail in their buffers. */
   private record Done(Outcome outcome, int endWrite, int firstChunk, int endChunk) {}
 
-  private static final int NO_REWIND = Integer.MAX_VALUE;
+  /** A task under way. It is abandoned if its order is withdrawn, or a borrower ends first. */
+  private static final class Run {
+    final Thread thread = Thread.currentThread();
+    final List<StageWrites> earlier = new ArrayList<>();
+    final int stage;
+    final List<Packet> received;
+    volatile boolean abandoned;
+
+    Run(int stage, List<Packet> received) {
+      this.stage = stage;
+      this.received = received;
+    }
+  }
 
   final int index;
   private final byte[] segments;
@@ -64,12 +76,16 @@ final class ResidentShard {
   private final List<TableSet> tablesOfWrites = new ArrayList<>();
   private int nextStage;
   private volatile int lastMailedStage = -1;
-  private int rewoundTo = NO_REWIND;
   private boolean closed;
-  private Thread running;
+  private Run running;
 
-  // Guarded by oneTaskAtATime, since a new view repeats the order of a task that is under way.
+  /**
+   * A new view repeats the order of a task that is under way. It is taken before the other locks.
+   */
   private final Object oneTaskAtATime = new Object();
+
+  // Guarded by results, which is taken before this, and is not held while a task computes.
+  private final Object results = new Object();
   private final NavigableMap<Integer, Done> done = new TreeMap<>();
   private final List<BitSet> recipientsOfChunks = new ArrayList<>();
   private RuntimeException failure;
@@ -123,14 +139,23 @@ final class ResidentShard {
    *
    * @return the last stage for which it needs no mail
    */
-  synchronized int rewindTo(StageHistory history) {
-    for (Map.Entry<Integer, Long> order : ordered.entrySet()) {
-      if (!history.has(order.getKey(), order.getValue())) {
-        // A task may be running, so the next one drops the results.
-        rewoundTo = Math.min(rewoundTo, order.getKey());
-        ordered.remove(order.getKey());
-      }
+  int rewindTo(StageHistory history) {
+    synchronized (results) {
+      ordered.entrySet().removeIf(order -> !history.has(order.getKey(), order.getValue()));
+      done.keySet().retainAll(ordered.keySet());
+      int endChunk = done.values().stream().mapToInt(Done::endChunk).max().orElse(0);
+      sent.truncate(endChunk);
+      recipientsOfChunks.subList(endChunk, recipientsOfChunks.size()).clear();
+      return rewindInputs(done.values().stream().mapToInt(Done::endWrite).max().orElse(0));
     }
+  }
+
+  private synchronized int rewindInputs(int endWrite) {
+    if (running != null && !ordered.containsKey(running.stage)) {
+      abandonRun();
+    }
+    writes.truncate(endWrite);
+    tablesOfWrites.subList(endWrite, tablesOfWrites.size()).clear();
     int reached = furthestStage();
     nextStage = Math.min(nextStage, reached + 1);
     for (int stage : List.copyOf(inboxes.keySet())) {
@@ -141,30 +166,22 @@ final class ResidentShard {
     return reached;
   }
 
-  private synchronized void dropRewoundResults() {
-    if (rewoundTo != NO_REWIND) {
-      done.tailMap(rewoundTo, true).clear();
-      int firstWrite = done.values().stream().mapToInt(Done::endWrite).max().orElse(0);
-      int firstChunk = done.values().stream().mapToInt(Done::endChunk).max().orElse(0);
-      writes.truncate(firstWrite);
-      tablesOfWrites.subList(firstWrite, tablesOfWrites.size()).clear();
-      sent.truncate(firstChunk);
-      recipientsOfChunks.subList(firstChunk, recipientsOfChunks.size()).clear();
-    }
-    rewoundTo = NO_REWIND;
-  }
-
   /**
    * Runs the stage unless it has been run. Either way its mail goes to the sender, but for the
-   * chunks whose recipients are all ahead.
+   * chunks whose recipients are all ahead. The sender is called under a lock.
    */
   Outcome run(RunOrder order, Stage stage, Consumer<Iterator<byte[]>> sender) {
-    synchronized (oneTaskAtATime) {
-      Inbox inbox = beginStage(order);
-      if (!done.containsKey(order.number())) {
-        done.put(order.number(), runOnce(stage, inbox));
+    if (!hasResult(order)) {
+      synchronized (oneTaskAtATime) {
+        begin(order, stage).ifPresent(run -> compute(run, stage));
       }
+    }
+    synchronized (results) {
+      requireOrdered(order);
       Done result = done.get(order.number());
+      if (result == null) {
+        throw failure != null ? failure : new CancellationException("the task was abandoned");
+      }
       int[] chunks =
           IntStream.range(result.firstChunk, result.endChunk)
               .filter(chunk -> recipientsOfChunks.get(chunk).stream().anyMatch(order::isFor))
@@ -176,42 +193,77 @@ final class ResidentShard {
     }
   }
 
-  /** A task that has failed has used up its mail, so a repeated order fails in the same way. */
-  private Done runOnce(Stage stage, Inbox inbox) {
-    try {
-      List<Packet> received = packetsOf(inbox);
-      if (failure != null) {
-        throw failure;
-      }
-      setRunning(Thread.currentThread());
-      return received.isEmpty() && stage.needsMail()
-          ? new Done(new Outcome(), 0, 0, 0)
-          : compute(stage, received);
-    } catch (RuntimeException e) {
-      failure = e;
-      throw e;
-    } catch (Error e) {
-      failure = new IllegalStateException(e);
-      throw e;
-    } finally {
-      setRunning(null);
+  private boolean hasResult(RunOrder order) {
+    synchronized (results) {
+      return done.containsKey(order.number());
     }
   }
 
-  private synchronized void setRunning(Thread thread) {
+  /**
+   * Reads the task's input, unless there is nothing to compute. A task that has failed has used up
+   * its mail, so a repeated order fails in the same way.
+   */
+  private Optional<Run> begin(RunOrder order, Stage stage) {
+    synchronized (results) {
+      Inbox inbox = beginStage(order);
+      try {
+        Run run = new Run(order.number(), packetsOf(inbox));
+        if (failure != null || done.containsKey(run.stage)) {
+          return Optional.empty();
+        }
+        if (run.received.isEmpty() && stage.needsMail()) {
+          done.put(run.stage, new Done(new Outcome(), 0, 0, 0));
+          return Optional.empty();
+        }
+        writes.readAll().forEachRemaining(bytes -> run.earlier.add(new StageWrites(bytes)));
+        setRunning(run);
+        return Optional.of(run);
+      } catch (RuntimeException | Error e) {
+        recordFailure(e);
+        throw e;
+      }
+    }
+  }
+
+  private void recordFailure(Throwable thrown) {
+    synchronized (results) {
+      failure = thrown instanceof RuntimeException e ? e : new IllegalStateException(thrown);
+    }
+  }
+
+  private synchronized void setRunning(Run run) {
     if (closed) {
-      Thread.interrupted(); // The interrupt of close() must not reach this thread's next task.
       throw new CancellationException("the attempt has ended");
     }
-    running = thread;
+    running = run;
+  }
+
+  private synchronized void endRun(Run run) {
+    running = null;
+    run.received.clear();
+    run.earlier.clear();
+    if (run.abandoned) {
+      Thread.interrupted(); // That must not reach a spill file, or this thread's next task.
+    }
+  }
+
+  private synchronized void abandonRun() {
+    if (running != null) {
+      running.abandoned = true;
+      running.thread.interrupt();
+      running = null;
+    }
+  }
+
+  private synchronized void requireOrdered(RunOrder order) {
+    if (closed || !Objects.equals(ordered.get(order.number()), order.fingerprint())) {
+      throw new CancellationException("the order has been withdrawn");
+    }
   }
 
   /** Returns its inbox, or null. Later mail for it is dropped. */
   private synchronized Inbox beginStage(RunOrder order) {
-    if (closed || !Objects.equals(ordered.get(order.number()), order.fingerprint())) {
-      throw new CancellationException("the order has been withdrawn");
-    }
-    dropRewoundResults();
+    requireOrdered(order);
     nextStage = Math.max(nextStage, order.number() + 1);
     return inboxes.remove(order.number());
   }
@@ -238,13 +290,27 @@ final class ResidentShard {
     return distinct;
   }
 
-  private Done compute(Stage stage, List<Packet> received) {
+  private void compute(Run run, Stage stage) {
     Outcome outcome = new Outcome();
-    outcome.bytesReceived = received.stream().mapToLong(packet -> packet.bytes().length).sum();
-    List<StageWrites> earlier = new ArrayList<>();
-    writes.readAll().forEachRemaining(bytes -> earlier.add(new StageWrites(bytes)));
-    ShardTask.Result result = rows.run(stage, earlier, received);
-    received.clear();
+    outcome.bytesReceived = run.received.stream().mapToLong(packet -> packet.bytes().length).sum();
+    try {
+      ShardTask.Result result = rows.run(stage, run.earlier, run.received);
+      synchronized (results) {
+        endRun(run);
+        if (!run.abandoned) {
+          done.put(run.stage, store(result, outcome));
+        }
+      }
+    } catch (RuntimeException | Error e) {
+      endRun(run);
+      if (!run.abandoned) {
+        recordFailure(e);
+        throw e;
+      }
+    }
+  }
+
+  private Done store(ShardTask.Result result, Outcome outcome) {
     outcome.count(index, result.counters());
     outcome.shardsRun = 1;
     outcome.bytesWritten = result.writes().bytes().length;
@@ -316,22 +382,30 @@ final class ResidentShard {
 
   /**
    * All that another holder needs to run a stage that reads only these tables. Nothing if it has
-   * begun, or if that is more than so many bytes.
+   * ended, or if that is more than so many bytes.
    */
   synchronized Optional<Loan> copyTask(int stage, TableSet tables, long maxBytes) {
     int[] needed =
         IntStream.range(0, tablesOfWrites.size())
             .filter(place -> tablesOfWrites.get(place).intersects(tables))
             .toArray();
-    if (stage < nextStage
+    boolean underWay = running != null && running.stage == stage;
+    long mailBytes =
+        underWay
+            ? running.received.stream().mapToLong(packet -> packet.bytes().length).sum()
+            : mailBytes(stage);
+    if ((stage < nextStage && !underWay)
         || closed
-        || rewoundTo != NO_REWIND
-        || IntStream.of(needed).mapToLong(writes::length).sum() + mailBytes(stage) > maxBytes) {
+        || IntStream.of(needed).mapToLong(writes::length).sum() + mailBytes > maxBytes) {
       return Optional.empty();
     }
     List<byte[]> mail = new ArrayList<>();
     Inbox inbox = inboxes.get(stage);
-    if (inbox != null) {
+    if (underWay) {
+      ByteWriter packets = new ByteWriter();
+      running.received.forEach(packet -> Mail.write(packet, packets));
+      mail.add(packets.toBytes());
+    } else if (inbox != null) {
       inbox.chunks.readAll().forEachRemaining(mail::add);
       mail.add(inbox.last.toBytes());
     }
@@ -360,16 +434,22 @@ final class ResidentShard {
         task.stage(), index, outcome.toBytes(), written, Lists.newArrayList(sent.readAll()));
   }
 
-  /** Stores a borrower's result as its own. If that fails, so does {@link #run}. */
-  void storeResult(RunOrder order, Loan result) {
-    synchronized (oneTaskAtATime) {
+  /**
+   * Stores a borrower's result as its own, and abandons its own run. If that fails, so does {@link
+   * #run}.
+   *
+   * @return false if its own run has ended first
+   */
+  boolean storeResult(RunOrder order, Loan result) {
+    synchronized (results) {
       Inbox inbox = beginStage(order);
       if (inbox != null) {
         inbox.chunks.close();
       }
       if (done.containsKey(result.stage()) || failure != null) {
-        return;
+        return false;
       }
+      abandonRun();
       try {
         result.writes().forEach(this::addWrites);
         int firstChunk = sent.size();
@@ -380,16 +460,14 @@ final class ResidentShard {
       } catch (RuntimeException e) {
         failure = e;
       }
+      return true;
     }
   }
 
   /** Drops all that it holds, and interrupts its task, which might otherwise store blobs. */
   synchronized void close() {
     closed = true;
-    if (running != null) {
-      running.interrupt();
-      running = null;
-    }
+    abandonRun();
     writes.close();
     sent.close();
     inboxes.values().forEach(inbox -> inbox.chunks.close());

@@ -35,6 +35,9 @@ public final class Outcome {
   /** In the answer to a borrower, the task that it is lent, if any. */
   public byte[] loan = new byte[0];
 
+  /** In such an answer without a task: whether to ask again. */
+  public boolean mayLendLater;
+
   /** The tables that the tasks have read. It is not sent to other nodes. */
   public TableSet tablesRead = TableSet.NONE;
 
@@ -137,7 +140,7 @@ public final class Outcome {
     out.varint(reached.size());
     reached.forEach((shard, stage) -> out.varint(shard).varint(stage));
     times.writeTo(out);
-    out.bytes(loan);
+    out.bytes(loan).varint(mayLendLater ? 1 : 0);
     payloads.forEach(payload -> out.varint(payload.shard).bytes(payload.bytes));
     return out.toBytes();
   }
@@ -175,6 +178,7 @@ public final class Outcome {
     }
     outcome.times.readFrom(in);
     outcome.loan = in.bytes();
+    outcome.mayLendLater = in.count() == 1;
     while (in.hasMore()) {
       outcome.payloads.add(new Payload(in.count(), in.bytes()));
     }
