@@ -27,7 +27,14 @@ Tasks are pure, and the driver depends only on the base, the cut and the stages'
 
 ## Measured
 
-MEASURED_TABLE
+`bench/day-under-faults ./coref PORT 7301 killed paused killed-distributor paused-distributor`: five nodes on an overloaded machine, days of 100,000 on 900,000 to 1.3 million mentions, struck after three quarters of a calm day. Seconds, one run each. The builds differ in more than this change.
+
+| the day | calm | a plain node is killed | paused | the distributor's node is killed | paused |
+| --- | --- | --- | --- | --- | --- |
+| 1622d81b | 5.0 | 7.4 | 13.7 | 16.9 | 21.3 |
+| now | 4.9 | 7.4 | 8.9 | 15.2 | 18.9 |
+
+**A day of 5 s has little to lose, so this shows little.** We do not know why the last two cost as much as they did. In the checker, a kill just after the last stage of a day of 50,000 was followed by the publish after 6.4 s: 3.5 for the election, 0.5 to begin the term, 1.6 for 31 stages with the dead node's shards, and 0.8 to write and publish.
 
 The checker struck in the middle of a day, in its last stage, after it, and twice in a row. The successors took over 49 of 50, 33 of 34 and 32 of 32 stages in the late cases, and no promise was broken.
 In `SuccessionTest` a real epoch runs not one task twice when only distributors die. The seeded simulation continued 7,918 attempts in 5,000 histories, half of them with changed stages and among other faults, each with the results of one process.

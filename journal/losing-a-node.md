@@ -6,7 +6,7 @@
 
 | change | what it gains by itself |
 | --- | --- |
-| Sent mail is kept in the order of its recipients, and only the chunks for a moved shard are read | Every node read all that it had sent, 430 MB in a day, mostly from disk. It now reads about one chunk of 128 KB for each stage, own shard and lost shard: 66 MB at most. That is counted, not timed |
+| Sent mail is kept in the order of its recipients, and only the chunks for a moved shard are read | Every node read all that it had sent, 430 MB in a day, mostly from disk. It now reads about one chunk of 128 KB for each stage, own shard and lost shard: about 66 MB. That is counted, not timed |
 | A lost node's shards go to the least loaded holders, the third included | Two of them on one node doubled the replay |
 | A row's leader gives a node up after 2 s of silence (`SilenceWatch`) | 1 s in a small cluster, and up to 7 s from 1,024 shards on. In simulation a stage with a paused node takes under 2.5 s |
 | A node keeps its results while it is away, and takes its shards back if that is cheaper than ending the replay (`AbsentNodes`) | In simulation, a pause of 4 s late in a pass costs about 5 s. The replay alone would take 12 |

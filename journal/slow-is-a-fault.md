@@ -25,7 +25,7 @@ The longest time between two epochs, in seconds, where one usually takes under a
 | the node of | 150 ms of delay: before | now | 20% loss: before | now | a hung disk: before | now |
 | --- | --- | --- | --- | --- | --- | --- |
 | a plain worker | 13, at 300 ms | 9 | 11, at 10% | 3 | 22, until it thawed | 8 |
-| the distributor | 25, again and again | 9, 11 | 22, again and again | 14, 8 | 45 | 9 |
+| the distributor | 25, again and again | 9, 11 | 22, again and again | 14, 8 | 45, in 0.2.0 | 9; 15 once it waited for other nodes' reports |
 | ZooKeeper's leader | 22, again and again | 9, 9 | 15, again and again | 5, 14 | not run | 9 |
 
 The status named the node after 3 to 9 s, and it held no post after 4 to 12 s. No query failed at another node, and ingest paused for at most 3.7 s.

@@ -1,5 +1,7 @@
 # Stragglers among resident workers
 
+[A later entry](lending-a-running-task.md) lends tasks that have begun too.
+
 **The problem.** On 24 nodes the cores spent 54% of a day at barriers. The aim is 30%.
 
 ## Who is late
