@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.DoubleSupplier;
 
 /**
  * Gives the heap that a large pass has taken back to the page cache. The JVM shrinks its heap only
@@ -17,10 +18,18 @@ final class HeapTrimmer {
   private static final double MAX_KEPT_SHARE = 0.75;
 
   private final ScheduledExecutorService timer;
+  private final DoubleSupplier shareOfLimit;
   private Future<?> due;
   private int running;
 
   HeapTrimmer(ScheduledExecutorService timer) {
+    this(
+        timer,
+        () -> Runtime.getRuntime().totalMemory() / (double) Runtime.getRuntime().maxMemory());
+  }
+
+  HeapTrimmer(ScheduledExecutorService timer, DoubleSupplier shareOfLimit) {
+    this.shareOfLimit = shareOfLimit;
     this.timer = timer;
   }
 
@@ -33,8 +42,7 @@ final class HeapTrimmer {
   }
 
   synchronized void onTaskEnded(boolean endsPass) {
-    Runtime jvm = Runtime.getRuntime();
-    if (--running == 0 && endsPass && jvm.totalMemory() > MAX_KEPT_SHARE * jvm.maxMemory()) {
+    if (--running == 0 && endsPass && shareOfLimit.getAsDouble() > MAX_KEPT_SHARE) {
       due = timer.schedule(System::gc, IDLE_SECONDS, SECONDS);
     }
   }
