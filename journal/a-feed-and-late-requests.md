@@ -17,7 +17,7 @@ The gain is one reading of the day, 2 to 9 s on the real nodes, on a day that ha
 
 ## Pauses between epochs
 
-Three local nodes took a feed of 200 a second. After 22 of 61 epochs the loop waited 0.43 s, since an epoch that was shorter than one window of 200 ms passed for none. A few mentions that found the service idle waited as long. Neither does now.
+Three local nodes took a feed of 200 a second. After 25 of 62 epochs the loop waited 0.43 s, since an epoch that was shorter than one window of 200 ms passed for none. A few mentions that found the service idle waited as long. Neither does now: one of 71 gaps was over 0.3 s. **The time from acknowledged to found did not improve** in that one pair of runs (p99 1.06 and 1.09 s). The machine was overloaded, other work lay between the two builds, and the epochs took 294 ms for 216.
 
 ## What a small epoch writes
 
@@ -53,6 +53,14 @@ Among hundreds of shards, each epoch waits for the last column. The bytes writte
 
 ## Eight shards a node
 
-A day's segment of under 2 MiB counted as young, and the next days wrote it again. With 11,000 mentions a shard the record's has 2.1 MB. That limit now follows the shards for each core, down to a quarter.
+A day's segment of under 2 MiB counted as young, and the next days wrote it again. That limit now follows the shards for each core, down to a quarter. One process ran days of 90,000 on a million (`--seed 392`), once each, from the second day on:
+
+| shards on the core | bytes written a mention: fixed limit | scaled | CPU µs of the last stage: fixed | scaled |
+| --- | --- | --- | --- | --- |
+| 4 | 728 | the same | 7.9 | the same |
+| 8 | 727 | 727 | 9.5 | 9.2 |
+| 16 | 990 | **720** | 14.4 | 10.2 |
+
+We had expected eight to need it, and at this size of day they do not. They would for a day of half the size. The whole day took 163 µs a mention with four shards, and 164 to 166 with eight, without a network.
 
 The shares that are divided by the number of shards bound what all senders bring to one shard. With twice the shards each halves, and the traffic between two shards falls to a quarter, so they needed no change. `backlog` is still for each shard: with eight shards a core, halve it, or a load's passes take twice the disk.

@@ -62,13 +62,16 @@ public record ReplicaNetwork(
       Collection<NodeAddress> nodes, Duration timeout, Question<T> question, Predicate<T> isEnough)
       throws InterruptedIOException {
     CompletionService<T> calls = new ExecutorCompletionService<>(threads);
-    Map<Future<T>, NodeAddress> asked = new IdentityHashMap<>();
+    IdentityHashMap<Future<T>, NodeAddress> asked = new IdentityHashMap<>();
     nodes.forEach(node -> asked.put(calls.submit(() -> question.ask(node)), node));
     long deadline = now() + timeout.toNanos();
     Map<NodeAddress, T> arrived = new HashMap<>();
     try {
-      for (Future<T> call;
-          !asked.isEmpty() && (call = calls.poll(deadline - now(), NANOSECONDS)) != null; ) {
+      while (!asked.isEmpty()) {
+        Future<T> call = calls.poll(deadline - now(), NANOSECONDS);
+        if (call == null) {
+          break;
+        }
         NodeAddress node = asked.remove(call);
         try {
           arrived.put(node, call.get());

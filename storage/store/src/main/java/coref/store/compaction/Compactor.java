@@ -351,8 +351,8 @@ public final class Compactor {
 
   private static List<Segment> newestWithin(List<Segment> young, long bytes) {
     int first = young.size();
-    while (first > 0 && (bytes -= young.get(first - 1).bytes()) >= 0) {
-      first--;
+    for (long left = bytes; first > 0 && young.get(first - 1).bytes() <= left; first--) {
+      left -= young.get(first - 1).bytes();
     }
     return young.subList(first, young.size());
   }

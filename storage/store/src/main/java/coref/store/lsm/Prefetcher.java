@@ -71,7 +71,7 @@ public final class Prefetcher {
     }
     thread.execute(
         () -> {
-          for (FileRange range; (range = next()) != null; ) {
+          for (FileRange range = next(); range != null; range = next()) {
             reader.accept(range);
           }
         });

@@ -45,12 +45,12 @@ public record ReadMentionsStage(
   /** The same, with a further stage for each late part. A stage that quarantines can have none. */
   public Counters runOn(Workers workers, MentionInput.LateParts late) {
     Counters counters = workers.run(this);
-    int parts = 0;
-    for (Optional<MentionInput> part; (part = late.part(parts)).isPresent(); parts++) {
+    for (int part = 0; late.part(part).isPresent(); part++) {
       counters.add(
           workers.run(
               new ReadLateMentionsStage(
-                  new ReadMentionsStage(part.get(), taskBytes, modelToCheck), parts + 1)));
+                  new ReadMentionsStage(late.part(part).orElseThrow(), taskBytes, modelToCheck),
+                  part + 1)));
     }
     if (counters.get(DecisionStages.DECISION_EVENTS)
         > Math.max(1, taskBytes / DECISION_EVENT_BYTES)) {
