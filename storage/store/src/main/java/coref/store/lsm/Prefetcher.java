@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import coref.common.ThreadPools;
-import coref.store.segment.FileRange;
+import coref.store.segment.Layer.FileRange;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

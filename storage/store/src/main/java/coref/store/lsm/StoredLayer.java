@@ -4,7 +4,6 @@ import coref.dataflow.Table;
 import coref.dataflow.TableSet;
 import coref.dataflow.codec.ChunkReader;
 import coref.store.segment.CorruptSegmentException;
-import coref.store.segment.FileRange;
 import coref.store.segment.HashedKey;
 import coref.store.segment.Layer;
 import coref.store.segment.LayerRow;

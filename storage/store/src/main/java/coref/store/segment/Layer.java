@@ -3,6 +3,7 @@ package coref.store.segment;
 import coref.dataflow.Table;
 import coref.dataflow.TableSet;
 import coref.dataflow.codec.ChunkReader;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -72,6 +73,13 @@ public interface Layer {
   /** The dictionary of the table's text, if it was trained and so suits other such text too. */
   default Optional<byte[]> trainedDictionary(int table) {
     return Optional.empty();
+  }
+
+  /** The bytes of a file from one offset up to another. */
+  record FileRange(Path file, long from, long end) {
+    public long bytes() {
+      return end - from;
+    }
   }
 
   /** Where the table lies on the disk, if it does. It may have other keys there too. */

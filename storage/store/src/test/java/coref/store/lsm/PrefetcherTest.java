@@ -2,7 +2,7 @@ package coref.store.lsm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.store.segment.FileRange;
+import coref.store.segment.Layer.FileRange;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

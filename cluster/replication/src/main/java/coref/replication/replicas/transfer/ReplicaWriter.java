@@ -146,7 +146,7 @@ public final class ReplicaWriter {
       if (result.failure == null) {
         stored.add(result.node);
         if (stored.size() == REPLICATION_FACTOR - 1) {
-          hedgeAfter = Comparators.max(HEDGE, Duration.ofNanos(2 * (network.now() - began)));
+          hedgeAfter = Comparators.max(HEDGE, Duration.ofNanos(2L * (network.now() - began)));
         }
         return;
       }
