@@ -33,7 +33,7 @@ The basic mix went from 8.9 calls to 5.3. On eight nodes, calls to one node shar
 
 ## One round, on every route
 
-The round that checks the token also gives the epoch, but only look-ups and entities used that. Now every reading route does. An earlier trial had a cached search take 8.9 ms of CPU with two rounds, and 4.9 with one.
+The round that checks the token also gives the epoch, but only look-ups and entities used that. Now every reading route does, and such a round also stands in for the idle poll, which was one round in six at ten queries a second. An earlier trial had a cached search take 8.9 ms of CPU with two rounds, and 4.9 with one.
 
 ## Spellings in the profile
 

@@ -3,6 +3,7 @@ package coref.server.gateway.backend;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
 import coref.server.gateway.http.ProblemException;
@@ -39,6 +40,7 @@ final class LatestSnapshotTracker implements AutoCloseable {
   private final Set<CompletableFuture<?>> inFlight = ConcurrentHashMap.newKeySet();
   private CompletableFuture<Manifest> nextRead;
   private volatile boolean lastReadFailed;
+  private volatile long readAt;
 
   /** Does not wait for the pointer, so a node that starts while cut off can say so. */
   LatestSnapshotTracker(EpochPointer pointer, LongConsumer waitedNanos) {
@@ -61,7 +63,13 @@ final class LatestSnapshotTracker implements AutoCloseable {
   CompletableFuture<Manifest> getAfterUsers() {
     return pointer
         .latestAsOfUsers()
-        .map(known -> completedFuture(recordSnapshot(known)))
+        .map(
+            known -> {
+              // That read has done the work of a poll.
+              readAt = System.nanoTime();
+              lastReadFailed = false;
+              return completedFuture(recordSnapshot(known));
+            })
         .orElseGet(this::get);
   }
 
@@ -126,10 +134,12 @@ final class LatestSnapshotTracker implements AutoCloseable {
     }
   }
 
-  @SuppressWarnings("WaitNotInLoop") // Waking early costs one read.
   private synchronized CompletableFuture<Manifest> awaitRequests() throws InterruptedException {
-    if (nextRead == null) {
-      wait(idleMillis);
+    readAt = System.nanoTime();
+    for (long left = idleMillis;
+        nextRead == null && left > 0;
+        left = idleMillis - NANOSECONDS.toMillis(System.nanoTime() - readAt)) {
+      wait(left);
     }
     CompletableFuture<Manifest> waiting = nextRead == null ? new CompletableFuture<>() : nextRead;
     nextRead = null;
