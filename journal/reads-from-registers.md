@@ -1,5 +1,7 @@
 # Reads from registers, with no clock and no fsync
 
+Later, [rounds came to ask a majority first, to be shared through relays, and to run beside the reads](cheaper-queries.md).
+
 ## The problem
 
 Each request must use the newest epoch and the newest table of users. Since [leases failed on a suspended machine](bugs/clusters/suspended-machine.md), a gateway proved each with a ZooKeeper transaction.
