@@ -103,8 +103,23 @@ A row made 39 reads in six steps, four rows at a time, so nearly each read had i
 
 The answers were the same to the byte. The gain shrinks once there are more nodes than the 256 reads of a batch.
 
+## Each kind, as it is now
+
+`coref bench --nodes 8 --shards 64 --mentions 600000 --days 0 --queries 100 --mix analysts --query-costs`, one run of 400 queries for each row. At that rate no relay is used. CPU is that of all processes, less the idle service's.
+
+| | calls | packets | CPU, ms |
+| --- | --- | --- | --- |
+| **the mix** | 8.6 | 11.2 | 5.5 |
+| a mention | 3.8 | 4.5 | 3.4 |
+| an exact name; narrowed; crowded | 4.5, 5.1, 4.7 | 5.9, 6.8, 6.2 | 4.2, 5.4, 6.4 |
+| similar names; misspelt; unknown | 15.4, 15.5, 9.3 | 21.9, 22.4, 13.8 | 9.5, 9.9, 7.5 |
+| an entity's first 25 mentions | 9.9 | 12.0 | 5.5 |
+| its profile, of up to 1,000 | 12.6 | 13.6 | 12.5 |
+| its links | 37.7 | 35.9 | 10.1 |
+| a cached reply | 3.0 | 3.0 | 1.0 |
+
 ## What stands in the way
 
 - **The tail was not measured,** since only one-core machines show it. Small profiles and lists of links no longer wait for the pool that gives way to epochs. The hedge stays at 40 ms, because [an earlier one lost](packets-for-each-query.md) on real machines.
-- The analysts' mix still makes about 9 calls, against a target of 6. Three are the round. A list of links makes 35, a page of similar names about 25, and a profile 14.
-- A call's fixed cost is now most of a query: about 6 ms of the servers' CPU for 10 calls here, of which 1.1 is idle work.
+- The analysts' mix still makes 8.6 calls, against a target of 6. Three are the round.
+- CPU follows the calls, at about half a millisecond each on this machine, so a call's fixed cost is what is left to cut.
