@@ -56,3 +56,5 @@ Erasing went from 17 ids a second to 7,000. It is quicker than loading them, and
 ## What the histories found
 
 `random-histories` runs the commands, and kills them or the service meanwhile. It found [a flaw in the rule for ids](one-rule-for-ids.md), which any withdrawal or erasure could meet. It also had one of its own: it compared a restored service's tickets with those of the old one.
+
+A longer history got a 410 for the changes of mentions. A cut counted as part of [a base](a-sorted-base.md), whose changes are not logged, if the model was fitted to more mentions than were stored and the cut was in the order of names. After any removal the first is true, and a hundred withdrawals have one name, the empty one. So every large removal but the first sent all mirrors back to a snapshot (`removals-pass-for-a-first-load`). A service that may have shrunk now needs twelve names in order.

@@ -9,6 +9,7 @@ import coref.store.base.StagedSurveys;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,11 +44,13 @@ record BaseLoad(BaseSurvey survey) {
   static Optional<BaseLoad> of(Manifest base, LogMentionInput cut, Storage storage, int failures)
       throws IOException {
     if (!base.isEmpty()) {
-      return awaitsMore(base.resolution()) && isSorted(cut, storage.log())
+      return awaitsMore(base.resolution()) && isSorted(cut, storage.log(), mayHaveShrunk(base))
           ? Optional.of(new BaseLoad(null))
           : Optional.empty();
     }
-    return failures < MAX_FAILURES && isExpected(base, storage) && isSorted(cut, storage.log())
+    return failures < MAX_FAILURES
+            && isExpected(base, storage)
+            && isSorted(cut, storage.log(), /* needsManyNames= */ false)
         ? StagedSurveys.newest(storage.blobs()).map(BaseLoad::new)
         : Optional.empty();
   }
@@ -63,24 +66,44 @@ record BaseLoad(BaseSurvey survey) {
     return held.mentionsAwaited() > 0;
   }
 
+  /** Then too the model is fitted to more mentions than are stored, though none may be to come. */
+  private static boolean mayHaveShrunk(Manifest published) {
+    Provenance provenance = published.provenance();
+    return provenance.everWithdrawn()
+        || provenance.erasures().applied() > 0
+        || provenance.restore() != null
+        || provenance.salvage() != null;
+  }
+
   /** The kind of the pass that follows this state. */
   PassKind kindAfter(ResolutionState held) {
     return new PassKind.ByName(held.model() == null ? survey : null);
   }
 
-  /** Whether most of a few entries from all over the cut are in order. */
-  private static boolean isSorted(LogMentionInput cut, IngestLog log) throws IOException {
+  /**
+   * Whether most of a few entries from all over the cut are in order.
+   *
+   * @param needsManyNames whether an entry of one name, or of withdrawals, shows no order
+   */
+  private static boolean isSorted(LogMentionInput cut, IngestLog log, boolean needsManyNames)
+      throws IOException {
     List<Boolean> votes = new ArrayList<>();
     for (LogMentionInput.StreamRange range : cut.rangesAcross(ENTRIES_READ)) {
-      log.read(range.stream(), range.first(), range.first() + 1, it -> votes.add(isSorted(it)));
+      log.read(
+          range.stream(),
+          range.first(),
+          range.first() + 1,
+          it -> votes.add(isSorted(it, needsManyNames)));
     }
     return 2 * votes.stream().filter(sorted -> sorted).count() > votes.size();
   }
 
-  private static boolean isSorted(LogEntry entry) {
+  private static boolean isSorted(LogEntry entry, boolean needsManyNames) {
     List<Long> keys = new ArrayList<>();
     entry.forEach(mention -> keys.add(NameOrder.keyOf(mention)), decision -> {});
-    boolean telling = keys.size() >= FULL_ENTRY || keys.stream().distinct().count() >= MIN_NAMES;
+    boolean telling =
+        (!needsManyNames && keys.size() >= FULL_ENTRY)
+            || keys.stream().distinct().count() >= MIN_NAMES;
     return telling && keys.equals(keys.stream().sorted().toList());
   }
 }
