@@ -1,6 +1,6 @@
 # Keeping a day's tables in memory
 
-**The problem.** On 32 real nodes with 3 million mentions each, a node read 1.1 to 1.5 GB from its disk in each day, and its tasks waited about 6 s for that. The worker's JVM held 1.4 GB, and left as much for the page cache.
+**The problem.** On 32 real nodes with 3 million mentions each, a node read 1.1 to 1.5 GB from its disk in each day, and its tasks waited about 6 s for that. One of 500 nodes, with 6.7 GB of files, read 3.7 GB. The worker's JVM held 1.4 GB, and left as much for the page cache.
 
 ## What a day reads
 
@@ -32,7 +32,7 @@ It sends each range twice. A page that was read once stays on the kernel's inact
 
 This VM's disk is fast, and the thread had a core of its own. On a real node the gain should be most of the 6 s, less what the kernel's work for those reads takes from the one core. **That is not measured,** and neither is a cache that is too small for the 1.15 GB: we had no way to limit it.
 
-**A worker gives its heap back** (`HeapTrimmer`). The serial collector shrinks the heap only in a full collection, and a load leaves it at its limit of 1.58 GB. A day needs 0.75 to 0.85 GB, of which at most 0.34 are live. So a worker that has been idle for 3 s after a pass, with over 75% of its limit, collects once. A day stays below that, since fresh pages are dear on those machines. A full collection took 0.06 to 0.11 s in those days.
+**A worker gives its heap back** (`HeapTrimmer`). The serial collector shrinks the heap only in a full collection, and we take the real nodes' 1.4 GB to be what their load had left. A day needs 0.75 to 0.85 GB, of which at most 0.34 are live. So a worker that has been idle for 3 s after a pass, with over 75% of its limit, collects once. A day stays below that, since fresh pages are dear on those machines. A full collection took 0.06 to 0.11 s in those days. **Its gain is not measured.** Our local loads were too small: one with a limit of 866 MB ended at 384 to 635, and no worker had to collect.
 
 ## What lost, or was left
 
