@@ -7,3 +7,97 @@
    The runs on 500 nodes gave only means and the slowest task. Stragglers among a thousand machines, mail in two hops, and the voters under 2,000 queries a second show on no smaller cluster.
 3. **About 32 nodes of 3 million, after the speed work.** What do the changes gain where packets are dear, the page cache is short and the cores differ? What does one fault cost now?
    Do all acknowledged mentions outlast a loss of power on all nodes, and a split of the network?
+
+## How it is measured
+
+Each worker logs when it began and ended a stage, and `bench/ladder/trace` reads `/proc` twice a second. `bench/ladder/timeline` joins them. A row adds up all runs of a stage, each from its own start. Fused stages have the name of their largest part.
+
+- **half, 90%, last:** the seconds until so many nodes had finished. From 90% to the last is the tail.
+- **The shares** are those of the one-core nodes, until the 90%. *tasks* is computing. *mail* and *kernel, network* are sending: the machines' network is a tunnel on the same core. *JVM* is the collector, the compiler and the writers of segments.
+  *server* is queries and ingest, and *store* the log and the copies. *disk* is idle time with a read or write open. *stolen* went to the host, and rises with the traffic. *idle* is waiting: at the barrier, or between stages for the distributor and the relays.
+- **Why the last was last** names the largest part of its excess over the median node. "A shared core" means that its tasks waited for its own mail, copies and server.
+
+**A wrong guess.** The first tables gave `ReadMentions` 56 s of a day. When a node leaves, all others run the earlier stages again for its shards, and those lines had been added to the first run.
+
+## 500 nodes, before the speed work
+
+**The pool refused 1,000 nodes, and lent 500.** So this is half of the full size, at the same density: 1.5 billion mentions, one name on 5 million, days of 50 million, and 2,000 queries a second. It is one run of `a70a00ea4`, which has only [the faster reading of plain text](reading-a-mention-once.md).
+489 machines had one core, 4 GiB and 8 GiB of disk; five seeds had four cores, and six gateways three. `rebuild-reserve` and `idle-search` were off. Three machines were lost for good, unplanned: two in the load, and one in the second day. We sent their parts again from others. The counts matched, but `verify` was not run.
+
+| | took | the limit | times the limit |
+| --- | --- | --- | --- |
+| the load | 2,501 s | 420 s | 6 |
+| three days | 253, **191**, 349 s | 14 s | 14 at best |
+| a query: typical; slowest 1% | 20 and 22 ms; 263 ms at one client, and 6.5 s at the other | 6 ms | 3.5 |
+
+**How the limits are counted.** All work of a node shares one core. A mention needs 93 µs of today's model code on an ideal store, with no stages, mail or sampler; moving its bytes without any model needs 20. At least 2 KB of it have to be sent: two copies of its line, two of its 730 stored bytes, and one trip to its owner.
+A megabyte that is sent and received cost these machines 24 ms, so that adds 48 µs. A node has 100,000 mentions in a day, and 3 million in the load. A query needs three round trips of 2 ms. The disks are no limit.
+
+### The second day
+
+| phase | runs | half | 90% | last | tasks | mail | JVM | server | store | client | kernel, network | disk | stolen | idle | why the last was last, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the first stage | 1 | 7.5 | 7.5 | 7.5 | 0 | 0 | 0 | 19 | 5 | 5 | 18 | 1 | 3 | 50 |  |
+| ReadMentions | 1 | 3.1 | 3.7 | 4.4 | 15 | 17 | 5 | 3 | 5 | 1 | 24 | 0 | 11 | 18 | a shared core 0.8 |
+| between stages | 36 | 8.0 | 8.0 | 8.0 | 3 | 0 | 0 | 3 | 1 | 0 | 8 | 0 | 1 | 82 |  |
+| SummarizeMentions | 1 | 5.4 | 6.6 | 8.2 | 50 | 5 | 3 | 3 | 1 | 1 | 16 | 0 | 7 | 14 | more work 1.5 |
+| Blocking | 6 | 10.1 | 12.3 | 17.5 | 36 | 7 | 3 | 3 | 1 | 1 | 19 | 1 | 7 | 21 | a shared core 2.7, its host 2.5 |
+| SelectCandidates | 3 | 8.8 | 10.4 | 13.4 | 16 | 19 | 3 | 3 | 1 | 1 | 26 | 0 | 12 | 18 | a shared core 2.5, its host 0.5 |
+| ScoreCandidates | 3 | 9.8 | 12.2 | 16.9 | 56 | 1 | 2 | 3 | 2 | 1 | 12 | 1 | 3 | 20 | a shared core 2.1, more work 1.9, waiting 0.7 |
+| InitialClustering | 5 | 10.2 | 13.5 | 52.7 | 43 | 5 | 3 | 3 | 1 | 1 | 14 | 0 | 5 | 24 | more work 36.7, a shared core 2.4 |
+| replaying a node's shards | 1 | 2.7 | 6.5 | 6.7 | 1 | 2 | 1 | 4 | 1 | 0 | 8 | 0 | 2 | 82 | a late start 0.2 |
+| SampleSuperEntities | 2 | 1.5 | 2.0 | 4.0 | 39 | 7 | 1 | 3 | 1 | 1 | 13 | 0 | 4 | 30 | a shared core 2.0 |
+| ApplyEntityUpdates | 3 | 2.0 | 2.7 | 4.6 | 33 | 2 | 1 | 3 | 1 | 1 | 19 | 8 | 2 | 30 | its host 1.9 |
+| EmitIndexDeltas | 1 | 7.1 | 8.6 | 10.6 | 46 | 7 | 2 | 3 | 1 | 1 | 17 | 2 | 6 | 15 | more work 2.1 |
+| UpdateQueryIndex | 1 | 6.4 | 7.6 | 9.7 | 46 | 5 | 4 | 3 | 1 | 0 | 19 | 1 | 5 | 15 | a shared core 2.1 |
+| IndexSharedTerms | 1 | 1.3 | 1.7 | 2.5 | 47 | 2 | 2 | 3 | 1 | 0 | 13 | 2 | 2 | 28 | a shared core 0.8 |
+| WriteSegments | 1 | 6.4 | 8.3 | 11.7 | 1 | 3 | 21 | 3 | 15 | 0 | 23 | 0 | 10 | 24 | a shared core 3.4 |
+| until the clients saw it | 1 | 1.2 | 1.6 | 3.1 | 0 | 1 | 0 | 11 | 3 | 2 | 11 | 0 | 1 | 70 | polling 1.5 |
+| shorter ones | 8 | 4.4 | 6.0 | 9.6 | 19 | 5 | 2 | 3 | 1 | 1 | 20 | 4 | 5 | 41 | its host 1.6, more work 1.3, a shared core 0.8 |
+| **all** | 75 | 95.9 | 119.0 | 191.2 | 28 | 6 | 4 | 4 | 3 | 1 | 17 | 1 | 6 | 31 | more work 43.5, a shared core 19.7, its host 6.6 |
+| meanwhile: sending | 1 | 5.5 | 6.0 | 7.1 | 0 | 0 | 0 | 22 | 6 | 6 | 20 | 1 | 3 | 42 |  1.0 |
+
+The other days had the same shape. The first began unevenly, so that its last 7% took a second epoch of 38 s. In the third, one client's last requests were acknowledged after 234 s, and four more epochs followed; we do not know why it was late.
+
+### The load
+
+In this table the workers' event loop counts under *JVM*, and not under *mail*.
+
+| phase | runs | half | 90% | last | tasks | mail | JVM | server | store | client | kernel, network | disk | stolen | idle | why the last was last, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the first stage | 1 | 208.8 | 208.8 | 208.8 | 0 | 5 | 12 | 5 | 2 | 43 | 7 | 0 | 2 | 24 |  |
+| ReadMentions | 12 | 115.2 | 141.1 | 186.0 | 11 | 5 | 15 | 9 | 6 | 3 | 21 | 0 | 11 | 18 | a shared core 44.3, waiting 0.6 |
+| between stages | 258 | 37.5 | 37.5 | 37.5 | 6 | 0 | 2 | 1 | 1 | 1 | 6 | 0 | 1 | 81 |  |
+| AdmitMentions | 11 | 12.1 | 17.5 | 39.1 | 30 | 0 | 10 | 10 | 4 | 3 | 14 | 2 | 4 | 25 | a shared core 20.6, waiting 1.0 |
+| replaying a node's shards | 4 | 21.2 | 29.9 | 31.9 | 1 | 2 | 1 | 1 | 1 | 0 | 7 | 0 | 1 | 85 | a late start 1.9, more work 0.1 |
+| SummarizeMentions | 11 | 145.4 | 171.5 | 211.7 | 49 | 1 | 7 | 6 | 3 | 2 | 13 | 0 | 7 | 12 | a shared core 24.9, more work 15.3 |
+| InitialClustering | 14 | 141.3 | 169.5 | 224.1 | 48 | 3 | 11 | 1 | 1 | 0 | 14 | 0 | 7 | 14 | more work 29.2, a shared core 25.1, its host 0.2 |
+| Blocking | 27 | 99.1 | 121.3 | 174.2 | 43 | 4 | 11 | 1 | 1 | 0 | 14 | 0 | 6 | 19 | a shared core 35.6, more work 13.0, its host 4.4 |
+| SelectCandidates | 14 | 168.8 | 194.6 | 244.9 | 12 | 7 | 19 | 1 | 1 | 0 | 26 | 0 | 12 | 22 | a shared core 48.4, more work 1.8, its mail 0.1 |
+| ScoreCandidates | 15 | 86.3 | 116.6 | 165.9 | 61 | 0 | 4 | 1 | 1 | 0 | 6 | 0 | 2 | 24 | more work 40.1, its host 9.2 |
+| SampleSuperEntities | 13 | 80.2 | 108.0 | 148.2 | 46 | 3 | 10 | 1 | 1 | 0 | 12 | 0 | 6 | 21 | more work 21.3, a shared core 18.8 |
+| WriteSegments | 12 | 127.8 | 160.0 | 227.1 | 0 | 0 | 27 | 1 | 17 | 0 | 21 | 0 | 10 | 22 | a shared core 56.0, waiting 11.0 |
+| EmitIndexDeltas | 12 | 151.1 | 184.8 | 258.1 | 50 | 2 | 7 | 1 | 1 | 0 | 15 | 1 | 7 | 17 | a shared core 67.1, more work 6.2 |
+| UpdateQueryIndex | 10 | 71.9 | 88.5 | 125.6 | 45 | 2 | 11 | 1 | 1 | 0 | 15 | 1 | 7 | 18 | a shared core 21.0, more work 12.4, its host 3.7 |
+| IndexSharedTerms | 11 | 12.4 | 16.7 | 34.7 | 52 | 1 | 5 | 1 | 1 | 0 | 8 | 0 | 2 | 31 | more work 17.9, its host 0.1 |
+| shorter ones | 138 | 95.3 | 120.8 | 183.3 | 23 | 2 | 10 | 1 | 2 | 1 | 13 | 1 | 4 | 43 | a shared core 30.0, its host 16.5, more work 11.1 |
+| **all** | 563 | 1574.4 | 1887.2 | 2501.1 | 29 | 3 | 12 | 3 | 3 | 5 | 15 | 0 | 6 | 23 | a shared core 391.8, more work 168.3, its host 34.0 |
+| meanwhile: sending | 1 | 2030.5 | 2050.0 | 2226.0 | 22 | 2 | 10 | 3 | 3 | 5 | 13 | 0 | 5 | 37 |  175.9 |
+
+### What it says
+
+A day's 191 s are 96 until half of the nodes have finished, 23 more until 90% have, and a tail of 72. All three kinds of cure are needed.
+
+1. **One task is half of the tail.** In each day one expansion took 30 to 61 s of CPU, while 499 nodes waited. It was shard 563 twice. [Expansions are now queued](queued-expansions.md).
+2. **Sending costs as much as computing.** Until the 90%, tasks have 28% of the cores, and mail, the network and the host 29%. `SelectCandidates` computes for a sixth of its time, and in the load it sends 760 bytes a mention, over two hops. So bytes count as much as CPU: 100 bytes of mail cost 5 µs. [Mentions now go straight to their owners](lone-mentions-travel.md).
+3. **The rest of the tail is a different node each time,** whose core is taken by its own traffic, at two to three times the usual cost. Tasks took only 0.73 to 1.34 times the median node's CPU, so slow processors are not the cause. The longest stages lent no task at all, presumably since their loans pass 24 MB.
+4. **A barrier costs 0.2 s even without work,** and an epoch of 3,200 mentions took 13 s.
+5. **A node read 3.7 GB from its disk in 150 s,** with 1.4 GB of page cache and a read-ahead of 2.5 MB. It waited little for that, but look-ups were a quarter of its tasks' CPU.
+6. **Gateways with 330 queries a second are starved workers.** Four of the six left the first day as slow, and the replays cost it 18 s. We do not know why one client's p99 was 6.5 s. No query failed.
+
+### Pushed further: the disks filled
+
+One node held 5.7 GB after the load, or 1.9 KB a mention where 32 nodes need 1.4. After three days the mean was 7.1 GB of 8, and **a fourth day did not get through.** Nodes without room gave up their shards, those that were to take them had no room either, and the placement changed every two seconds.
+Stages took up to six times as long, and we stopped after three minutes. The status named the full disks, and reported no loss. The full size cannot run for more than three days until a node stores less, and the placement has to stop moving shards when all disks are full.
+
+That fourth day was meant to try mail in one hop, which should save up to 5 s of a node's CPU in a day. **The trial says nothing about its speed.** It did show nodes that were dropped for a failed handshake, and 1,944 connections on one node.
