@@ -33,7 +33,7 @@ def test_a_backup_in_s3_outlives_every_node_and_follows_a_purge(request, store, 
         client = Client(old.url, old.token, retry_for=300)
         client.ingest(people(0, 100), wait=True)
         assert "100 mentions" in old.run("backup", "--to", target + "/").stdout
-        old.run("user", "set", "ana", "read")
+        old.run("user", "set", "ana", "read,export")
         token = old.run("token", "create", "ana").stdout.strip()
         [first] = client.backups()
         manifest = f"{target.removeprefix('s3://')}/manifests/{first.newest.epoch}"

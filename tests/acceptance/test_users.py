@@ -5,6 +5,8 @@ The sign-in runs the shipped deploy/apache-oidc.conf in Apache httpd, against th
 
 import json
 from collections.abc import Iterator
+from datetime import timedelta
+from pathlib import Path
 
 import pytest
 from coref import Client, Mention, Refused
@@ -69,6 +71,20 @@ def sign_in_at_the_provider(page: Page, email: str) -> None:
     page.locator("input[name=password]").fill("any")
     page.get_by_role("button", name="Sign-in").click()
     page.get_by_role("button", name="Continue").click()
+
+
+def test_a_token_expires_and_exporting_is_a_right_of_its_own(service: Service, client: Client, tmp_path: Path) -> None:
+    service.run("user", "set", "flo", "read")
+    service.run("token", "create", "flo", "--expires", "90", expect=2)
+    flo = Service(service.url, service.run("token", "create", "flo", "--expires", "90d").stdout.strip())
+    brief = client.create_token("flo", expires=timedelta(seconds=1))
+    [[lasting, listed]] = [user.tokens for user in client.users() if user.name == "flo"]
+    assert listed.expires == brief.expires and 89 <= (lasting.expires - brief.expires).days <= 90
+    eventually(lambda: Service(service.url, brief.token).status_of("/v1/me") == 401)
+
+    assert 'needs the right "export"' in flo.run("export", "--out", tmp_path / "all", expect=1).stderr
+    service.run("user", "set", "flo", "read,export")
+    flo.run("export", "--out", tmp_path / "all")
 
 
 def test_an_operator_adds_a_user_reads_the_trail_and_removes_the_user(service: Service, client: Client) -> None:

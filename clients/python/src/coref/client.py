@@ -4,6 +4,7 @@ import ssl
 import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import nullcontext
+from datetime import timedelta
 from http import HTTPStatus
 from typing import Literal
 
@@ -224,9 +225,15 @@ class Client(Analysis, Backups, Following, Review, Screening, Sources):
             # Somebody has granted them something meanwhile, perhaps to hold the removal off.
             pause = {"pause_grants": "true"}
 
-    def create_token(self, user: str, *, read_only: bool = False, source: str | None = None) -> Token:
-        """With `source`, the token sends only ids of that source, and may at most read besides."""
-        created = self._send_json("POST", "/v1/tokens", user=user, read_only=read_only, source=source).confirm("token")
+    def create_token(
+        self, user: str, *, read_only: bool = False, source: str | None = None, expires: timedelta | None = None
+    ) -> Token:
+        """With `source`, the token sends only ids of that source, and may at most read and export besides."""
+        lifetime = None if expires is None else int(expires.total_seconds())
+        answer = self._send_json(
+            "POST", "/v1/tokens", user=user, read_only=read_only, source=source, expires_in=lifetime
+        )
+        created = answer.confirm("token" if expires is None else "expires")  # An older service would ignore a lifetime.
         return parse(Token, created | {"read_only": read_only, "source": source})
 
     def revoke_token(self, id: str) -> None:

@@ -8,6 +8,7 @@ import contextlib
 import http.client
 import itertools
 import json
+import time
 import unicodedata
 from typing import NamedTuple
 from urllib.parse import quote, urlencode
@@ -15,8 +16,9 @@ from urllib.parse import quote, urlencode
 from ..waiting import spawn
 from .api import request
 
-RIGHTS = ["admin", "decide", "erase", "ingest", "read"]
+RIGHTS = ["admin", "decide", "erase", "export", "ingest", "read"]
 TIMEOUT = 4
+SHORT_LIFE, LONG_LIFE = 2, 7 * 86400
 
 
 class Answer(NamedTuple):
@@ -35,6 +37,7 @@ class Inspectors:
         self._prefix = prefix
         self._stopped = stopped
         self._serials = itertools.count()
+        self.clocks_agree = True
         self._author = None
         self._notes = collections.deque()
         self._feeds = {}
@@ -49,17 +52,22 @@ class Inspectors:
         user = f"{self._prefix}u{next(self._serials)}"
         if not self._set_rights(rng, user, ["read", "decide"]):
             return
-        token, read_only = self._token(rng, user), self._token(rng, user, read_only=True)
+        brief = self._token(rng, user, expires_in=SHORT_LIFE)
+        expired_at = time.monotonic() + SHORT_LIFE
+        token = self._token(rng, user, expires_in=rng.choice([None, LONG_LIFE]))
+        read_only = self._token(rng, user, read_only=True)
         for _ in range(3):
             rights = rng.sample(RIGHTS, rng.randint(1, 4))
             if not (token and read_only and self._set_rights(rng, user, rights)):
                 return
             self._at_every_node(self._has_only, token, rights)
             if "read" in rights:
-                self._at_every_node(self._has_only, read_only, ["read"])
+                self._at_every_node(self._has_only, read_only, list({"read", "export"} & set(rights)))
             self._at_every_node(self._only_read_only_in_a_url, token, read_only, "read" in rights)
             if self._in_doubt & {token, read_only}:
                 break
+        if brief and not self._stopped.wait(expired_at - time.monotonic()) and self.clocks_agree:
+            self._at_every_node(self._expect, "users", "an expired token", [401], "/v1/me", brief)
         # A removal yields to no ticket, so it is tried only once.
         removed = self._ask(rng.choice(self._urls), f"/v1/users/{user}", method="DELETE", timeout=30)
         if removed and removed.status == 200 and self._set_rights(rng, user, RIGHTS):
@@ -75,10 +83,13 @@ class Inspectors:
         mention = "/v1/mentions/" + quote(found[0].id, safe="")
         new = {"id": f"{self._prefix}forbidden", "type": "person", "name": "Never Stored"}
         ruling = {"kind": "different", "mentions": [found[0].id, found[-1].id]}
+        newest = self._readers.newest
         # If one of these took effect, the checks of the record would find what nobody had sent.
         requests = [
             (["read"], mention, None, "GET"),
             (["read"], "/v1/search?name=ka", None, "GET"),
+            (["read", "export"], f"/v1/snapshots/{newest}/mentions?part=0&parts=64", None, "GET"),
+            (["read", "export"], f"/v1/changes/mentions?from={newest}&to={newest}", None, "GET"),
             (["read", "admin"], f"/v1/snapshots/{self._readers.newest}/superseded?part=0&parts=64", None, "GET"),
             (["admin"], "/v1/audit?limit=1", None, "GET"),
             (["admin"], "/v1/refit", b"", "POST"),
@@ -207,8 +218,9 @@ class Inspectors:
             rng, f"/v1/users/{user}?ticket={drawn['ticket']}", {"rights": rights}, "PUT"
         )
 
-    def _token(self, rng, user, read_only=False):
-        created = self._until_confirmed(rng, "/v1/tokens", {"user": user, "read_only": read_only}, "POST")
+    def _token(self, rng, user, read_only=False, expires_in=None):
+        body = {"user": user, "read_only": read_only, "expires_in": expires_in}
+        created = self._until_confirmed(rng, "/v1/tokens", body, "POST")
         return created and created["token"]
 
     def _until_confirmed(self, rng, path, body, method):

@@ -77,7 +77,7 @@ class Workload:
         self._timeout = timeout
         self._rng = random.Random(seed)
         self._stopped = threading.Event()
-        self._inspectors = Inspectors(api, self.writers, self.readers, self.urls, self.prefix, self._stopped)
+        self.inspectors = Inspectors(api, self.writers, self.readers, self.urls, self.prefix, self._stopped)
         self._silent = False
         self._erasures_paused = False
         self._exporting = threading.Lock()
@@ -114,7 +114,7 @@ class Workload:
             self._repeat("tokens", self._load.token_every, lambda rng: self._is_current and administrators.step(rng))
             self._repeat("audit", 20, lambda rng: self._is_current and administrators.read_audit_trail(rng))
         if every := self._load.inspect_every:
-            for step in self._inspectors.steps():
+            for step in self.inspectors.steps():
                 self._repeat(step.__name__, every, lambda rng, step=step: self._may_inspect() and step(rng))
         if every := self._load.follow_every:
             followers = self._followers
@@ -174,7 +174,7 @@ class Workload:
         if self._load.token_every:
             self._repeat(f"sign in {url}", 0.5, lambda rng: self._administrators.use_token(rng, url), url)
         if self._load.inspect_every:
-            self._repeat(f"ready {url}", 1, lambda rng: self._inspectors.readiness(rng, url), url)
+            self._repeat(f"ready {url}", 1, lambda rng: self.inspectors.readiness(rng, url), url)
 
         def ask(rng):
             # A thread for each question: a node that hangs gets no fewer of them, and hides no latency.

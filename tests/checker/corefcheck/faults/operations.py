@@ -245,6 +245,7 @@ def ingest_command_and_kill(injector):
 
 def clocks_apart(injector):
     """One node comes back with its clock hours ahead, and one behind. They stay so for the faults that follow."""
+    injector.workload.inspectors.clocks_agree = False
     for node, offset in zip(
         injector.rng.sample(injector.expect("there are voters", injector.cluster.voters), 2), ["+5h", "-3h"]
     ):

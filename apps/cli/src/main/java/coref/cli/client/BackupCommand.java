@@ -98,7 +98,8 @@ public final class BackupCommand implements Callable<Integer> {
             : Path.of(typed).toAbsolutePath().toString());
   }
 
-  private static Long seconds(String option, String time) {
+  /** Null for an option that was not given. */
+  static Long seconds(String option, String time) {
     if (time == null) {
       return null;
     }

@@ -36,15 +36,26 @@ public final class TokenCommand {
               paramLabel = "NAME",
               description =
                   "One for a feed: it sends only ids of this source, and may at most read besides.")
-          String source)
+          String source,
+      @Option(
+              names = "--expires",
+              paramLabel = "TIME",
+              description = "How long it works, such as 12h or 90d. Default: until it is revoked.")
+          String expires)
       throws IOException, InterruptedException {
     JsonNode body =
         JsonNodeFactory.instance
             .objectNode()
             .put("user", user)
             .put("read_only", readOnly)
-            .put("source", source);
+            .put("source", source)
+            .put("expires_in", BackupCommand.seconds("--expires", expires));
     JsonNode created = service.client(TIMEOUT).post("/v1/tokens", body.toString());
+    if (expires != null) {
+      // An older service would ignore the lifetime.
+      String end = CorefClient.confirm(created, "expires").asText();
+      spec.commandLine().getErr().println("It expires at " + end + ".");
+    }
     spec.commandLine().getOut().println(CorefClient.confirm(created, "token").asText());
     spec.commandLine()
         .getErr()

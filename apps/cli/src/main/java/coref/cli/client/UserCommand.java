@@ -30,7 +30,7 @@ public final class UserCommand {
               arity = "1",
               split = ",",
               paramLabel = "RIGHT",
-              description = "Any of read, decide, ingest, erase and admin; or proxy.")
+              description = "Any of read, export, decide, ingest, erase and admin; or proxy.")
           List<String> rights)
       throws IOException, InterruptedException {
     JsonNode user = service.client(TIMEOUT).putInOrder(path(name), Map.of("rights", rights));

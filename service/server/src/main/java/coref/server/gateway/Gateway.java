@@ -158,7 +158,7 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/tuning", ADMIN, tuning::change),
             Route.get("/v1/changes", READ, new ChangeFeedEndpoint(epochs, queries)::list),
             Route.post("/v1/changes", READ, new WatchEndpoint(epochs, uploads, queries)::post),
-            Route.get("/v1/changes/mentions", READ, changes::list),
+            Route.export("/v1/changes/mentions", changes::list),
             Route.get("/v1/mentions/{id}/history", READ, changes::history),
             Route.get(ReconciliationEndpoint.PATH, READ, reconciliation::get),
             Route.post(ReconciliationEndpoint.PATH, READ, reconciliation::post),
@@ -178,32 +178,28 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/notes/{kind}", INGEST, ingest::keepNote),
             Route.get("/v1/backlog", ANY, ingest::backlog),
             Route.get("/v1/snapshots/{epoch}", ANY, snapshots::describe),
-            Route.get(
-                "/v1/snapshots/{epoch}/assignments", READ, snapshots.lines(ExportFile.ASSIGNMENTS)),
-            Route.get("/v1/snapshots/{epoch}/mentions", READ, snapshots.lines(ExportFile.MENTIONS)),
-            Route.get(
-                "/v1/snapshots/{epoch}/redirects", READ, snapshots.lines(ExportFile.REDIRECTS)),
-            Route.get(
-                "/v1/snapshots/{epoch}/conflicts", READ, snapshots.lines(ExportFile.CONFLICTS)),
+            Route.export(
+                "/v1/snapshots/{epoch}/assignments", snapshots.lines(ExportFile.ASSIGNMENTS)),
+            Route.export("/v1/snapshots/{epoch}/mentions", snapshots.lines(ExportFile.MENTIONS)),
+            Route.export("/v1/snapshots/{epoch}/redirects", snapshots.lines(ExportFile.REDIRECTS)),
+            Route.export("/v1/snapshots/{epoch}/conflicts", snapshots.lines(ExportFile.CONFLICTS)),
             Route.get(
                     "/v1/snapshots/{epoch}/superseded",
                     ADMIN,
                     snapshots.lines(ExportFile.SUPERSEDED))
                 .alsoNeedingRead(),
-            Route.get(
-                "/v1/snapshots/{epoch}/quarantine", READ, snapshots.lines(ExportFile.QUARANTINE)),
-            Route.get("/v1/snapshots/{epoch}/bindings", READ, snapshots.lines(ExportFile.BINDINGS)),
-            Route.get(
-                "/v1/snapshots/{epoch}/former_ids", READ, snapshots.lines(ExportFile.FORMER_IDS)),
-            Route.get(
-                "/v1/snapshots/{epoch}/id_histories",
-                READ,
-                snapshots.lines(ExportFile.ID_HISTORIES)),
-            Route.get(
-                "/v1/snapshots/{epoch}/withdrawals", READ, snapshots.lines(ExportFile.WITHDRAWALS)),
-            Route.get("/v1/snapshots/{epoch}/loaded", READ, snapshots.lines(ExportFile.LOADED)),
-            Route.get("/v1/snapshots/{epoch}/erasures", READ, snapshots.lines(ExportFile.ERASURES)),
-            Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),
+            Route.export(
+                "/v1/snapshots/{epoch}/quarantine", snapshots.lines(ExportFile.QUARANTINE)),
+            Route.export("/v1/snapshots/{epoch}/bindings", snapshots.lines(ExportFile.BINDINGS)),
+            Route.export(
+                "/v1/snapshots/{epoch}/former_ids", snapshots.lines(ExportFile.FORMER_IDS)),
+            Route.export(
+                "/v1/snapshots/{epoch}/id_histories", snapshots.lines(ExportFile.ID_HISTORIES)),
+            Route.export(
+                "/v1/snapshots/{epoch}/withdrawals", snapshots.lines(ExportFile.WITHDRAWALS)),
+            Route.export("/v1/snapshots/{epoch}/loaded", snapshots.lines(ExportFile.LOADED)),
+            Route.export("/v1/snapshots/{epoch}/erasures", snapshots.lines(ExportFile.ERASURES)),
+            Route.export("/v1/snapshots/{epoch}/decisions", snapshots::decisions),
             Route.get("/v1/snapshots/{epoch}/ids", INGEST, snapshots::ids),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", ANY, operations::status),

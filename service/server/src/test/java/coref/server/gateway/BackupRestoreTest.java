@@ -157,6 +157,26 @@ class BackupRestoreTest {
   }
 
   @Test
+  void aRestoreKeepsWhoMayExportAndWhenTokensExpire() throws Exception {
+    old.setRights("ana", "read");
+    old.setRights("bob", "read", "export");
+    JsonNode token = old.client.post("/v1/tokens", "{\"user\":\"bob\",\"expires_in\":86400}");
+    old.backUp(target);
+    String time = old.resolve(100, 10);
+    old.resolve(110, 10);
+    old.setRights("ana", "read", "export");
+    old.backUp(target);
+
+    fresh.restore(target, time);
+    fresh.confirmTokens();
+
+    JsonNode users = fresh.client.get("/v1/users");
+    assertThat(users.findValues("rights").toString())
+        .isEqualTo("[[\"read\"], [\"read\",\"export\"]]");
+    assertThat(users.findValues("expires")).containsExactly(token.path("expires"));
+  }
+
+  @Test
   void whatIsErasedOrRevokedAfterTheLastBackupReachesItUnasked() throws Exception {
     old.setRights("ana", "read");
     JsonNode token = old.createToken("ana");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.client.backup.BackupClient;
@@ -107,6 +108,9 @@ class BackupUpgradeTest {
           .as("from the log of changes")
           .containsExactly("m2\te0d4d6e576");
       assertThat(fresh.client.get("/v1/users").findValuesAsText("name")).containsExactly("ana");
+      assertThat(fresh.client.get("/v1/users").findValue("rights"))
+          .map(JsonNode::asText)
+          .contains("read", "export");
     }
     assertThat(BackupFixture.filesIn(target)).isEqualTo(files);
   }

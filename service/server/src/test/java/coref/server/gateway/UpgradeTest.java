@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import coref.client.CorefClient;
 import coref.client.backup.ExportClient;
 import coref.client.backup.RestoreClient;
@@ -142,7 +143,13 @@ class UpgradeTest {
     gateway = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
     GatewayFixture.await(() -> gateway.get("/v1/mentions/late").status() == 200);
 
-    assertHasFields(gateway.client().get("/v1/users"), answer("users"));
+    JsonNode users = answer("users");
+    for (JsonNode rights : users.findValues("rights")) {
+      if (rights.path(0).asText().equals("read")) {
+        ((ArrayNode) rights).insert(1, "export"); // Reading included it.
+      }
+    }
+    assertHasFields(gateway.client().get("/v1/users"), users);
     assertThat(trail()).containsExactlyElementsOf(answer("audit"));
     assertThat(statusesWith("valid")).containsOnly(200);
     assertThat(statusesWith("ended")).containsOnly(401);

@@ -33,6 +33,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -81,6 +82,8 @@ class UsersTest {
                 || (route.method() + route.path()).equals("POST/v1/backups");
         if (right == Right.ADMIN && copiesMentions) {
           assertThat(detail(answer, 403)).contains("needs the right \"read", "has only: admin");
+        } else if (right == Right.EXPORT && route.right() == right) {
+          assertThat(detail(answer, 403)).contains("needs the right \"read", "has only: export");
         } else if (route.right() == null || route.right().isMetBy(Set.of(right))) {
           assertThat(answer.status()).as(route.path()).isNotIn(401, 403).isLessThan(500);
         } else {
@@ -266,7 +269,7 @@ class UsersTest {
   void theTrailOfAnEntityHasItsSuggestionsAndTheDownloads() throws Exception {
     long epoch = fixture.resolve(GatewayFixture.mention("m0", "Ada King"));
     String entity = fixture.client().get("/v1/mentions/m0").path("entity").asText();
-    String ana = tokenOfNewUser("ana", "read");
+    String ana = tokenOfNewUser("ana", "read", "export");
     fixture.client().put("/v1/audit/settings", Map.of("log_searches", true));
 
     for (String path :
@@ -486,9 +489,50 @@ class UsersTest {
   }
 
   @Test
+  void aDownloadNeedsTheRightsToReadAndToExport() throws Exception {
+    long epoch = fixture.resolve(GatewayFixture.mentions(0, 2));
+    String reader = tokenOfNewUser("ana", "read");
+    String exporter = tokenOfNewUser("bob", "export");
+    String both = tokenOfNewUser("cy", "read", "export");
+    fixture.restartGateway();
+
+    for (String path :
+        List.of(
+            "/v1/snapshots/latest/mentions",
+            "/v1/snapshots/latest/assignments",
+            "/v1/changes/mentions?from=" + epoch)) {
+      assertThat(detail(send(reader, "GET", path, ""), 403)).contains("right \"export\"");
+      assertThat(detail(send(exporter, "GET", path, ""), 403)).contains("right \"read\"");
+      assertThat(send(both, "GET", path, "").status()).isEqualTo(200);
+    }
+    assertThat(send(reader, "GET", "/v1/mentions/m0", "").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aTokenEndsAtItsTime() throws Exception {
+    tokenOfNewUser("ana", "read");
+    String request = "{\"user\":\"ana\",\"expires_in\":%s}";
+    JsonNode brief = fixture.client().post("/v1/tokens", request.formatted(1));
+    JsonNode lasting = fixture.client().post("/v1/tokens", request.formatted(86_400));
+    fixture.restartGateway();
+
+    Instant end = Instant.parse(brief.path("expires").asText());
+    GatewayFixture.await(() -> Instant.now().isAfter(end));
+
+    assertThat(detail(send(brief.path("token").asText(), "GET", "/v1/me", ""), 401))
+        .contains("expired at " + end);
+    assertThat(send(lasting.path("token").asText(), "GET", "/v1/me", "").status()).isEqualTo(200);
+    assertThat(fixture.client().get("/v1/users").findValuesAsText("revoked"))
+        .containsExactly("false", "true", "false");
+    for (String bad : List.of("0", "-1", "1.5", "\"90d\"", "true", "1e30")) {
+      problem(send(ADMIN, "POST", "/v1/tokens", request.formatted(bad)), 400);
+    }
+  }
+
+  @Test
   void aDownloadEndsWithItsToken() throws Exception {
     fixture.resolve(GatewayFixture.mentions(0, 30));
-    String ana = tokenOfNewUser("ana", "read");
+    String ana = tokenOfNewUser("ana", "read", "export");
     fixture.shardsWaitFor = new CompletableFuture<>();
     FutureTask<TestResponse> download =
         new FutureTask<>(() -> send(ana, "GET", "/v1/snapshots/latest/mentions", ""));
@@ -521,7 +565,7 @@ class UsersTest {
     fixture.resolve(GatewayFixture.mentions(0, 30));
     fixture.clustered = true;
     fixture.restartGateway();
-    String ana = tokenOfNewUser("ana", "read");
+    String ana = tokenOfNewUser("ana", "read", "export");
     fixture.shardsWaitFor = new CompletableFuture<>();
     FutureTask<TestResponse> download =
         new FutureTask<>(() -> send(ana, "GET", "/v1/snapshots/latest/mentions", ""));

@@ -41,7 +41,7 @@ final class RestoredUsers {
         if (isLater(entry) && isNew) {
           table.withObjectProperty("users").remove(user);
         } else if (isLater(entry) && table.path("users").path(user) instanceof ArrayNode rights) {
-          rights.removeIf(right -> details.path("before").valueStream().noneMatch(right::equals));
+          rights.removeIf(right -> !heldBefore(details, right.asText()));
         }
       }
       case "create_token" -> {
@@ -56,6 +56,16 @@ final class RestoredUsers {
       }
       default -> {}
     }
+  }
+
+  /** Before exporting became a right of its own, the right to read included it. */
+  private static boolean heldBefore(JsonNode details, String right) {
+    Set<String> before =
+        details.path("before").valueStream().map(JsonNode::asText).collect(toSet());
+    return before.contains(right)
+        || (right.equals("export")
+            && before.contains("read")
+            && details.path("could_export").asBoolean(true));
   }
 
   /** An imported entry tells of another service, and may have any text for a time. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.Storage;
+import coref.store.UserTableFormat;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Provenance;
 import java.io.IOException;
@@ -90,9 +91,10 @@ public record RestoredAccess(Storage storage) {
     Optional<StagedChunk> users =
         submissions.stream().flatMap(it -> it.chunksOf(StagedChunk.USERS).stream()).findFirst();
     if (users.isPresent()) {
+      ObjectNode table = JSON.readValue(users.get().read(storage.blobs()), ObjectNode.class);
       restrict(
           all,
-          withTokensSuspended(JSON.readTree(users.get().read(storage.blobs()))),
+          withTokensSuspended(UserTableFormat.upgrade(table)),
           AuditRecord.ofRestore(restore.salt(), ""));
     }
   }
@@ -160,6 +162,7 @@ public record RestoredAccess(Storage storage) {
           base.bytes().length == 0
               ? JSON.createObjectNode()
               : JSON.readValue(base.bytes(), ObjectNode.class);
+      UserTableFormat.upgrade(table);
       table
           .path(FIELD)
           .path("addedRows")

@@ -153,6 +153,11 @@ public final class Authenticator {
           "The token %s of %s was revoked; ask the operator for a new one."
               .formatted(id, token.user()));
     }
+    if (token.hasExpired()) {
+      throw ProblemException.unauthorized(
+          "The token %s of %s expired at %s; ask the operator for a new one."
+              .formatted(id, token.user(), token.expires()));
+    }
     if (token.awaitsConfirmation()) {
       throw ProblemException.unauthorized(
           "The token %s of %s is suspended since a restore or an upgrade; an administrator lifts that with `coref token confirm`."
@@ -165,12 +170,12 @@ public final class Authenticator {
     }
     Set<Right> rights = table.rightsOf(token.user());
     if (token.readOnly()) {
-      rights.retainAll(Set.of(Right.READ));
+      rights.retainAll(Set.of(Right.READ, Right.EXPORT));
     } else if (offered.inUrl) {
       throw notForUrls();
     }
     if (token.source() != null) {
-      rights.retainAll(Set.of(Right.READ, Right.INGEST));
+      rights.retainAll(Set.of(Right.READ, Right.EXPORT, Right.INGEST));
     }
     if (!rights.contains(Right.PROXY)) {
       return new Caller(
@@ -205,7 +210,7 @@ public final class Authenticator {
       throw missingRight(caller, needed);
     }
     // The proxy knows its users by a cookie, which a browser also sends for another site's form.
-    boolean onlyReads = needed == Right.READ || needed == Right.ANY;
+    boolean onlyReads = needed == Right.READ || needed == Right.EXPORT || needed == Right.ANY;
     if (caller.proxy() != null && !onlyReads && !offered.fromScript) {
       throw new ProblemException(
           403,

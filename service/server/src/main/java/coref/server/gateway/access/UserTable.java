@@ -1,17 +1,21 @@
 package coref.server.gateway.access;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+import static coref.store.UserTableFormat.EXPORT_IS_A_RIGHT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.Caller;
 import coref.server.gateway.http.Right;
 import coref.server.gateway.http.TokenRole;
+import coref.store.UserTableFormat;
 import coref.store.restore.RestoredAccess.Restrictions;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -57,18 +61,19 @@ public record UserTable(
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** Revoked tokens are kept only to tell their holders so. An unknown one is refused as well. */
-  private static final int MAX_REVOKED_TOKENS = 1000;
+  /** Ended tokens are kept only to tell their holders so. An unknown one is refused as well. */
+  private static final int MAX_ENDED_TOKENS = 1000;
 
   /**
    * A personal token, without its secret.
    *
    * @param sha256 of the whole token. That has 256 random bits, so a slow hash would add nothing
-   * @param readOnly whether it has, of its user's rights, only the right to read
+   * @param readOnly whether it has, of its user's rights, only those to read and export
    * @param issuer the {@link AccessTokens#fingerprint} under which it is valid. It is null in a
    *     token from before format 5 or from a backup, until an administrator confirms that
    * @param source the only one whose mentions it may send, or null. Of its user's other rights,
-   *     such a token has only that to read
+   *     such a token has only those to read and export
+   * @param expires the instant from which it is refused, or null
    */
   public record Token(
       String user,
@@ -77,7 +82,17 @@ public record UserTable(
       boolean readOnly,
       boolean revoked,
       String issuer,
-      @JsonInclude(NON_NULL) String source) {
+      @JsonInclude(NON_NULL) String source,
+      @JsonInclude(NON_NULL) String expires) {
+    /** By this node's clock. */
+    public boolean hasExpired() {
+      return expires != null && !Instant.now().isBefore(Instant.parse(expires));
+    }
+
+    private Token with(boolean isRevoked, String newIssuer) {
+      return new Token(user, sha256, created, readOnly, isRevoked, newIssuer, source, expires);
+    }
+
     /** Whether it was made before the service's secret was changed. */
     public boolean isOfAnotherSecret(AccessTokens secret) {
       return issuer != null && !issuer.equals(secret.fingerprint());
@@ -101,9 +116,12 @@ public record UserTable(
   }
 
   public static UserTable fromBytes(byte[] bytes) throws IOException {
-    return bytes.length == 0
-        ? new UserTable(Map.of(), Map.of(), Set.of(), false, Map.of(), Set.of(), null)
-        : JSON.readValue(bytes, UserTable.class).withOneGrantPerUser();
+    if (bytes.length == 0) {
+      return new UserTable(Map.of(), Map.of(), Set.of(), false, Map.of(), Set.of(), null);
+    }
+    ObjectNode json = UserTableFormat.upgrade(JSON.readValue(bytes, ObjectNode.class));
+    json.remove(EXPORT_IS_A_RIGHT);
+    return JSON.treeToValue(json, UserTable.class).withOneGrantPerUser();
   }
 
   /** Earlier builds kept one for each credential that had made a grant, named after the space. */
@@ -118,7 +136,7 @@ public record UserTable(
   }
 
   public byte[] toBytes() throws IOException {
-    return JSON.writeValueAsBytes(this);
+    return JSON.writeValueAsBytes(JSON.<ObjectNode>valueToTree(this).put(EXPORT_IS_A_RIGHT, true));
   }
 
   public static String sha256(String token) {
@@ -274,8 +292,11 @@ public record UserTable(
 
   public UserTable withToken(String id, Token token) {
     Map<String, Token> changed = new LinkedHashMap<>(tokens);
-    List<String> revoked = tokens.keySet().stream().filter(it -> tokens.get(it).revoked).toList();
-    revoked.subList(0, Math.max(0, revoked.size() - MAX_REVOKED_TOKENS)).forEach(changed::remove);
+    List<String> ended =
+        tokens.keySet().stream()
+            .filter(it -> tokens.get(it).revoked || tokens.get(it).hasExpired())
+            .toList();
+    ended.subList(0, Math.max(0, ended.size() - MAX_ENDED_TOKENS)).forEach(changed::remove);
     changed.put(id, token);
     return new UserTable(
         users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
@@ -285,9 +306,7 @@ public record UserTable(
     Map<String, Token> changed = new LinkedHashMap<>(tokens);
     for (String id : tokenIds) {
       Token old = tokens.get(id);
-      changed.put(
-          id,
-          new Token(old.user, old.sha256, old.created, old.readOnly, true, old.issuer, old.source));
+      changed.put(id, old.with(/* isRevoked= */ true, old.issuer));
     }
     return new UserTable(
         users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
@@ -329,12 +348,7 @@ public record UserTable(
   /** Binds the suspended tokens to a secret. */
   public UserTable withTokensConfirmed(String issuer) {
     Map<String, Token> changed = new LinkedHashMap<>(tokens);
-    changed.replaceAll(
-        (id, it) ->
-            !it.awaitsConfirmation()
-                ? it
-                : new Token(
-                    it.user, it.sha256, it.created, it.readOnly, it.revoked, issuer, it.source));
+    changed.replaceAll((id, it) -> !it.awaitsConfirmation() ? it : it.with(it.revoked, issuer));
     return new UserTable(
         users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
   }

@@ -1,6 +1,7 @@
 package coref.server.gateway.endpoints;
 
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
+import static java.time.temporal.ChronoUnit.MILLIS;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -47,6 +48,7 @@ public record UserEndpoints(
   private static final Pattern SOURCE = Pattern.compile("[^:\\p{Cc}]{1,128}");
   private static final int MAX_BODY_BYTES = 4096;
   private static final int CHECK_SECONDS = 5;
+  private static final long MAX_LIFETIME_SECONDS = TimeUnit.DAYS.toSeconds(36_500);
 
   /** Of users, and of tokens. Every gateway fetches the whole table after each change. */
   private static final int MAX_ROWS = 10_000;
@@ -56,7 +58,8 @@ public record UserEndpoints(
       String created,
       boolean readOnly,
       boolean revoked,
-      @JsonInclude(NON_NULL) String source) {}
+      @JsonInclude(NON_NULL) String source,
+      @JsonInclude(NON_NULL) String expires) {}
 
   private record UserJson(String name, Set<Right> rights, List<TokenJson> tokens) {}
 
@@ -85,7 +88,13 @@ public record UserEndpoints(
                 tokens
                     .computeIfAbsent(it.user(), user -> new ArrayList<>())
                     .add(
-                        new TokenJson(id, it.created(), it.readOnly(), hasEnded(it), it.source())));
+                        new TokenJson(
+                            id,
+                            it.created(),
+                            it.readOnly(),
+                            hasEnded(it),
+                            it.source(),
+                            it.expires())));
     List<UserJson> listed =
         table.users().keySet().stream()
             .map(it -> new UserJson(it, table.rightsOf(it), tokens.getOrDefault(it, List.of())))
@@ -135,10 +144,15 @@ public record UserEndpoints(
     // It may be meant to take back a grant that has not arrived yet.
     boolean restricts =
         Tickets.isIn(request) || (table.users().containsKey(name) && before.containsAll(rights));
+    Map<String, Object> details =
+        new HashMap<>(Map.of("user", name, "rights", rights, "before", before));
+    if (before.contains(Right.READ) && !before.contains(Right.EXPORT)) {
+      // In older entries "read" includes exporting. A restore to a time has to tell them apart.
+      details.put("could_export", false);
+    }
     return new Change(
         restricts ? next.withRestricted(name) : next,
-        AuditTrail.entry(
-            request, "set_rights", Map.of("user", name, "rights", rights, "before", before)),
+        AuditTrail.entry(request, "set_rights", details),
         rights.containsAll(before));
   }
 
@@ -253,17 +267,38 @@ public record UserEndpoints(
   public CompletableFuture<ApiResponse> createToken(ApiRequest request) {
     String token = Authenticator.newToken();
     return body(request)
-        .thenCompose(body -> update(request, table -> createToken(request, table, body, token)))
-        .thenApply(
-            table ->
-                ApiResponse.object(
-                    json -> {
-                      json.writeStringField("id", Authenticator.idOf(token));
-                      json.writeStringField("token", token);
-                    }));
+        .thenCompose(
+            body -> {
+              String expires = body.hasNonNull("expires_in") ? expiryIn(body) : null;
+              return update(request, table -> createToken(request, table, body, token, expires))
+                  .thenApply(table -> created(token, expires));
+            });
   }
 
-  private Change createToken(ApiRequest request, UserTable table, JsonNode body, String token)
+  private static ApiResponse created(String token, String expires) {
+    return ApiResponse.object(
+        json -> {
+          json.writeStringField("id", Authenticator.idOf(token));
+          json.writeStringField("token", token);
+          if (expires != null) {
+            json.writeStringField("expires", expires);
+          }
+        });
+  }
+
+  private static String expiryIn(JsonNode body) {
+    JsonNode seconds = body.path("expires_in");
+    if (!seconds.canConvertToExactIntegral()
+        || seconds.doubleValue() < 1
+        || seconds.doubleValue() > MAX_LIFETIME_SECONDS) {
+      throw new BadInputException(
+          "\"expires_in\" is not a lifetime; expected whole seconds, from 1 up to 100 years");
+    }
+    return Instant.now().plusSeconds(seconds.longValue()).truncatedTo(MILLIS).toString();
+  }
+
+  private Change createToken(
+      ApiRequest request, UserTable table, JsonNode body, String token, String expires)
       throws IOException {
     if (!body.path("user").isTextual()) {
       throw new BadInputException("\"user\" is not a string; give the name of the token's owner");
@@ -283,6 +318,9 @@ public record UserEndpoints(
     if (source != null) {
       details.put("source", source);
     }
+    if (expires != null) {
+      details.put("expires", expires);
+    }
     return new Change(
         afterPause(table, user)
             .withGrantAt(user, request.caller(), tickets.of(request).now())
@@ -295,7 +333,8 @@ public record UserEndpoints(
                     readOnly,
                     false,
                     users.secret().fingerprint(),
-                    source)),
+                    source,
+                    expires)),
         AuditTrail.entry(request, "create_token", details),
         true);
   }
@@ -438,7 +477,7 @@ public record UserEndpoints(
   }
 
   private boolean hasEnded(UserTable.Token token) {
-    return token.revoked() || token.isOfAnotherSecret(users.secret());
+    return token.revoked() || token.hasExpired() || token.isOfAnotherSecret(users.secret());
   }
 
   private CompletableFuture<JsonNode> body(ApiRequest request) {

@@ -9,6 +9,10 @@ import java.util.Set;
 /** What a user may do. No right includes another. */
 public enum Right {
   READ,
+
+  /** Together with {@link #READ}, to download whole snapshots and their changes. */
+  EXPORT,
+
   DECIDE,
   INGEST,
   ERASE,
@@ -32,7 +36,7 @@ public enum Right {
       }
     }
     throw new BadInputException(
-        "The right is \"%s\"; expected read, decide, ingest, erase, admin or proxy."
+        "The right is \"%s\"; expected read, export, decide, ingest, erase, admin or proxy."
             .formatted(label));
   }
 

@@ -51,6 +51,11 @@ public record Route(
     return new Route(method, path, segments, right, true, readsEarly, endpoint);
   }
 
+  /** A download of a part of the corpus, which needs the rights to read and to export. */
+  public static Route export(String path, Endpoint endpoint) {
+    return get(path, Right.EXPORT, endpoint).alsoNeedingRead();
+  }
+
   /** An analyst's question, which {@link #readsEarly}. */
   public static Route query(String path, Endpoint endpoint) {
     return new Route("GET", path, List.of(path.split("/", -1)), Right.READ, true, true, endpoint);

@@ -16,8 +16,8 @@ public enum TokenRole {
 
   public Set<Right> rights() {
     return switch (this) {
-      case READ -> EnumSet.of(Right.READ);
-      case WRITE -> EnumSet.of(Right.READ, Right.DECIDE, Right.INGEST);
+      case READ -> EnumSet.of(Right.READ, Right.EXPORT);
+      case WRITE -> EnumSet.of(Right.READ, Right.EXPORT, Right.DECIDE, Right.INGEST);
       case ADMIN -> EnumSet.range(Right.READ, Right.ADMIN);
     };
   }
