@@ -11,11 +11,11 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 1. [The model](the-model.md) is a few factors for each entity, fitted without labels. [A generative model](a-generative-model.md) lost to it on real records.
 2. [Entities move only along edges that were scored first](moves-and-placement.md), and not at random as in the paper.
-3. [An epoch is pure stages over sharded tables](stages-over-tables.md), so the same code runs on threads and on Spark, and any task can be run again.
+3. [An epoch is pure stages over sharded tables](stages-over-tables.md), in [a plan that is a value](plans.md). So the same code runs on threads and on Spark, and any task can be run again.
 4. [A large entity is collapsed into a few sub-entities](sealed-sub-entities.md), so that no change costs its size.
-5. [A new mention is attached first](attach-first.md), and becomes an entity only if it joins none.
+5. [A new mention is attached first](attach-first.md), [at the owner that its keys single out](straight-to-the-owner.md), and becomes an entity only if it joins none.
 6. [Compound blocking keys](keys-that-survive-crowding.md) keep recall up at a hundred million mentions, and [an idle search](idle-search.md) looks where a day cannot.
-7. [Epochs run on a stock Spark](stock-spark.md), at 1.5 to 1.9 times the time of our own scheduler.
+7. [Resident workers](resident-workers.md) run the stages and exchange mail directly, and [a lost node costs only a replay of its shards](losing-a-node.md).
 8. [State lives in immutable segments of our own format](segment-format.md), and [all but the record can be rebuilt](one-rebuild.md).
 9. [The log is cut](cutting-the-log.md), and [the newest epoch is read](reading-the-newest-epoch.md), without trusting a clock or a stale read.
 10. [A voter that may have an old disk waits](voters-with-old-disks.md), by a rule that is checked exhaustively.
@@ -34,6 +34,9 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A load does not replace a stranger](strangers-under-one-id.md)
 - [Strangers across revisions](strangers-across-revisions.md)
 - [Withdrawals](withdrawals.md)
+- [Replacing and dropping a source](replacing-a-source.md)
+- [Extracting mentions from documents](extracting-documents.md)
+- [The last known wrong answers, and which have no fix](the-last-known-wrong-answers.md)
 - [The parties of a filing keep their numbers](parties-of-a-filing.md)
 - [A replay keeps an earlier version's verdicts](verdicts-in-a-replay.md)
 - [What one run of `ingest` tells another](notes-of-senders.md)
@@ -74,6 +77,9 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 **The search**
 
+- [A day's mention goes straight to its owner](straight-to-the-owner.md)
+- [Lone mentions travel](lone-mentions-travel.md)
+- [Expansions wait in a queue](queued-expansions.md)
 - [Attach first](attach-first.md)
 - [One epoch settles a day](one-epoch-a-day.md)
 - [What a small epoch costs](small-epochs.md)
@@ -97,6 +103,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 **Analysts**
 
+- [Sources in answers](sources-in-answers.md)
 - [Decisions that hold by construction](decisions.md)
 - [Decisions on whole entities](decisions-on-entities.md)
 - [One solver for all decisions](one-solver.md)
@@ -181,6 +188,12 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 **Epochs on many nodes**
 
+- [A plan is a value](plans.md), and [a feed has a short one](short-epochs.md)
+- [A feed's pauses and files, and a day's late requests](a-feed-and-late-requests.md)
+- [A successor continues the attempt](continuing-an-attempt.md)
+- [Losing a node, and taking it back](losing-a-node.md)
+- [Slow is a fault](slow-is-a-fault.md)
+- [Lending a task while it runs](lending-a-running-task.md)
 - [The distributor runs its own resident workers](resident-workers.md), and [both engines on real machines](engines-on-real-machines.md); [the full size](the-full-size.md), and [its heaviest tasks](the-heaviest-task.md); [a second attempt](three-billion.md)
 - [Preparing for a thousand workers](a-thousand-workers.md)
 - [The distributor runs its own resident workers](resident-workers.md)
@@ -212,6 +225,10 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 **Speed**
 
+- [Where the time goes, stage by stage, on real machines](where-the-time-goes.md)
+- [Reading a mention once](reading-a-mention-once.md)
+- [Prefetching a day's tables, and what a node writes](resident-tables.md)
+- [Cheaper queries: spellings, relays, similar names and screening](cheaper-queries.md)
 - [The cost of a score](the-cost-of-a-score.md)
 - [Less work in a day's stages](less-work-in-a-day.md)
 - [Cold code in a day, and what a warm one costs](cold-code-in-a-day.md)
