@@ -207,7 +207,7 @@ class IdOracle:
                 yield Finding(entity_id, "a needless new id", f"became {heir} in epoch {self.epoch}")
 
     def _may_need_lost_neighbours(self, entity_id: str, heir: str | None) -> bool:
-        """Whether the heir has its half only by departed mentions, and the others have since merged and parted.
+        """Whether the heir has its half only by departed mentions, and their neighbours have since merged and parted.
 
         The service keeps counts alone, so it cannot tell those mentions' neighbours from the other side of the merge.
         """
@@ -219,9 +219,15 @@ class IdOracle:
         share = 1 / 2 if len(named) <= EXACT_MENTIONS else CLEAR_SHARE
         if is_together or all(len(it.mentions & has - left) > share * len(it.mentions) for it in showings):
             return False
-        first = min((it.epoch for mention in left for it in self._departures.after(mention, 0)), default=math.inf)
+        departures = {it for mention in left for it in self._departures.after(mention, 0)}
+        first = min((it.epoch for it in departures), default=math.inf)
+        # A mention that the id has named only since then may have joined the neighbours without a merge.
+        neighbours = named.difference(*(it.mentions for it in showings if it.epoch < first))
+        neighbours = neighbours.union(*(named & (it.beside or named) for it in departures))
         return any(
-            epoch >= first and sum(not named.isdisjoint(side) for side in sides) > 1 for epoch, sides in self._merges
+            sum(not named.isdisjoint(side) for side in sides) > 1 and not all(map(neighbours.isdisjoint, sides))
+            for epoch, sides in self._merges
+            if epoch >= first
         )
 
     def _tallies(self, entity_id: str) -> list[Tally]:

@@ -117,6 +117,14 @@ class IdOracleTest(unittest.TestCase):
         self.assertEqual([], self.ask("x", 300, "v", "y") + self.ask("x", 200, "v"))
         self.assertEqual(SOMEBODY_ELSE, self.ask("x", 200, "y"))
 
+    def test_a_merge_without_the_neighbours_of_erased_mentions_allows_no_300(self):
+        self.show(x="abcJK")
+        self.show(x="abc", y="J", z="K")
+        self.show(x="a", y="J", z="K")
+        self.show(x="a", w="JK")
+        self.assertEqual(["a needless new id"], self.show(v="a", w="JK"))
+        self.assertEqual(["a needless 300"], self.ask("x", 300, "v", "w"))
+
     def test_corrected_mentions_take_no_id_along(self):
         self.show(x="abcde")
         self.assertEqual(SOMEBODY_ELSE, self.show(x="abc", y="de", replaced="abc")[:1])

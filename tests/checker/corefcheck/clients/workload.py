@@ -294,7 +294,8 @@ class Workload:
             wait_for(lambda: (self._latest(self.urls) or before)["epoch"] > before["epoch"], 20)
             return None
         time.sleep(5)
-        return before if before["settled"] and self._latest(self.urls) == before else None
+        is_done = before["settled"] and not before.get("queued_expansions")
+        return before if is_done and self._latest(self.urls) == before else None
 
     def _latest(self, urls):
         exchange = self.readers.latest(self._rng, self._rng.choice(urls))

@@ -123,16 +123,19 @@ final class SubEntityExpanderTest {
     try (InMemoryResolver fixed =
         new InMemoryResolver(2, 2, InferenceSettings.STANDARD, TestPopulation.MODEL)) {
       fixed.resolve(source(filings.subList(0, 7000)));
+      long before = fixed.totals().get(CounterNames.EXPANDED);
 
       ResolutionState day = fixed.advance(source(filings.subList(7000, filings.size())), false);
       assertThat(day.settled()).isTrue();
       assertThat(day.queuedExpansions()).isBetween(1025L, (long) filings.size());
 
       long marked = fixed.totals().get(CounterNames.EXPANDED);
+      assertThat(marked - before + day.queuedExpansions()).isLessThanOrEqualTo(filings.size());
       ResolutionState after = fixed.runQueuedExpansions();
       assertThat(after.settled()).isTrue();
       assertThat(after.queuedExpansions()).isZero();
       assertThat(after.entities()).isEqualTo(day.entities());
+      fixed.advance();
       assertThat(fixed.totals().get(CounterNames.EXPANDED)).isEqualTo(marked);
     }
   }
