@@ -62,3 +62,48 @@ P37 promised that every undone merge gives both ids back, which several cases co
 
 Two rules of the checker now allow a right answer across an upgrade: another `export_format` for an old epoch, and a 404 for a retired id whose streamed mentions were all renamed. Somebody who wrote neither read both. Each applies only across an upgrade, and to nothing else in the answer.
 `emptied-filing-keeps-its-parties` and `salvage-gives-up-a-late-merge` gained assertions with their fixes, and had no second reader.
+
+## The changes since `29847a040`
+
+A reader who wrote none of them read the diff of every existing test, case, oracle and checker rule. No timeout or limit of time was loosened. One fault test has another timing, and one test of the name index has other data.
+
+### Made strict again
+
+| test | what it had lost | now |
+|-|-|-|
+| The id oracle | Its new allowance for a 300 held after any merge among an id's mentions, once one of them had gone. The manual allows it only after a merge of that mention's neighbours | The merge has to take in a neighbour, or a mention that the id has named only since. A new test of the oracle fails without that |
+| `old-gap-hides-a-party` | Its input. It now has the folder of the real earlier version, and tests the upgrade and the restore, which is better. But the old input, two plain mentions, still gives a party a second id, and no test had it | That input is back as `plain-gap-hides-a-party`, which is expected to fail. The README names it |
+| `random-histories` | It allowed a 400 for any key that no live mention has. That included well-known keys, and `dob` where mentions have `birth_date` | Only for its one key that is not well known |
+| `SubEntityExpanderTest.aLargeEntityThatIsRight…` | The bound on what the day marks, and that the next ordinary epoch marks nothing | Both are back. The bound covers the marked and the queued mentions together |
+| The checker's last snapshot | Its text was unchanged, but a settled snapshot could now leave a queue that never runs | The queue has to be empty |
+
+### Weaker, because the promise has changed
+
+| test | what is no longer checked | where the product says so |
+|-|-|-|
+| Every test that waits for `settled` | That the search has no work left. **`settled` means less than in 0.3.0.** That left a few probes to the next epoch with mentions, and with the idle search off no answer changed after it. Now a settled snapshot may have a false merge that its own mentions disprove, and an epoch follows by itself. From 64 shards on, that holds for every expansion. So a day's time to `settled` leaves out work that it used to include | The changelog, docs/api.md, the limits, P161. The last two, the glossary and the OpenAPI file were mended by this review |
+| Tests that call `BatchJob.resolve`, and `SubEntityExpanderTest` | That the day's own epoch parts a large false merge. They judge the state after the queue has run | The same. `resolve` itself still ends with an empty queue |
+| The id oracle | A needless 300 or new id, if the heir has its half only by gone mentions, and their neighbours have merged and parted. A wrong 200, a wrong 404 and the candidates are judged as before. How many more ids answer 300 was not measured | docs/inference.md, and now the limits |
+| `ResidentFaultsTest.aWorkerThatWakes…` | That a worker which wakes in the stage after it was dropped frees its memory at once. One more stage runs first. This is a change of a fault test's timing, but such a worker now has to keep its rows, and a new test demands that it returns | P331 |
+| `EntitySearchTest.aLargeClusterSpreads…` | That names which begin with the same four letters are spread over a word's parts. Its old names would fail. This is a loss, taken for fewer probes | docs/storage-format.md, and now the limits |
+| `PartyComparisonTest`, `late-revision-is-a-conflict`, `EpochBuilderTest.anIdGoesTo…` | That a town vouches for a renaming. They have a trade in its place, and the town is tested as a stranger | The changelog |
+| `early-disk-clone-takes-over-the-backup` | That its restore needs no option. `branch-serves-an-erased-mention` tests the refusal | The changelog |
+| `test_kafka.py` | That a tombstone with a key is a bad record. `kafka-tombstone-withdraws` has both kinds | The changelog, P274 |
+| The tests whose users gained `export` | That `read` alone can download. Stored users are tested to gain the right | The changelog |
+| `test_release.py` | That one archive runs on Spark. It demands the refusal without the second, and the same result with it. Each name that the Dockerfile copies still has to exist | The changelog |
+
+### As strict, or stricter
+
+| tests | |
+|-|-|
+| `late-evidence` | Unchanged. Its entities have 40 mentions, so below 64 shards **it does not reach the queue.** Only tests in one process do |
+| `RegisterSimulationTest`, `ResidentSimulationTest`, `ReplicaScenariosTest` | The old runs have their seeds and assertions. The simulated workers now have the real ones' `CheckedTransport`, and the replicas' tests take the shorter timeout |
+| The checker's workload and `withdrawals-under-faults` | More clients, and an earlier due epoch for a request that waits. A seed may draw other faults after the two new clients |
+| The checker's inspectors | They also judge `export` and expiry, but no expiry once the clocks are apart |
+| `short-history`, `-2`, `-3` | They run without sources, and so draw what they drew. Other seeds of `random-histories` take another course |
+| `CutDebouncerTest.aBurstThatBegan…` | Its first cut has 300 mentions, since up to 100 no longer wait |
+| `filing-changes-without-a-revision`, `unknown-key-gives-an-exact-zero`, `latin-word-hides-a-cyrillic-name`, `emptied-filing-keeps-its-parties`, `bare-names-replace-each-other` | More inputs or assertions |
+| The digests, and `RuleVersionTest` | They follow intended changes, so they show nothing about those |
+| All others | Names, signatures and further rows only |
+
+`bench/day-under-faults` has larger days, and strikes later. Its figures cannot be compared with earlier ones.
