@@ -94,6 +94,18 @@ def test_each_name_has_its_sentence_date_and_origin(extracted: Path, articles: P
     assert names(weather) == []
 
 
+def test_a_name_with_a_hyphen_or_an_apostrophe_is_one_person(command: Path, tmp_path: Path):
+    (tmp_path / "note.txt").write_text(
+        "Mr. O’Brien and Jean-Luc Picard agreed.\n\nThe judge heard Mary Smith-Jones and Anne-Marie Dupont.\n\n"
+        "The Clinton-Gore campaign paid London-based Barclays.",
+        encoding="utf-8",
+    )
+    run(command, "extract", tmp_path / "note.txt", "--out", tmp_path / "out.ndjson", "--cores", 1)
+    [note] = filings_of(tmp_path / "out.ndjson")
+    people = [name for kind, name in names(note) if kind == "person"]
+    assert people == ["O’Brien", "Jean-Luc Picard", "Mary Smith-Jones", "Anne-Marie Dupont", "Clinton", "Gore"]
+
+
 def test_somebody_is_found_and_a_later_run_on_moved_files_keeps_the_ids(
     command: Path, articles: Path, extracted: Path, tmp_path: Path
 ):
