@@ -3,7 +3,7 @@
 ## The questions, written before the runs
 
 1. **Eight nodes, for a few minutes.** Do `trace` and `timeline` account for a day's seconds on real machines? A mistake in them would waste the large run.
-2. **The full size, or the largest that the pool and the budget give, before any speed work.** For each stage of a load and a day: when have half, 90% and all of the nodes finished, what did they do until then, and why were the last ones last?
+2. **The full size, or the largest that we can borrow, before any speed work.** For each stage of a load and a day: when have half, 90% and all of the nodes finished, what did they do until then, and why were the last ones last?
    The runs on 500 nodes gave only means and the slowest task. Stragglers among a thousand machines, mail in two hops, and the voters under 2,000 queries a second show on no smaller cluster.
 3. **About 32 nodes of 3 million, after the speed work.** What do the changes gain where packets are dear, the page cache is short and the cores differ? What does one fault cost now?
    Do all acknowledged mentions outlast a loss of power on all nodes, and a split of the network?
@@ -21,7 +21,7 @@ Each worker logs when it began and ended a stage, and `bench/ladder/trace` reads
 
 ## 500 nodes, before the speed work
 
-**The pool refused 1,000 nodes, and lent 500.** So this is half of the full size, at the same density: 1.5 billion mentions, one name on 5 million, days of 50 million, and 2,000 queries a second. It is one run of `a70a00ea4`, which has only [the faster reading of plain text](reading-a-mention-once.md).
+**We asked for 1,000 machines, and could borrow only 500.** So this is half of the full size, at the same density: 1.5 billion mentions, one name on 5 million, days of 50 million, and 2,000 queries a second. It is one run of `a70a00ea4`, which has only [the faster reading of plain text](reading-a-mention-once.md).
 489 machines had one core, 4 GiB and 8 GiB of disk; five seeds had four cores, and six gateways three. `rebuild-reserve` and `idle-search` were off. Three machines were lost for good, unplanned: two in the load, and one in the second day. We sent their parts again from others. The counts matched, but `verify` was not run.
 
 | | took | the limit | times the limit |
