@@ -27,6 +27,9 @@ A pair goes to its smaller entity, by the ranks in the blocking index. But one r
 The pieces of a very large entity crowd each other's keys, so they have few votes, and must not need more.
 The shorter messages are a lone mention's copy without its handle, a removal without a signature, and two bytes in place of four for the super-entity that a posting comes from.
 
+**We took the mismatch of two entities of several mentions out again.** A chain's branches share only a name, and it left 150 of them as entities of 140, 5 and 5 (`chain-is-taken-for-a-role`, on five seeds of five; on none without it).
+The figures in this entry were measured with it. By the table it saved 0.27 offers and about 80 bytes. In `WorkCountsTest`, a day's mention now sends 1,339 bytes for 1,309, and a load's 876 for 851.
+
 **What it costs.** A posting of an entity of two to seven mentions has nine bytes for eight, and an entity's second mention rewrites all of its postings. The figures include that mail.
 
 ## Both entries together

@@ -28,6 +28,7 @@ public record BlockingIndexRow(long size, List<KeyUpdate> listed) {
   /** So many of a crowded block's largest entities are candidates for all who probe it. */
   public static final int LARGEST_TO_PAIR = 2;
 
+  private static final int VERY_LARGE_RANK = BlockingKeyUpdates.rank(64);
   private static final int POSTING_BYTES = 5 + EntitySignature.BYTES;
   private static final byte[] NO_ROW = new byte[0];
 
@@ -77,7 +78,7 @@ public record BlockingIndexRow(long size, List<KeyUpdate> listed) {
   /** How many of the first {@link #LARGEST_TO_PAIR} are very large. */
   public int veryLarge() {
     int count = Math.min(LARGEST_TO_PAIR, listed.size());
-    while (count > 0 && listed.get(count - 1).rank() < BlockingKeyUpdates.VERY_LARGE_RANK) {
+    while (count > 0 && listed.get(count - 1).rank() < VERY_LARGE_RANK) {
       count--;
     }
     return count;

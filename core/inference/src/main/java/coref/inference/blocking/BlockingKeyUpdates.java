@@ -32,8 +32,6 @@ public record BlockingKeyUpdates(
   /** A key is rare if no more entities than this hold it. */
   private static final int MAX_RARE_BLOCK_SIZE = 8;
 
-  static final int VERY_LARGE_RANK = rank(64);
-
   private static final int PROBE_IF_RARE = 4;
   private static final int PROBE_ALWAYS = 8;
   private static final int PROBE_LARGER_ONLY = 16;
@@ -119,19 +117,10 @@ public record BlockingKeyUpdates(
       return EntitySignature.mismatches(signature, other.signature) > 0;
     }
 
-    /**
-     * Those of their signatures. Two entities of several mentions each count one at least: if they
-     * were one party, they would share more than one common key. That does not hold for the pieces
-     * of a very large entity, which crowd each other's keys.
-     */
     public int mismatches(KeyUpdate other, boolean strict) {
-      boolean bothHaveSeveral =
-          Math.min(rank(), other.rank()) > 0 && Math.max(rank(), other.rank()) < VERY_LARGE_RANK;
-      return Math.max(
-          bothHaveSeveral ? 1 : 0,
-          strict
-              ? EntitySignature.strictMismatches(signature, other.signature)
-              : EntitySignature.mismatches(signature, other.signature));
+      return strict
+          ? EntitySignature.strictMismatches(signature, other.signature)
+          : EntitySignature.mismatches(signature, other.signature);
     }
 
     public int rank() {

@@ -32,9 +32,9 @@ final class BlockingStageTest {
   }
 
   @Test
-  void oneCommonKeyPairsNoTwoEntitiesOfSeveralMentions() {
+  void oneCommonKeyPairsEntitiesOfSeveralMentionsToo() {
     assertThat(candidates(1, 2, 2, 2, 2, 2, 1).get(5L)).hasSize(5);
-    assertThat(candidates(1, 2, 2, 2, 2, 2, 2).get(5L)).isEmpty();
+    assertThat(candidates(1, 2, 2, 2, 2, 2, 2).get(5L)).hasSize(5);
   }
 
   @Test
