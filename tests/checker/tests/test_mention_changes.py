@@ -76,6 +76,25 @@ class MentionChanges(AnalysisTest):
             self.watch(revised, e2=["c"])
             self.noticed_by(mention_changes.watchlists_name_what_changed)
 
+    def test_a_watchlist_with_an_id_that_came_later_and_is_ambiguous(self):
+        into = [{"entity": entity, "mentions": 1} for entity in ("e1", "e2")]
+        fate = {"epoch": 3, "entity": "e9", "mentions": 2, "into": into}
+        for candidates, gained, allowed in [
+            (["e2", "e1"], [], True),
+            (["e1"], [], False),
+            (["e1", "e2"], ["c"], False),
+            (None, [], False),
+        ]:
+            self.watch(e2=["c"], **({"e9": gained} if candidates else {}))
+            self.record.feed(3, [fate | {"kind": "merged"}], [fate | {"kind": "ambiguous"}])
+            self.record["watch"]["asked"]["entities"].append("e9")
+            for entry in self.record["watch"]["body"]["entities"]:
+                entry.update({"candidates": candidates} if entry["id"] == "e9" else {})
+            if allowed:
+                self.is_allowed()
+            else:
+                self.noticed_by(mention_changes.watchlists_name_what_changed)
+
     def test_a_history_with_a_wrong_epoch_or_entity(self):
         for stay in ((1, "e2"), (3, "e2"), (2, "e1")):
             self.history_of_c(stay)

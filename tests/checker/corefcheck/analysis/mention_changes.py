@@ -4,6 +4,7 @@ import collections
 import math
 from collections.abc import Iterator
 
+from ..id_oracle import Answer
 from .history import NOT_READ, History, Violation
 from .successors import feed_of
 from .warehouse import Row, State, warehouse_of
@@ -88,14 +89,18 @@ def watchlists_name_what_changed(history: History) -> Iterator[Violation]:
             if (
                 to <= feed.read_to
                 and not feed.is_retired(entity, since)
-                and not _tells(answers.get(entity), moves[entity])
+                and not _tells(answers.get(entity), moves[entity], feed.last_told(entity, to))
             ):
                 detail = f"{entity} has {sorted(moves[entity])[:5]} since {since}, and not {answers.get(entity)}"
                 yield Violation("changes", detail, exchange)
 
 
-def _tells(entry: dict | None, moves: set[tuple[str, str]]) -> bool:
-    if not entry or not moves:
+def _tells(entry: dict | None, moves: set[tuple[str, str]], fate: Answer) -> bool:
+    """An ambiguous id is listed with its candidates, even if it has neither gained nor lost a mention."""
+    if fate.status == 300:
+        if not entry or tuple(sorted(entry.get("candidates", ()))) != fate.entities:
+            return False
+    elif not entry or not moves:
         return not entry and not moves
     told = {(way, mention_id) for way in ("gained", "lost", "revised") for mention_id in entry[way]}
     return told <= moves if entry["truncated"] else told == moves
