@@ -1,6 +1,6 @@
 # What 0.4.0 costs the main job
 
-0.4.0 adds features and fixes, and no speed work. The question was what they cost against 0.3.0 (`1622d81b`).
+0.4.0 first had only features and fixes. The question was what they cost against 0.3.0 (`1622d81b`). The speed work came later, and [is timed below](#six-small-days-after-the-speed-work).
 At `037bf6ff4` the days take 3% longer and 5% more CPU time. The load's time, the queries' p99 and F1 are the same.
 The medians of the feed's delay and of the load's CPU time are 15% higher, but three runs cannot tell that from noise.
 
@@ -48,7 +48,7 @@ In the order in which they ran. "New" is `037bf6ff4`.
 
 ## A small round on the final code
 
-Later commits change the model's reading of names and numbers, and the index's terms. The final code, `0bbbf3a27`, was timed only at a smaller size, in the same way, on another VM:
+Later commits change the model's reading of names and numbers, and the index's terms. The final code before the speed work, `0bbbf3a27`, was timed only at a smaller size, in the same way, on another VM:
 
     ./coref bench --nodes 8 --first-cpu 0 --mentions 300000 --day-mentions 60000 --days 2 --queries 80 --seed 73020 \
         --warm-up 3 --pace 400 --pace-seconds 15 --set idle-search=off --json
@@ -68,3 +68,56 @@ The first run of 0.3.0 was cut off at a time limit of 165 s, and left no figures
 
 This shows no large cost, and is too small and noisy to show one of a few percent. The old runs also waited longer for the host.
 The feed was faster in two new runs, and much slower in the third, for a reason that is not known.
+
+## Six small days, after the speed work
+
+    ./coref bench --nodes 24 --first-cpu 0 --mentions 2000000 --day-mentions 60000 --days 6 --queries 240 --seed 58211 \
+        --warm-up 3 --pace 1200 --pace-seconds 15 --set idle-search=off --json
+
+The method is the same, on another VM and with a new seed. "New" is `21a3361ea`. Every run exited with 0, passed `verify` and had no failed query. No run is left out.
+
+| | 0.3.0 | new | 0.3.0 | new | 0.3.0 | new | medians, new over old |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the load, seconds | 69.32 | 66.25 | 62.59 | 65.55 | 67.45 | 63.46 | 0.97 |
+| its CPU seconds | 1,075 | 1,134 | 1,074 | 1,161 | 1,205 | 1,130 | 1.06 |
+| day 1, seconds | 4.81 | 4.19 | 4.71 | 4.92 | 5.44 | 4.83 | 1.00 |
+| day 2, seconds | 4.16 | 3.79 | 3.84 | 4.10 | 4.37 | 3.93 | 0.94 |
+| day 3, seconds | 3.71 | 3.59 | 3.88 | 3.56 | 3.85 | 3.51 | 0.92 |
+| day 4, seconds | 3.93 | 3.71 | 4.16 | 3.73 | 3.95 | 3.43 | 0.94 |
+| day 5, seconds | 4.06 | 3.51 | 3.81 | 3.61 | 4.02 | 3.44 | 0.87 |
+| day 6, seconds | 4.14 | 3.42 | 3.89 | 3.59 | 3.77 | 3.23 | 0.88 |
+| all days, seconds | 24.82 | 22.21 | 24.29 | 23.51 | 25.39 | 22.38 | 0.90 |
+| their CPU seconds | 487 | 440 | 463 | 472 | 493 | 437 | 0.90 |
+| their tasks' seconds | 219 | 174 | 206 | 180 | 209 | 169 | 0.83 |
+| days 2 to 6, seconds | 20.01 | 18.02 | 19.58 | 18.59 | 19.95 | 17.55 | 0.90 |
+| their CPU seconds | 376 | 333 | 357 | 358 | 372 | 324 | 0.90 |
+| the epoch of queued expansions, seconds |  | 2.33 |  | 2.07 |  | 1.57 | |
+| its tasks' seconds |  | 10.7 |  | 9.9 |  | 8.8 | |
+| from day 6 until that epoch ends, seconds |  | 6.59 |  | 6.23 |  | 5.36 | |
+| the VM's CPU seconds in that time |  | 89 |  | 87 |  | 76 | |
+| all days and that epoch, seconds | 24.82 | 24.55 | 24.29 | 25.58 | 25.39 | 23.95 | 0.99 |
+| queries during the days, p50 in ms | 5.7 | 5.6 | 5.6 | 6.0 | 5.6 | 5.8 | 1.04 |
+| p99 | 32.1 | 29.1 | 31.7 | 30.5 | 33.9 | 30.2 | 0.94 |
+| the slowest | 140 | 65 | 92 | 86 | 160 | 123 | 0.62 |
+| the feed, acknowledged to found, p50 in seconds | 3.80 | 2.27 | 3.36 | 3.05 | 3.55 | 2.11 | 0.64 |
+| p99 | 5.17 | 3.28 | 5.24 | 4.64 | 5.08 | 3.13 | 0.63 |
+| queries during the feed, p50 in ms | 6.3 | 9.4 | 5.9 | 10.0 | 5.8 | 9.1 | 1.59 |
+| p99 | 48.1 | 59.4 | 45.1 | 69.8 | 47.0 | 56.3 | 1.26 |
+| B-cubed F1 | .9660 | .9661 | .9660 | .9661 | .9660 | .9661 | |
+| on "revised" | .9017 | .9055 | .9015 | .9054 | .9015 | .9057 | |
+| the whole command, seconds | 282 | 275 | 240 | 255 | 248 | 242 | 1.03 |
+| its CPU seconds, as the host counts them | 4,311 | 4,011 | 3,913 | 3,983 | 4,113 | 3,813 | 0.97 |
+| the VM's CPUs waiting for the host, seconds | 14 | 5 | 8 | 15 | 11 | 11 | |
+
+- **The days settle 10% sooner,** and each new run beat each old one. Their CPU time is 10% lower by medians, but the ranges overlap.
+- **They run 143 stages in place of 158,** send 600 MB in place of 871, and write 442 MB in place of 454, alike in every run.
+- **With the work that is put off, we cannot show a gain in time.** The six days shared one epoch of [queued expansions](queued-expansions.md), with 18 stages, 4.6 MB sent and 1.5 MB written.
+  With it the total lies inside the old range, even without the lull that precedes it. Days with lulls between them would each have such an epoch.
+- **That epoch's own CPU time was not measured.** We summed the CPU time of all processes at the end of day 6 and at the start of the feed.
+  The difference, 76 to 89 s, is more than the days saved. But it includes all background work of the lull, and the epoch's tasks ran for only 9 to 11 s.
+  0.3.0 goes straight on to the feed, so it has no figure to compare.
+- **The feed's mentions are found a third sooner.** That pause may favour the new commit, and the feed has only 150 requests.
+- **Queries during the feed got slower in every run:** by 59% at the median, and 26% at p99. We have not looked for the cause.
+- **The load and the whole command are unchanged,** as far as three runs can tell.
+
+The later `c04e54d2e` [scores more pairs again](lone-mentions-travel.md), and was not timed at this size.
