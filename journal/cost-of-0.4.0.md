@@ -121,3 +121,21 @@ The method is the same, on another VM and with a new seed. "New" is `21a3361ea`.
 - **The load and the whole command are unchanged,** as far as three runs can tell.
 
 The later `c04e54d2e` [scores more pairs again](lone-mentions-travel.md), and was not timed at this size.
+
+### The quality gate
+
+    ./coref bench --nodes 4 --cores 4 --mentions 400000 --day-mentions 12000 --days 2 --queries 40 --seed 58212 --warm-up 1 --quality --json
+
+"New" is `e32ed520a`, which has that change. The seed was new, and all six runs passed. Each commit's F1 was the same in all of its runs, so this is one sample of the quality.
+No expansion was left queued after the days, so this does not test the queue.
+
+| | 0.3.0 | new | allowed |
+| --- | --- | --- | --- |
+| B-cubed F1 overall, and its difference from resolving from scratch | .9681, -.0004 | .9684, -.0005 | -.005 |
+| on "day" | .9699, -.0006 | .9707, -.0004 | -.005 |
+| on "touched" | .9798, -.0003 | .9799, -.0007 | -.005 |
+| on "revised" | .8975, -.0049 | .9036, -.0005 | -.02 |
+| untouched entities that changed their id | 2 of 82,784 | 5 of 82,843 | 0.1% |
+| the load in each run, seconds | 39.5, 32.5, 28.8 | 28.9, 27.6, 29.7 | |
+| both days | 4.74, 4.78, 4.32 | 4.49, 4.41, 4.37 | |
+| the VM's CPUs waiting for the host, seconds | 19, 7, 1 | 5, 1, 2 | |
