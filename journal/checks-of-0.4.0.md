@@ -3,6 +3,7 @@
 [The checker](../tests/checker/README.md) ran on 10 January 2027, apart from the work on the product. Each run had five nodes on one machine of 32 cores, at a load of 45 to 190, so no speed was judged (`--stall 0`).
 
 **No acknowledged data was lost, and no answer was found to be wrong.** All three upgrades raised alarms, which [are explained below](#the-false-alarms). For four ids that explanation is an inference.
+The runtime and the read path changed after these runs, and [were checked again](#after-the-changes-to-the-runtime-and-the-read-path).
 
 | commit | seed | what | faults | requests | mentions acknowledged | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -57,7 +58,7 @@ In the splits, 17 of 1,456 and 23 of 1,321 queries failed on the larger side. Al
    The judge now excuses such a 404 if every mention that a stream showed under the id had been sent with another name before the upgrade.
 3. **The same, where no stream showed the id.** In 8432 it had one mention, and was merged in epoch 3. Only epochs 1 and 4 were streamed. Between them its successor gained just one mention, which had been revised from "Anvos Garzépe" to "Garfi Fiholber". So that 404 is right too, by inference from the record.
    In 8434 three ids of one mention each were merged in epoch 2, and epoch 3 was the first that was streamed. Each successor has exactly one mention that was revised from a stranger shortly before. That fits, but does not prove that the id had named this mention.
-   **The checker still flags this,** and a run with `--old-coref` can exit with 1 for it. It would also flag such an id's 300. Streaming every epoch before the upgrade would let it judge both.
+   **The checker still flags this,** and a run with `--old-coref` can exit with 1 for it. It would also flag such an id's 300. Streaming every epoch before the upgrade would let it judge both, as [a later check](#the-upgrade-with-every-epoch-streamed) did.
 
 ## Not judged
 
@@ -67,3 +68,109 @@ In the splits, 17 of 1,456 and 23 of 1,321 queries failed on the larger side. Al
 - Upgrades from before 0.3.0, and of a `serve` folder, an export or a backup.
 - Salvage, growth, drains, splits of shards, zones, full disks, wrong clocks, overload, Kafka, S3, Python and the pages.
 - Delays of more than a few milliseconds, more than 37,000 mentions, real machines, and all times.
+
+## After the changes to the runtime and the read path
+
+This check covers `29847a040` to `e32ed520a`, and was made by somebody who wrote none of that. The machine's load was 60 to 150, so again no speed was judged.
+
+**No acknowledged data was lost, and no answer was found to be wrong. One run broke a promise about slow nodes:** [a hung disk went unnamed](#a-hung-disk-that-was-never-named). That bug is open.
+
+| commit | seed | what | faults | requests | mentions acknowledged | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `d26553ac7` | 9101 | successors, relays, starved and paused workers, bad links | 12 | 72,725 | 163,004 | all 29 held |
+| `9e36ae7ec` | 9102 | several of those at once; further clients | 13 | 47,055 + 31,758 | 78,362 | 28 held; `changes` 1 [false alarm](#a-false-alarm-on-watchlists) |
+| `9e36ae7ec` | 9103 | an upgrade from 0.3.0; queued expansions | 5 | 25,923 | 36,203 | all 29 held |
+| `9e36ae7ec` | 9104 | 64 shards; slow copies, two empty disks, a hung disk | 4 | 45,850 | 26,066 | 28 held; **`status` violated** |
+| `c04e54d2e` | 9105 | 64 shards; a purge, a backup and a restore under kills | 7 | 40,517 | 24,525 | all 29 held |
+| **`e32ed520a`** | 9106 | successors, late requests, bad links; further clients | 13 | 40,890 + 25,959 | 158,388 | all 29 held |
+| **`e32ed520a`** | 9107 | an upgrade from 0.3.0; queued expansions; a split | 6 | 24,843 | 35,926 | all 29 held |
+
+`c04e54d2e` has the same product as `e32ed520a`. The second number counts the further clients' requests. No run had a quarantine, a salvage or an overload, and only 9105 a restore.
+No failed run was repeated. 9105 has the faults that 9104 did not reach. A first start of 9106 was stopped before any fault, to make room on the machine.
+
+### The commands
+
+All have `--follow-every 2 --export-every 3600 --stall 0`, and all but 9104 ended their clients' part with `lose-all-segments`. All but the upgrades have `--mentions 60 --queries 60 --loads 2 --entity-analysts 2 --inspect-every 10`.
+The kinds in italics were added by a script around the checker, **which is not in the repository.**
+
+| seeds | options |
+| --- | --- |
+| 9101, 9102, 9106 | `--nodes 6 --shards 8 --backlog 8000 --base 4000 --stream-every 120 --set server-java-options=-Dcoref.relay.reads=0` |
+| 9104, 9105 | `--nodes 5 --shards 64 --base 6000 --stream-every 30` |
+| 9103, 9107 | `--nodes 5 --base 20000 --backlog 10000 --old-coref OLD/coref`, where OLD is `1622d81b` |
+
+| seed | `--kinds` |
+| --- | --- |
+| 9101 | `kill-two-distributors-mid-day,pause-node-of-relay,depose-distributor-in-last-stage,starved-tasks-mid-day,cut-node-of-relay,pause-executors-at-any-stage,kill-node-of-distributor-after-last-stage,delayed-link-of-distributor,lossy-link-of-node,split,power-loss-on-all` |
+| 9102 | *expansions* (its data queued none), *mixed faults*, *slow copies*, *mixed faults on bad links*, *further clients* |
+| 9103, 9107 | `upgrade-under-kills`, *expansions*; and in 9107 `split` |
+| 9104 | *slow copies*, `two-empty-disks,hung-disk-of-distributor` |
+| 9105 | `purge-and-kill-distributor,backup-under-kills,restore-last-backup` |
+| 9106 | `kill-two-distributors-mid-day`, *late requests*, `depose-distributor-in-last-stage,starved-tasks-mid-day`, *mixed faults on bad links*, *further clients* |
+
+| added kind | does |
+| --- | --- |
+| mixed faults | During days of 16,000, one worker after another is paused for 2 to 4.5 s, bookies and servers for about a second, and the distributor is killed or deposed |
+| on bad links | All links between nodes lose 2% of their packets, and those of two nodes delay them by 10 ± 8 ms |
+| slow copies | One node's bookie and server after another are paused for 0.4 to 1.5 s. Meanwhile all nodes lose power |
+| late requests | 1,500 mentions follow as soon as a day of 11,000 is taken up. Once they are taken up too, the distributor is killed; and the next time a worker is paused |
+| expansions | An entity of over 2,000 gets mentions that contradict it. The epoch of the lull then meets new mentions, or a kill. Both struck within it in 9103, and neither in 9107 |
+| further clients | They run while the relay is paused again and again, cut off with another node, delayed by 300 ms, and deaf to three nodes; on links that lose 3%; and with the distributor's node paused, and that of ZooKeeper's leader killed |
+
+### What was promised, and what the record showed
+
+The counts are of 9101, 9102 and 9106 together.
+
+| promise | evidence |
+| --- | --- |
+| The five promises hold when a successor continues an attempt (P330) | 14 were continued, with up to 59 stages. Two had late readings, and in two the first successor was killed too |
+| and when a silent worker is replaced, and returns (P331) | 10 returned to their shards |
+| and when a task runs twice | 77 running tasks were overtaken. No two runs differed |
+| and with late requests, and with short epochs | 3 epochs with a late reading, and 271 short ones. Each run ended settled, and its export verified |
+| Promise 3 holds through relays and early reads | The further clients' 49,256 answers never went back an epoch |
+| A revoked token or right ends at once, also for a cached reply | After 390 revocations, none of 4,680 requests was answered with data. 4,386 were refused, and the rest got a 503 or no answer |
+| No reply has an erased mention's text, from the epoch of its erasure on | 70 marked mentions were erased. 10,859 replies had shown a mark before, and none did after |
+| A cached reply is the one that would be made again | 46,947 replies to 15 URLs at all nodes. No URL had two bodies in one epoch, apart from its cursor |
+| `wait=true` names the first snapshot that holds the mentions, and their entities | 129 of 136 were answered in time. Each equalled the rows `added` in that epoch's feed, and no node answered 404 afterwards |
+| A `--replace` that is cut off withdraws nothing too early, and the next leaves just its file (P310) | 7 were killed, and the source was listed between two commands 4 times. Each of the 10 others that were to end left just its file |
+
+### A hung disk that was never named
+
+In 9104 the distributor's disk was frozen for 300 s. **The status never named the node, and no epoch came for 35 s,** against P332 and P334. No query failed at another node, and ingest there paused for at most 3 s.
+
+A dump of the supervisor's threads shows the cause. Its session with ZooKeeper had expired, and Curator's thread was blocked in logging that, on the frozen disk. So it got no new session for its report. We think that the node's own voter had served the session, since other nodes' sessions expired at that time too.
+A successor was elected after 13 s. It gave the node's worker its shards back, since that still answered, and waited for it in the last stage until 31 s after the freeze.
+
+Logs that never block would remove the cause. That was not built, and **no test forces the bug:** `hung-disk-of-distributor` meets it only at times.
+
+### A late request of a killed replacement
+
+A proxy in front of `serve` held back the requests of a `--replace`, which was then killed. They were delivered after another `--replace` had ended. That was done for a table with and without revisions, for NDJSON, and for filings.
+**Late withdrawals changed nothing. A late request of the load added the row that only the killed command had,** in all four. So P310 holds only until such a request arrives, and the next `--replace` should withdraw that row. Nothing is lost, and loading.md says only that what arrives *while it runs* stays.
+
+### The upgrade, with every epoch streamed
+
+**The 404s of the earlier upgrades are the checker's false alarms,** as far as new runs can show. This time every epoch's assignment and mentions were read, and the checker flagged nothing.
+Of 12,598 ids that had been shown, 39 were retired by the end. Each was asked for. 13 opened an entity with a mention that they had named. The other 26 answered 404, and each of those had named one mention, which had since been revised to a stranger. That is what api.md promises.
+The checker by itself still streams only some epochs, so it can still raise that alarm.
+
+The first epoch after the upgrade also took in about 2,900 new mentions. In it, 57 of 22,875 and 34 of 22,468 mentions changed their entity's id. All but 6 and 2 of those had been revised, and an epoch before the upgrade moved a few too. An upgrade without writes was not compared.
+Searches were not answered for 63 and 58 s, which again includes two starts of all nodes and a kill of every distributor.
+
+In the split of 9107, 28 of 1,472 queries failed on the larger side, all within 3 s of the cut. 26 asked for a shard with both servers on the smaller side, and two had lost their connection to ZooKeeper.
+
+### A false alarm on watchlists
+
+A watchlist listed an id that had neither gained nor lost a mention: it was made after `from`, and was ambiguous by then. changes.md says that such an id is in every answer, and the judge did not know that.
+It now requires the entry and its candidates. With that, the record of 9102 passes, and the runs from 9104 on had the new judge.
+
+### Not judged in this check
+
+- Whether a third copy went to a substitute, and which replies came from another node's cache. The record shows neither, though the counter of remembered replies rose when each node was asked a new URL once.
+- That `settled` is true only when no work is left. It is true beside queued expansions, as P161 now says. A lull's epoch whose distributor is deposed was not reached.
+- On the final commit: a hung disk, a loss of power, empty disks, a lull's epoch under a fault, and a kill after the last stage. Those ran only on the earlier ones.
+- Relays that come and go with the load, and more than one relay. Mail over two hops, which needs over 128 nodes.
+- `withdrawals-under-faults`, `--replace` in parts, `source drop`, bulk erasure, and searches within sources.
+- Upgrades from before 0.3.0, and of a `serve` folder, an export or a backup.
+- Salvage, growth, drains, splits of shards, zones, old and full disks, wrong clocks, overload, reordered packets, Kafka, S3, Python and the pages.
+- More than six nodes or 165,000 mentions, real machines, and all times.
