@@ -101,3 +101,71 @@ One node held 5.7 GB after the load, or 1.9 KB a mention where 32 nodes need 1.4
 Stages took up to six times as long, and we stopped after three minutes. The status named the full disks, and reported no loss. The full size cannot run for more than three days until a node stores less, and the placement has to stop moving shards when all disks are full.
 
 That fourth day was meant to try mail in one hop, which should save up to 5 s of a node's CPU in a day. **The trial says nothing about its speed.** It did show nodes that were dropped for a failed handshake, and 1,944 connections on one node.
+
+## 32 nodes, after the speed work
+
+**This table is not at the full size:** we had no time for a second run on 500 nodes. Three clusters of 32 ran at once, on different machines, with the same corpus: 96 million mentions, days of 2.88 million, and seed 110232.
+27 nodes had one core, and five seeds two. Each node was its own client, and asked 10 queries a second. `rebuild-reserve` and `idle-search` were off. Each column is one run. `701199f41` still had a rule of blocking that [was then removed](lone-mentions-travel.md), which adds 2 to 3% to the mail.
+
+| | `1622d81b` | `701199f41` | the same, with 8 shards a node | aim | limit |
+| --- | --- | --- | --- | --- | --- |
+| the load, s | 1,756 | 1,550 | 1,458 | 600 | 420 |
+| three days, s | 173, 119, 119 | **87, 80, 90** | 98, 76, 86 | 45 | 13 |
+| their queued expansions afterwards, s | none | 46 | not kept | | |
+| a day's mention: CPU of all JVMs, µs | 634 | 451 | | | 93 |
+| a node's day: MB sent; read from disk | 460; 2,700 | 370; 3,700 | | | 180 |
+| queries: the median client's p50, p99; the worst p99, ms | 21, 143; 366 | 17, 94; 141 | | p99 50 | 6 |
+| failed queries | 4 of 130,000 | 0 of 81,000 | | 0 | |
+| a feed of 1,200 a second: p50, p99, s | 43, 58 | 22, 30 | 13, 18 | p99 3 | |
+| a sample's precision, recall | .9723, .9427 | .9730, .9423 | | | |
+
+The third column is from one client's log, since we ended the clients too early. **Eight shards show no clear gain** for a day. With the queue, three days took 303 s against 412. The old version's first day had a slow node, so the fairer figure is that of the other two: 0.71 of the time, or 0.84 with the queue.
+
+### The second day
+
+| phase | runs | half | 90% | last | tasks | mail | JVM | server | store | client | kernel, network | disk | stolen | idle | why the last was last, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the first stage | 1 | 5.2 | 5.2 | 5.2 | 0 | 0 | 1 | 25 | 6 | 6 | 22 | 0 | 10 | 30 |  |
+| ReadMentions | 1 | 2.9 | 3.7 | 3.7 | 11 | 9 | 16 | 9 | 4 | 3 | 31 | 1 | 12 | 5 | a shared core 0.1 |
+| AdmitMentions | 1 | 0.6 | 1.1 | 1.4 | 20 | 2 | 8 | 8 | 2 | 3 | 22 | 4 | 7 | 23 | a shared core 0.4 |
+| SummarizeMentions | 1 | 3.9 | 4.6 | 5.2 | 45 | 5 | 3 | 8 | 2 | 3 | 15 | 0 | 8 | 11 | more work 0.5 |
+| LookUpKeys | 1 | 2.1 | 2.5 | 3.4 | 35 | 8 | 2 | 6 | 2 | 2 | 19 | 1 | 9 | 15 | a shared core 0.9 |
+| RouteMentions | 1 | 1.0 | 1.4 | 1.9 | 27 | 8 | 2 | 7 | 2 | 2 | 21 | 0 | 11 | 20 | a shared core 0.5 |
+| InitialClustering | 1 | 6.5 | 7.9 | 9.1 | 47 | 2 | 5 | 7 | 2 | 3 | 16 | 0 | 7 | 12 | a shared core 1.2 |
+| Blocking | 3 | 3.4 | 4.1 | 5.2 | 43 | 3 | 3 | 7 | 2 | 2 | 16 | 1 | 7 | 17 | a shared core 1.0, its host 0.1 |
+| SelectCandidates | 2 | 2.7 | 3.4 | 4.6 | 20 | 11 | 3 | 8 | 2 | 2 | 24 | 1 | 11 | 19 | a shared core 1.2 |
+| ScoreCandidates | 2 | 4.0 | 5.0 | 6.1 | 53 | 1 | 1 | 7 | 2 | 2 | 12 | 0 | 5 | 17 | a shared core 0.7, more work 0.4 |
+| SampleSuperEntities | 2 | 1.5 | 1.9 | 2.3 | 41 | 4 | 2 | 6 | 2 | 2 | 14 | 0 | 7 | 24 | a shared core 0.4 |
+| ClaimEntities | 1 | 0.5 | 0.9 | 1.4 | 16 | 2 | 1 | 7 | 2 | 3 | 21 | 7 | 8 | 33 | more work 0.5 |
+| EmitIndexDeltas | 1 | 5.9 | 7.6 | 8.7 | 36 | 5 | 2 | 8 | 2 | 2 | 18 | 3 | 10 | 15 | a shared core 1.2 |
+| UpdateQueryIndex | 1 | 4.3 | 5.9 | 6.1 | 37 | 2 | 4 | 7 | 2 | 3 | 18 | 1 | 9 | 18 | a shared core 0.2 |
+| IndexSharedTerms | 1 | 1.0 | 1.3 | 1.6 | 37 | 2 | 3 | 7 | 2 | 2 | 15 | 1 | 7 | 23 | a shared core 0.3 |
+| WriteSegments | 1 | 6.8 | 8.3 | 9.9 | 0 | 3 | 16 | 7 | 15 | 3 | 26 | 0 | 14 | 16 | a shared core 1.7 |
+| until the clients saw it | 1 | 1.1 | 1.4 | 1.4 | 0 | 0 | 0 | 20 | 4 | 4 | 17 | 0 | 11 | 44 | polling 0.1 |
+| shorter ones | 29 | 1.1 | 1.7 | 2.2 | 16 | 3 | 2 | 7 | 2 | 2 | 15 | 1 | 7 | 44 | a shared core 0.4, its host 0.2 |
+| **all** | 51 | 54.4 | 67.8 | 79.6 | 29 | 4 | 5 | 9 | 4 | 3 | 19 | 1 | 9 | 18 | a shared core 10.1, more work 1.4, its host 0.2 |
+| meanwhile: sending | 1 | 3.9 | 4.4 | 4.8 | 0 | 0 | 0 | 28 | 7 | 7 | 23 | 0 | 10 | 25 |  0.4 |
+
+### Faults
+
+| what was done | what came of it |
+| --- | --- |
+| The distributor's node and another were cut off for 20 s, 31 s into a day's epoch | The successor was elected after 4 s, and continued with all six stages 12 s later. The epoch took **133 s for 75**, with those nodes and a slow one out until its end, and with disks that were 85% full. The aim is 15 s more. 105 queries failed at clients that asked only sound nodes; we did not find out why |
+| Under a feed, 12 of the 32 nodes were cut off for 20 s, the distributor's among them. 30 s later all 32 lost power | **All 45,670 acknowledged mentions were there.** Most nodes served after 28 to 47 s. No epoch came between the split and the loss of power, and the first one afterwards took 80 s |
+| Nothing | One node was taken for silent at least twice in a load, and was back within a second with its shards |
+
+VERIFY
+
+**A wrong guess.** Our first look after the loss of power missed three quarters of the mentions. It had waited for `waiting` to be 0 in the status, which happens when an epoch takes them up, and not when it is published.
+
+### What stands in the way
+
+A day is now at six times the limit, and a load at four. The tail is down to 12 s, so the machines are busy, and mostly not with tasks. In this order:
+
+1. **Sending: 32% of the cores, against 29% for tasks.** A node still sends 4 KB for each mention. `ReadMentions` and `WriteSegments` only move bytes, and take 14 s of a day, and a third of a load's epoch. Faster tasks therefore gave the load little: its epochs took 116 to 132 s, and the old version's 111 to 181.
+2. **Idle: 18% before the 90%, and the tail after it.** Each stage waits for the nodes whose cores are most taken by traffic. Nothing runs beside the barriers yet: [the second lane](plans.md) is only a design.
+3. **The page cache is too small for [the prefetch](resident-tables.md).** It has 1.2 to 1.4 GB, and the prefetch may ask for as much as the heap holds. Reads rose by a third, though tasks wait for them only 1% of the time. We did not time a day without it.
+4. **A feed's epoch takes 14 s for 570 mentions a node,** in which tasks compute for 6% of the time. Half of the nodes are done after 5 s. Small tasks take ten times their CPU, on cold pages and behind queries, and a few nodes' merges make `WriteSegments` last 3.6 s.
+5. **A late client costs a whole epoch.** In each of three days that began with newly started clients, one part of 32 came after the first stage, and its 3% took another 20 to 35 s. So we have no clean day without queries. The first 97% of one took 71 s.
+6. **A day's files are not collected soon enough for 8 GiB:** 5.4 GB after the load, and 7.0 after six days.
+7. **Entities are renamed 36 times as often** as in the old version: 102,600 times in three days, against 2,805. A merge of equal entities [now gets a new id](one-rule-for-ids.md), and the old ids lead there. We did not measure how much of the rise that explains.
