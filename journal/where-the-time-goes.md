@@ -150,11 +150,12 @@ The third column is from one client's log, since we ended the clients too early.
 
 | what was done | what came of it |
 | --- | --- |
-| The distributor's node and another were cut off for 20 s, 31 s into a day's epoch | The successor was elected after 4 s, and continued with all six stages 12 s later. The epoch took **133 s for 75**, with those nodes and a slow one out until its end, and with disks that were 85% full. The aim is 15 s more. 105 queries failed at clients that asked only sound nodes; we did not find out why |
+| The distributor's node and another were cut off for 20 s, 31 s into a day's epoch | The successor was elected after 4 s, and continued with all six stages 12 s later. The epoch took **133 s for 75**, with a slow node that left as well, and with disks that were 85% full. The aim is 15 s more. 105 queries failed at clients that asked only sound nodes; we did not find out why |
 | Under a feed, 12 of the 32 nodes were cut off for 20 s, the distributor's among them. 30 s later all 32 lost power | **All 45,670 acknowledged mentions were there.** Most nodes served after 28 to 47 s. No epoch came between the split and the loss of power, and the first one afterwards took 80 s |
 | Nothing | One node was taken for silent at least twice in a load, and was back within a second with its shards |
 
-VERIFY
+**`verify` passed** on the second cluster's 113,280,000 mentions, after six days, the feed and the cut. B-cubed precision is .975 and recall .945, and the worst false merge misplaces 716 of 2,184 mentions. The other two clusters were not verified.
+It took three tries. With 32 exports at once, eight and then five gave up with "was silent for 20 s", mostly on the stream `loaded`. The last five passed when they ran again beside fewer others. We did not find the cause.
 
 **A wrong guess.** Our first look after the loss of power missed three quarters of the mentions. It had waited for `waiting` to be 0 in the status, which happens when an epoch takes them up, and not when it is published.
 
@@ -162,7 +163,7 @@ VERIFY
 
 A day is now at six times the limit, and a load at four. The tail is down to 12 s, so the machines are busy, and mostly not with tasks. In this order:
 
-1. **Sending: 32% of the cores, against 29% for tasks.** A node still sends 4 KB for each mention. `ReadMentions` and `WriteSegments` only move bytes, and take 14 s of a day, and a third of a load's epoch. Faster tasks therefore gave the load little: its epochs took 116 to 132 s, and the old version's 111 to 181.
+1. **Sending: 32% of the cores, against 29% for tasks.** A node still sends 4 KB for each mention. `ReadMentions` and `WriteSegments` only move bytes, and take 14 s of a day, and a third of a load's epoch. Faster tasks therefore gave the load little: its epochs took 105 to 132 s, and the old version's 111 to 181.
 2. **Idle: 18% before the 90%, and the tail after it.** Each stage waits for the nodes whose cores are most taken by traffic. Nothing runs beside the barriers yet: [the second lane](plans.md) is only a design.
 3. **The page cache is too small for [the prefetch](resident-tables.md).** It has 1.2 to 1.4 GB, and the prefetch may ask for as much as the heap holds. Reads rose by a third, though tasks wait for them only 1% of the time. We did not time a day without it.
 4. **A feed's epoch takes 14 s for 570 mentions a node,** in which tasks compute for 6% of the time. Half of the nodes are done after 5 s. Small tasks take ten times their CPU, on cold pages and behind queries, and a few nodes' merges make `WriteSegments` last 3.6 s.
