@@ -12,6 +12,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>coref</groupId>
+      <artifactId>coref-common</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.dynatrace.hash4j</groupId>
       <artifactId>hash4j</artifactId>
       <version>0.26.0</version>

@@ -1,5 +1,6 @@
 package coref.dataflow;
 
+import coref.common.ThreadPools;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArraySet;
@@ -135,6 +136,7 @@ public final class Exchange {
     if (!running.sendable.contains(channel.number)) {
       throw undeclared("sends on", channel);
     }
+    ThreadPools.checkInterrupted();
     flush();
     draftChannel = channel.number;
     draftKey = key;
@@ -154,6 +156,7 @@ public final class Exchange {
     for (Packet packet : received) {
       if (packet.channel() == channel.number) {
         for (ByteReader in = new ByteReader(packet.bytes()); in.hasMore(); ) {
+          ThreadPools.checkInterrupted();
           long key = in.key();
           int end = in.count() + in.position();
           receiver.receive(key, in);
@@ -187,6 +190,7 @@ public final class Exchange {
     places.sort();
     for (int next = 0, fetched = 0; next < places.size(); ) {
       if (next >= fetched) {
+        ThreadPools.checkInterrupted();
         fetched = prefetch(readers, places, next);
       }
       long key = places.key(next);

@@ -5,10 +5,8 @@ import coref.dataflow.Exchange;
 import coref.dataflow.KeyRange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.dataflow.Workers;
 import coref.dataflow.plan.Pipeline;
 import coref.distributor.EpochBuilder.EpochStages;
-import coref.distributor.PreemptibleWorkers.PreemptionSignal;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.MergeTiming;
 import coref.inference.context.InferenceSettings;
@@ -49,7 +47,6 @@ import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToLongFunction;
 
 /**
@@ -67,7 +64,11 @@ final class BuildAttempt implements PassPlanner.PassRunner {
       BlobModelStore models,
       EpochStages epochStages,
       DiskBudget diskBudget,
-      AttemptLog attempts) {}
+      AttemptLog attempts) {
+    Shared with(EpochWorkers.Factory workers) {
+      return new Shared(environment, workers, search, models, epochStages, diskBudget, attempts);
+    }
+  }
 
   private final TaskEnvironment environment;
   private final EpochWorkers.Factory factory;
@@ -91,9 +92,6 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private long indivisibleBytes;
 
   private boolean releasesExpansions;
-
-  /** If not null, a pass is abandoned on this signal, unless it has begun to write. */
-  private PreemptionSignal yieldsTo;
 
   BuildAttempt(Shared shared, Manifest base, Cut cut, long refitRequests, long expectedCorpus)
       throws IOException {
@@ -168,11 +166,11 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     }
   }
 
-  /** An epoch that changes no entity, and only merges segments. It yields in any stage. */
-  Manifest buildMerges(PreemptionSignal signal) throws IOException {
+  /** An epoch that changes no entity, and only merges segments. */
+  Manifest buildMerges() throws IOException {
     long start = System.nanoTime();
     try (EpochWorkers workers = factory.begin(draft.manifest(), 0)) {
-      Pipeline pipeline = disk.beginPass(new PreemptibleWorkers(workers, signal));
+      Pipeline pipeline = disk.beginPass(workers);
       Compactor.CompactionLimits limits = disk.limits();
       PassResult same =
           new PassResult(base.resolution().afterMoves(0, 0), new Counters(), List.of());
@@ -183,11 +181,10 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     return finish(start);
   }
 
-  /** An epoch that only does the queued expansions. It yields until it begins to write. */
-  Manifest buildExpansions(PreemptionSignal signal) throws IOException {
+  /** An epoch that only does the queued expansions. */
+  Manifest buildExpansions() throws IOException {
     long start = System.nanoTime();
     releaseExpansions();
-    yieldsTo = signal;
     if (runPass(PassSpec.of(MentionInput.NOTHING), /* last= */ true, /* limited= */ true)
         .isPresent()) {
       throw new ShardOverflowException("its decisions are regrouped in steps");
@@ -195,10 +192,9 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     return finish(start);
   }
 
-  Optional<Manifest> buildIdle(
-      IdleSearchProgress progress, long sliceBytes, PreemptionSignal signal) throws IOException {
+  Optional<Manifest> buildIdle(IdleSearchProgress progress, long sliceBytes) throws IOException {
     long start = System.nanoTime();
-    return searchSlice(progress, sliceBytes, signal, PassPosition.ONLY) == 0
+    return searchSlice(progress, sliceBytes, factory, PassPosition.ONLY) == 0
         ? Optional.empty()
         : Optional.of(finish(start));
   }
@@ -208,14 +204,14 @@ final class BuildAttempt implements PassPlanner.PassRunner {
    * keep. If it throws, the attempt is as it was.
    */
   long searchSlice(
-      IdleSearchProgress progress, long sliceBytes, PreemptionSignal signal, PassPosition pass)
+      IdleSearchProgress progress,
+      long sliceBytes,
+      EpochWorkers.Factory yielding,
+      PassPosition pass)
       throws IOException {
     boolean alone = pass == PassPosition.ONLY;
-    try (EpochWorkers workers = factory.begin(draft.manifest(), 0)) {
-      AtomicBoolean writing = new AtomicBoolean();
-      Workers yielding =
-          new PreemptibleWorkers(workers, () -> !writing.get() && signal.isWorkWaiting());
-      Pipeline pipeline = disk.beginPass(new MemoryBoundedWorkers(yielding, search.taskBytes()));
+    try (EpochWorkers workers = yielding.begin(draft.manifest(), 0)) {
+      Pipeline pipeline = disk.beginPass(new MemoryBoundedWorkers(workers, search.taskBytes()));
       if (disk.allowance().freeRatio() < Compactor.LOW_SPACE_RATIO
           || disk.allowance().mergedBytes() < sliceBytes) {
         throw new IdleSearchScheduler.NoDiskSpaceException();
@@ -233,8 +229,6 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         SettleIds.PLAN.run(new SettleIds(context, QueryIndex::publishedSize), pipeline);
       }
       EpochBuilder.index(pipeline, outcome, base.epoch() + 1, pass, search, /* logged= */ true);
-      // A cancelled task could still be storing blobs under the next epoch's number.
-      writing.set(true);
       commit(outcome, pipeline, workers, alone);
       return gain;
     }
@@ -292,17 +286,10 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         limited ? search.taskBytes() + indivisibleBytes : MemoryBoundedWorkers.NO_LIMIT;
     boolean refit = last && refitRequests > base.refitRequests();
     try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
-      AtomicBoolean writing = new AtomicBoolean();
-      Workers yielding =
-          yieldsTo == null
-              ? workers
-              : new PreemptibleWorkers(workers, () -> !writing.get() && yieldsTo.isWorkWaiting());
       Pipeline pipeline =
           disk.beginPass(
               new MemoryBoundedWorkers(
-                  yielding,
-                  taskBytes,
-                  peak -> indivisibleBytes = Math.max(indivisibleBytes, peak)));
+                  workers, taskBytes, peak -> indivisibleBytes = Math.max(indivisibleBytes, peak)));
       PassResult outcome =
           resolve(
               pipeline,
@@ -317,7 +304,6 @@ final class BuildAttempt implements PassPlanner.PassRunner {
       // A refit ends most loads, and its review would leave their merges to the first days.
       RefitProgress underWay = outcome.resolution().refit();
       boolean reviewing = underWay != null && underWay.phase() == RefitPhase.REVIEWING;
-      writing.set(true);
       commit(outcome, pipeline, workers, reviewing && input.mentions() == 0);
       return next;
     }

@@ -1,7 +1,6 @@
 package coref.distributor;
 
 import coref.dataflow.plan.Pipeline;
-import coref.distributor.PreemptibleWorkers.PreemptionSignal;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.MergeTiming;
 import coref.distributor.rebuild.OrderKeeper;
@@ -29,13 +28,9 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Builds the snapshot that follows another, as far as durable segments. It publishes nothing. */
 final class EpochBuilder {
-  private static final Logger LOG = LoggerFactory.getLogger(EpochBuilder.class);
-
   /** The stages of an epoch, but for the last. */
   interface EpochStages {
     PassResult resolve(
@@ -188,26 +183,26 @@ final class EpochBuilder {
    * The snapshot after the next slice of the idle search, or nothing if that gains too little.
    *
    * @param sliceBytes about how much the slice sends to each shard
-   * @throws PreemptibleWorkers.PreemptedException if other work came first. Nothing was written
    */
   Optional<Manifest> buildIdle(
-      Manifest base, Cut cut, IdleSearchProgress progress, long sliceBytes, PreemptionSignal signal)
+      Manifest base,
+      Cut cut,
+      IdleSearchProgress progress,
+      long sliceBytes,
+      EpochWorkers.Factory workers)
       throws IOException {
-    BuildAttempt attempt = new BuildAttempt(shared, base, cut, base.refitRequests(), 0);
-    Optional<Manifest> next = attempt.buildIdle(progress, sliceBytes, signal);
+    BuildAttempt attempt = idleAttempt(base, cut, workers);
+    Optional<Manifest> next = attempt.buildIdle(progress, sliceBytes);
     next.ifPresent(
         built -> diskBudget.built(attempt.disk().allowance(), attempt.disk().merging(), built));
     return next;
   }
 
-  /**
-   * The snapshot after the queued expansions. A failure is no failed attempt.
-   *
-   * @throws PreemptibleWorkers.PreemptedException if other work came first
-   */
-  Manifest buildExpansions(Manifest base, Cut cut, PreemptionSignal signal) throws IOException {
-    BuildAttempt attempt = new BuildAttempt(shared, base, cut, base.refitRequests(), 0);
-    Manifest next = attempt.buildExpansions(signal);
+  /** The snapshot after the queued expansions. */
+  Manifest buildExpansions(Manifest base, Cut cut, EpochWorkers.Factory workers)
+      throws IOException {
+    BuildAttempt attempt = idleAttempt(base, cut, workers);
+    Manifest next = attempt.buildExpansions();
     diskBudget.built(attempt.disk().allowance(), attempt.disk().merging(), next);
     return next;
   }
@@ -216,27 +211,21 @@ final class EpochBuilder {
     return !base.isEmpty() && base.resolution().settled() && diskBudget.isCompactionDue(base);
   }
 
-  /**
-   * The same snapshot in fewer bytes or layers. Empty if other work came first, or if it has
-   * failed, which is no failed attempt. It may then have left blobs behind.
-   */
-  Optional<Manifest> buildMerges(Manifest base, Cut cut, PreemptionSignal signal)
-      throws InterruptedException {
-    try {
-      BuildAttempt attempt = new BuildAttempt(shared, base, cut, base.refitRequests(), 0);
-      Manifest next = attempt.buildMerges(signal);
-      diskBudget.built(attempt.disk().allowance(), MergeTiming.CATCHING_UP, next);
-      return Optional.of(next);
-    } catch (PreemptibleWorkers.PreemptedException e) {
-      LOG.info("the merges of an idle service are abandoned for other work");
-    } catch (IOException | RuntimeException | VirtualMachineError e) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new InterruptedException();
-      }
-      LOG.warn("the merges of an idle service failed, and will be repeated: {}", e.toString());
-      diskBudget.mergesFailed();
-    }
-    return Optional.empty();
+  /** The same snapshot in fewer bytes or layers. */
+  Manifest buildMerges(Manifest base, Cut cut, EpochWorkers.Factory workers) throws IOException {
+    BuildAttempt attempt = idleAttempt(base, cut, workers);
+    Manifest next = attempt.buildMerges();
+    diskBudget.built(attempt.disk().allowance(), MergeTiming.CATCHING_UP, next);
+    return next;
+  }
+
+  void mergesFailed() {
+    diskBudget.mergesFailed();
+  }
+
+  private BuildAttempt idleAttempt(Manifest base, Cut cut, EpochWorkers.Factory workers)
+      throws IOException {
+    return new BuildAttempt(shared.with(workers), base, cut, base.refitRequests(), 0);
   }
 
   SegmentCache segments() {

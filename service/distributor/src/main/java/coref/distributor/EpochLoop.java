@@ -7,7 +7,6 @@ import coref.common.ThreadPools;
 import coref.distributor.backup.BackupScheduler;
 import coref.distributor.backup.BackupSource;
 import coref.distributor.disk.GarbageCollector;
-import coref.distributor.disk.MergeTiming;
 import coref.distributor.maintenance.ExpansionSchedule;
 import coref.distributor.maintenance.ExpansionSchedule.Waiting;
 import coref.distributor.maintenance.Maintenance;
@@ -15,8 +14,10 @@ import coref.distributor.maintenance.MaintenanceTask;
 import coref.distributor.maintenance.MaintenanceTask.NextEpoch;
 import coref.distributor.maintenance.MaintenanceTask.Problem;
 import coref.distributor.maintenance.MaintenanceTask.Turn;
-import coref.distributor.maintenance.ShortEpochSchedule;
+import coref.distributor.maintenance.QuarantineRetrySchedule;
+import coref.distributor.maintenance.RefitRetrySchedule;
 import coref.distributor.maintenance.SplitTask;
+import coref.distributor.maintenance.TuningWatch;
 import coref.inference.context.InferenceSettings;
 import coref.store.ExponentialBackoff;
 import coref.store.Storage;
@@ -115,7 +116,7 @@ public final class EpochLoop implements AutoCloseable {
   private final QuarantineRetrySchedule retries;
   private final RefitRetrySchedule refits;
   private final ExpansionSchedule expansions;
-  private final ShortEpochSchedule shortEpochs = new ShortEpochSchedule();
+  private final EpochStarter epochs;
   private final IdleSearchScheduler idle;
   private final Semaphore wakeUps = new Semaphore(0);
   private final EpochRateLimit rate = new EpochRateLimit(System::nanoTime);
@@ -158,6 +159,7 @@ public final class EpochLoop implements AutoCloseable {
     this.idle =
         new IdleSearchScheduler(
             storage.pointer(), builder, settings.idleDelay(), settings.search());
+    this.epochs = new EpochStarter(storage, builder, debouncer, idle, expansions, this::takeUp);
   }
 
   /**
@@ -231,7 +233,7 @@ public final class EpochLoop implements AutoCloseable {
     }
   }
 
-  /** Publishes one epoch, or else searches an idle slice. Returns false if it did neither. */
+  /** Publishes one epoch, or else does a piece of idle work. Returns false if it did neither. */
   private boolean advance(
       GarbageCollector collector, Maintenance maintenance, SnapshotPublisher publisher)
       throws IOException, DeposedException, InterruptedException {
@@ -260,21 +262,14 @@ public final class EpochLoop implements AutoCloseable {
       debouncer.idle();
       report(problem);
       status = LoopStatus.IDLE;
-      if (published.resolution().settled() && expansions.isDue(published, Waiting.NOTHING)) {
-        expandWhileIdle(published, cut, collector, publisher);
-        return true;
-      }
-      if (builder.isCompactionDue(published)) {
-        mergeWhileIdle(published, cut, collector, publisher);
-        return true;
-      }
-      return idle.advance(published, cut, () -> isWorkWaiting(published), publisher::publish);
+      return new IdleWork(builder, expansions, idle, publisher, () -> discardAttempts(collector))
+          .advance(published, cut, () -> isWorkWaiting(published));
     }
     Optional<EpochInput> unfinished =
-        task.isEmpty() ? unfinished(published, cut) : Optional.empty();
+        task.isEmpty() ? epochs.unfinished(published, cut) : Optional.empty();
     attempts.running(null);
     if (unfinished.isPresent()) {
-      Manifest next = resume(published, unfinished.get(), refitRequests);
+      Manifest next = epochs.resume(published, unfinished.get(), refitRequests);
       publisher.publish(next);
       endTurn(next);
       return true;
@@ -284,7 +279,7 @@ public final class EpochLoop implements AutoCloseable {
         base ->
             builder.keepOrders(
                 published.covering(base.cut().streams()),
-                build(published, base, cut, refitRequests, erasures));
+                epochs.build(published, base, cut, refitRequests, erasures));
     Manifest next = task.isPresent() ? task.get().step(turn, epoch) : epoch.buildOn(published);
     publisher.publish(erasures.countedIn(next));
     endTurn(next);
@@ -294,80 +289,13 @@ public final class EpochLoop implements AutoCloseable {
     return true;
   }
 
-  /** What the previous distributor was building on this snapshot, if the workers still have it. */
-  private Optional<EpochInput> unfinished(Manifest published, Cut cut) {
-    return attempts.mayContinue()
-        ? builder
-            .workers()
-            .unfinished()
-            .filter(it -> it.base() == published.epoch() && it.isWithin(cut, published.cut()))
-        : Optional.empty();
-  }
-
-  /**
-   * Builds that epoch from the same cut. It was taken after the base was published, so promise 5
-   * holds. Mentions and erasures that have come since are left to the next epoch.
-   */
-  private Manifest resume(Manifest base, EpochInput input, long refitRequests) throws IOException {
-    attempts.continuing();
-    takeUp(base, input.cut());
-    builder.workers().keepForSuccessor(input);
-    Manifest next =
-        builder.build(
-            base,
-            input.cuts().get(0),
-            refitRequests,
-            input.expectedCorpus(),
-            BuildAttempt.Prelude.NONE,
-            input::cutAfter);
-    return ErasureRequests.of(input).countedIn(builder.keepOrders(base, next));
-  }
-
-  private void takeUp(Manifest base, Cut cut) {
-    status = new LoopStatus(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
-    LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
-  }
-
-  private void expandWhileIdle(
-      Manifest published, Cut cut, GarbageCollector collector, SnapshotPublisher publisher)
-      throws IOException, DeposedException, InterruptedException {
-    Manifest next;
-    try {
-      next = builder.buildExpansions(published, cut, () -> isWorkWaiting(published));
-    } catch (PreemptibleWorkers.PreemptedException e) {
-      LOG.info("the queued expansions are abandoned for other work");
-      discardAttempts(collector);
-      return;
-    } catch (IOException | RuntimeException | VirtualMachineError e) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new InterruptedException();
-      }
-      LOG.warn("the queued expansions failed, and get an ordinary epoch: {}", e.toString());
-      expansions.failedAlone();
-      discardAttempts(collector);
-      return;
-    }
-    publisher.publish(next);
-    endTurn(next);
-  }
-
-  private void mergeWhileIdle(
-      Manifest published, Cut cut, GarbageCollector collector, SnapshotPublisher publisher)
-      throws IOException, DeposedException, InterruptedException {
-    Optional<Manifest> merged =
-        builder.buildMerges(published, cut, () -> mentionsWait(published, storage.log().cut(cut)));
-    if (merged.filter(MergeTiming::hasMerged).isPresent()) {
-      publisher.publish(merged.get());
-    } else {
-      discardAttempts(collector);
-    }
+  private void takeUp(long mentions) {
+    status = new LoopStatus(mentions, status.failuresInARow, status.lastError);
   }
 
   /** Clears away what a failed attempt has left, and returns the newest snapshot. */
   private Manifest beginTurn(GarbageCollector collector) throws IOException, DeposedException {
-    if (idle.takeFailure()
-        || status.failuresInARow > 0
-        || storage.blobs().catalogue().takeDiscardRequest()) {
+    if (status.failuresInARow > 0 || storage.blobs().catalogue().takeDiscardRequest()) {
       discardAttempts(collector);
     }
     Manifest published = storage.pointer().latest();
@@ -414,73 +342,6 @@ public final class EpochLoop implements AutoCloseable {
 
   private static boolean mentionsWait(Manifest published, Cut cut) {
     return !LogMentionInput.between(published.cut(), cut).isEmpty();
-  }
-
-  private static Waiting waiting(Manifest base, Cut cut) {
-    if (!mentionsWait(base, cut)) {
-      return Waiting.NOTHING;
-    }
-    return IdleSearchScheduler.isBurst(base, cut) ? Waiting.BURST : Waiting.FEED;
-  }
-
-  /** The next snapshot, from the published one or from a rebuild of it. */
-  private Manifest build(
-      Manifest published, Manifest base, Cut cut, long refitRequests, ErasureRequests erasures)
-      throws IOException, InterruptedException {
-    // A salvage has appended to the log, and a restore must hold all that it has let through.
-    if (!base.equals(published)) {
-      cut = storage.log().cut(base.cut());
-    }
-    long held = base.resolution().mentions();
-    int shards = base.sharding().shards();
-    boolean ordinary = base.equals(published) && attempts.current().failures() == 0;
-    boolean inBase = BaseLoad.isExpected(base, storage);
-    if (!inBase || !debouncer.cameDuringLastEpoch(base.cut(), cut, shards)) {
-      cut = debouncer.awaitCut(base.cut(), held, cut, shards, ordinary && !inBase);
-    }
-    while (true) {
-      long expectedCorpus =
-          inBase ? 0 : debouncer.expectedCorpus(base.cut(), base.resolution(), cut, shards);
-      takeUp(base, cut);
-      EpochInput input = erasures.inputOf(base, cut, expectedCorpus);
-      if (base.equals(published)) {
-        builder.workers().keepForSuccessor(input);
-      }
-      AttemptInput.LaterCuts later =
-          ordinary && !inBase ? lateRequests(base, input) : AttemptInput.LaterCuts.NONE;
-      BuildAttempt.Prelude slice = idle.shareOfEpoch(base, cut, storage.log(), ordinary);
-      boolean releases = base.equals(published) && expansions.isDue(base, waiting(base, cut));
-      BuildAttempt.Prelude prelude = releases ? slice.then(BuildAttempt::releaseExpansions) : slice;
-      if (ordinary
-          && !releases
-          && refitRequests == base.refitRequests()
-          && debouncer.lagsBehindFeed()
-          && shortEpochs.takeIfDue(base, status.backlog)) {
-        LOG.info("epoch {}: following the short plan", base.epoch() + 1);
-        prelude = prelude.then(BuildAttempt::useShortPlan);
-      }
-      try {
-        return builder.build(base, cut, refitRequests, expectedCorpus, prelude, later);
-      } catch (TentativeCut.BurstResumedException e) {
-        cut = e.cut;
-      }
-    }
-  }
-
-  /** Takes in what arrives during the first stage, and notes each further cut for a successor. */
-  private AttemptInput.LaterCuts lateRequests(Manifest base, EpochInput first) {
-    EpochInput[] input = {first};
-    return last -> {
-      Optional<Cut> later =
-          debouncer.extend(
-              base.cut(), base.resolution().mentions(), last, base.sharding().shards());
-      if (later.isPresent()) {
-        takeUp(base, later.get());
-        input[0] = input[0].extendedTo(later.get());
-        builder.workers().amendKept(input[0]);
-      }
-      return later;
-    };
   }
 
   /**

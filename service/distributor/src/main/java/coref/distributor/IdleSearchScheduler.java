@@ -1,7 +1,6 @@
 package coref.distributor;
 
 import coref.distributor.PreemptibleWorkers.PreemptedException;
-import coref.distributor.PreemptibleWorkers.PreemptionSignal;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ShardOverflowException;
 import coref.query.index.PassPosition;
@@ -12,6 +11,7 @@ import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.TableFamily;
+import coref.store.worker.EpochWorkers;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -24,11 +24,9 @@ import org.slf4j.LoggerFactory;
  * Decides when the next slice of the {@link coref.inference.stages.idle.IdleSearch} runs, and keeps
  * its {@link IdleSearchProgress}.
  *
- * <p>An idle service searches one slice after another, and abandons it for any other work. Under a
- * feed that leaves no such time, an epoch now and then begins with a slice.
- *
- * <p>Nobody has asked for this work. So a slice that fails is no failed {@link AttemptLog attempt}:
- * it quarantines nothing and deposes nobody, and in the end it is skipped.
+ * <p>An idle service searches one slice after another, as {@link IdleWork}. Under a feed that
+ * leaves no such time, an epoch now and then begins with a slice, within a strict share of the
+ * time. A slice that keeps failing is skipped.
  */
 final class IdleSearchScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(IdleSearchScheduler.class);
@@ -40,9 +38,16 @@ final class IdleSearchScheduler {
   private static final long BYTES_PER_SLICE_MENTION = 2 << 10;
 
   /**
-   * So the idle search gets a twentieth of a feed's time, and delays that share of its mentions.
+   * A slice may hold a feed up for this share of the time since the last one, and is then
+   * abandoned. So fewer than one mention in a hundred waits for it, however large the corpus.
    */
-  private static final int FEED_TIME_PER_SLICE_TIME = 19;
+  private static final int FEED_TIME_PER_SLICE_TIME = 200;
+
+  /** And for so long in any case. */
+  private static final Duration MIN_SLICE_TIME = Duration.ofSeconds(1);
+
+  /** The next slice is allowed so many times what the last one has taken. */
+  private static final int SLICE_TIME_MARGIN = 2;
 
   /** Still smaller slices would be hardly shorter, since each reads all entities. */
   private static final int FEED_SLICES_PER_SLICE = 8;
@@ -54,11 +59,6 @@ final class IdleSearchScheduler {
   private static final int MAX_SLICES = 1 << 12;
   private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(10);
   private static final Duration NO_DISK_SPACE_BACKOFF = Duration.ofMinutes(5);
-
-  /** What the loop does with the outcome of a slice. */
-  interface SlicePublisher {
-    void publish(Manifest next) throws IOException, DeposedException, InterruptedException;
-  }
 
   /** The disks have no space for a slice. */
   static final class NoDiskSpaceException extends IOException {
@@ -79,6 +79,9 @@ final class IdleSearchScheduler {
   /** When an epoch has to make room for a slice. */
   private long owedAt;
 
+  /** When the last slice or burst ended. A feed has had all the time since. */
+  private long feedSince;
+
   /** When the pause after a failure ends. */
   private long retryAt;
 
@@ -86,7 +89,6 @@ final class IdleSearchScheduler {
   private Outcome unrecorded;
 
   private int failures;
-  private boolean justFailed;
 
   /** What a slice has gained, or else why it has ended early. */
   private record Outcome(long gain, Throwable failure) {}
@@ -107,40 +109,48 @@ final class IdleSearchScheduler {
   }
 
   /**
-   * Searches a slice if the service is idle, and returns whether it did.
+   * The next slice, if the service has been idle for long enough.
    *
    * @param cut taken after the base was published, and with nothing new in it
    */
-  boolean advance(Manifest base, Cut cut, PreemptionSignal signal, SlicePublisher publisher)
-      throws IOException, DeposedException, InterruptedException {
+  Optional<IdleWork.Job> nextSlice(Manifest base, Cut cut) throws IOException, DeposedException {
     if (!isDue(idleAt, base)) {
-      return false;
+      return Optional.empty();
     }
     if (!progress.hasSlicesLeft()) {
       record(progress.nextPass(slicesFor(base, sliceBytes), base.resolution()));
     }
     long start = now();
-    try {
-      Optional<Manifest> next = builder.buildIdle(base, cut, progress, sliceBytes, signal);
-      if (next.isPresent()) {
-        publisher.publish(next.get());
-      }
-      oweAfter(now() - start);
-      long score = base.resolution().score();
-      finishSlice(next.map(built -> built.resolution().score() - score).orElse(0L));
-    } catch (IOException | RuntimeException | VirtualMachineError e) {
-      if (Thread.currentThread().isInterrupted()) {
-        throw new InterruptedException();
-      }
-      endedEarly(e);
-    }
-    return true;
+    return Optional.of(
+        new IdleWork.Job() {
+          @Override
+          public String name() {
+            return "idle search";
+          }
+
+          @Override
+          public Optional<Manifest> build(EpochWorkers.Factory workers) throws IOException {
+            return builder.buildIdle(base, cut, progress, sliceBytes, workers);
+          }
+
+          @Override
+          public void finished(Optional<Manifest> published) throws DeposedException {
+            oweAfter((now() - start) / FEED_SLICES_PER_SLICE);
+            long score = base.resolution().score();
+            finishSlice(published.map(built -> built.resolution().score() - score).orElse(0L));
+          }
+
+          @Override
+          public void failed(Throwable failure) throws DeposedException {
+            endedEarly(failure);
+          }
+        });
   }
 
   /**
    * What the epoch of this cut does for the idle search: a slice, if a feed has long kept that out.
    * The slice cannot be an epoch of its own, since promise 5 gives the next one to the mentions
-   * that wait. It yields only to a burst.
+   * that wait. It yields to a burst, and when its time is up.
    *
    * @param ordinary false if the epoch has failed before, or does maintenance
    */
@@ -159,11 +169,15 @@ final class IdleSearchScheduler {
     while (2 * progress.slices() <= slicesFor(base, sliceBytes / FEED_SLICES_PER_SLICE)) {
       progress = progress.halved();
     }
-    PreemptionSignal signal = () -> isBurst(base, log.cut(cut));
+    long allowed =
+        Math.max(MIN_SLICE_TIME.toNanos(), (now() - feedSince) / FEED_TIME_PER_SLICE_TIME);
     return attempt -> {
       long start = now();
+      EpochWorkers.Factory workers =
+          new PreemptibleWorkers(
+              builder.workers(), () -> now() - start > allowed || isBurst(base, log.cut(cut)));
       try {
-        long gain = attempt.searchSlice(progress, sliceBytes, signal, PassPosition.EARLIER);
+        long gain = attempt.searchSlice(progress, sliceBytes, workers, PassPosition.EARLIER);
         unrecorded = new Outcome(gain, null);
       } catch (IOException | RuntimeException | VirtualMachineError e) {
         if (Thread.currentThread().isInterrupted()) {
@@ -209,7 +223,9 @@ final class IdleSearchScheduler {
 
   /** A wait that is under way is never cut short. */
   private void oweAfter(long sliceNanos) {
-    long time = now() + Math.max(2 * delayNanos(), FEED_TIME_PER_SLICE_TIME * sliceNanos);
+    feedSince = now();
+    long earning = SLICE_TIME_MARGIN * FEED_TIME_PER_SLICE_TIME * sliceNanos;
+    long time = feedSince + Math.max(2 * delayNanos(), earning);
     owedAt = time - owedAt > 0 ? time : owedAt;
   }
 
@@ -227,20 +243,13 @@ final class IdleSearchScheduler {
 
   private void endedEarly(Throwable cause) throws DeposedException {
     if (cause instanceof PreemptedException) {
-      LOG.info("idle search: the slice is abandoned for other work");
+      LOG.info("idle search: abandoned for other work");
     } else if (cause instanceof NoDiskSpaceException) {
       LOG.info("idle search: it waits for room on the disks");
       pause(NO_DISK_SPACE_BACKOFF);
     } else {
       failed(cause);
     }
-  }
-
-  /** Whether a slice has failed since the last call. It may have left blobs behind. */
-  boolean takeFailure() {
-    boolean failed = justFailed;
-    justFailed = false;
-    return failed;
   }
 
   private static int slicesFor(Manifest base, long sliceBytes) {
@@ -261,7 +270,6 @@ final class IdleSearchScheduler {
 
   private void failed(Throwable failure) throws DeposedException {
     LOG.warn("idle search: a slice failed: {}", failure.toString());
-    justFailed = true;
     if (++failures == MAX_FAILURES) {
       finishSlice(0);
     } else if (failure instanceof ShardOverflowException && progress.slices() < MAX_SLICES) {

@@ -12,6 +12,7 @@ import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.dataflow.Workers;
 import coref.distributor.disk.GarbageCollector;
+import coref.distributor.maintenance.RefitRetrySchedule;
 import coref.inference.pass.PassResult;
 import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;

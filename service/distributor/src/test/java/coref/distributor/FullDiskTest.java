@@ -177,11 +177,13 @@ final class FullDiskTest {
     disk.overstated = 3 * LITTLE - AMPLE;
 
     disk.stalls = true;
-    assertThat(builder.buildMerges(snapshot, snapshot.cut(), () -> disk.hasStalled)).isEmpty();
+    PreemptibleWorkers yielding = new PreemptibleWorkers(builder.workers(), () -> disk.hasStalled);
+    assertThatThrownBy(() -> builder.buildMerges(snapshot, snapshot.cut(), yielding))
+        .isInstanceOf(PreemptibleWorkers.PreemptedException.class);
     disk.stalls = false;
     collector.discardAttempts();
     Manifest before = snapshot;
-    snapshot = builder.buildMerges(snapshot, snapshot.cut(), () -> false).orElseThrow();
+    snapshot = builder.buildMerges(snapshot, snapshot.cut(), builder.workers());
 
     assertThat(resolution().settled()).isTrue();
     assertThat(resolution().score()).isEqualTo(before.resolution().score());

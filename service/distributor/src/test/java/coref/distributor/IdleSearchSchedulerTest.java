@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -46,6 +47,8 @@ final class IdleSearchSchedulerTest {
   private LocalTestEnvironment local;
   private EpochLoop loop;
   private final AtomicInteger scans = new AtomicInteger();
+  private final AtomicLong clock = new AtomicLong();
+  private volatile String intercepted = "ScanBlockingKeysStage";
   private volatile UnaryOperator<Stage> onScan = stage -> stage;
 
   @BeforeEach
@@ -134,16 +137,7 @@ final class IdleSearchSchedulerTest {
   @Test
   void theSliceOfAnEpochYieldsToABurst() throws Exception {
     CountDownLatch began = new CountDownLatch(1);
-    onScan =
-        stage ->
-            (shard, exchange, counters) -> {
-              began.countDown();
-              try {
-                new CountDownLatch(1).await();
-              } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-              }
-            };
+    onScan = stage -> hanging(began::countDown);
     appendPeople(0, 600);
     start(
         Duration.ZERO,
@@ -157,6 +151,63 @@ final class IdleSearchSchedulerTest {
     appendPeople(601, 700);
     await(() -> pointer().latest().resolution().mentions() == 2100);
     assertThat(pointer().progress().attempts().failures()).isZero();
+  }
+
+  @Test
+  void newMentionsDoNotWaitForASliceThatIsBeingWritten() throws Exception {
+    CountDownLatch writing = new CountDownLatch(1);
+    onScan =
+        scan -> {
+          intercepted = "WriteSegmentsStage";
+          onScan = write -> Stage.of(write.channels(), hanging(writing::countDown));
+          return scan;
+        };
+    appendPeople(0, 600);
+    start(Duration.ZERO);
+    writing.await();
+    onScan = stage -> stage;
+    appendPeople(600, 601);
+    await(() -> pointer().latest().epoch() > 1);
+    assertThat(pointer().at(2).orElseThrow().resolution().mentions()).isEqualTo(1803);
+    assertThat(awaitConverged(1803).gain()).isPositive();
+  }
+
+  @Test
+  void aFeedWaitsForASliceOnlyForItsShareOfTheTime() throws Exception {
+    onScan = stage -> hanging(() -> {});
+    appendPeople(0, 600);
+    AtomicInteger people = new AtomicInteger(600);
+    start(Duration.ZERO, candidate -> appendPeople(people.get(), people.incrementAndGet()));
+    await(() -> scans.get() == 1);
+    clock.addAndGet(Duration.ofMillis(1001).toNanos());
+    await(() -> pointer().latest().epoch() > 3);
+
+    clock.addAndGet(Duration.ofSeconds(399).toNanos());
+    long epoch = pointer().latest().epoch();
+    await(() -> pointer().latest().epoch() > epoch + 2);
+    assertThat(scans).hasValue(1);
+
+    onScan =
+        stage -> {
+          clock.addAndGet(Duration.ofMillis(1900).toNanos());
+          onScan = next -> next;
+          return stage;
+        };
+    clock.addAndGet(Duration.ofSeconds(2).toNanos());
+    await(() -> pointer().progress().idleProgress().slice() == 1);
+    assertThat(scans).hasValue(2);
+  }
+
+  /** A stage that ends only when it is abandoned. */
+  private static Stage hanging(Runnable begun) {
+    return (shard, exchange, counters) -> {
+      begun.run();
+      try {
+        new CountDownLatch(1).await();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    };
   }
 
   @Test
@@ -253,8 +304,13 @@ final class IdleSearchSchedulerTest {
   private void start(Duration idleDelay, EpochLoop.SnapshotLoader beforePublishing) {
     EpochLoop started =
         new EpochLoop(
-            local.environment,
-            (base, mentions) -> new InterceptingWorkers(local.workers.begin(base, mentions)),
+            local.storage,
+            new EpochBuilder(
+                local.environment,
+                (base, mentions) -> new InterceptingWorkers(local.workers.begin(base, mentions)),
+                BY_NAME,
+                models -> EpochBuilder.inference(models, BY_NAME),
+                clock::get),
             beforePublishing,
             new EpochLoop.Settings(
                 Duration.ofHours(1),
@@ -283,7 +339,7 @@ final class IdleSearchSchedulerTest {
 
     @Override
     public Counters run(Stage stage) {
-      if (!stage.name().contains("ScanBlockingKeysStage")) {
+      if (!stage.name().contains(intercepted)) {
         return workers.run(stage);
       }
       scans.incrementAndGet();

@@ -10,6 +10,8 @@ import coref.dataflow.Counters;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
+import coref.distributor.maintenance.QuarantineRetrySchedule;
+import coref.distributor.maintenance.RefitRetrySchedule;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ShardOverflowException;

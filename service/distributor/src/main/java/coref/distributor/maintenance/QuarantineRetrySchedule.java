@@ -1,4 +1,4 @@
-package coref.distributor;
+package coref.distributor.maintenance;
 
 import coref.inference.schema.ResolutionState.QuarantineCounts;
 import coref.store.ExponentialBackoff;
@@ -11,8 +11,8 @@ import java.util.function.LongSupplier;
  * Requests a retry of the quarantine now and then, with exponential backoff. So a mention that was
  * blamed for a flapping network, or for a bug that an upgrade has mended, leaves it unattended.
  */
-final class QuarantineRetrySchedule {
-  static final Duration FIRST_DELAY = Duration.ofMinutes(15);
+public final class QuarantineRetrySchedule {
+  public static final Duration FIRST_DELAY = Duration.ofMinutes(15);
   private static final ExponentialBackoff BACKOFF = new ExponentialBackoff(FIRST_DELAY, 7);
 
   private final EpochPointer pointer;
@@ -21,14 +21,14 @@ final class QuarantineRetrySchedule {
   private int retries;
 
   /** The clock is monotonic, in nanoseconds. */
-  QuarantineRetrySchedule(EpochPointer pointer, LongSupplier clock) {
+  public QuarantineRetrySchedule(EpochPointer pointer, LongSupplier clock) {
     this.pointer = pointer;
     this.clock = clock;
     this.waitingSince = clock.getAsLong();
   }
 
   /** Whether a request, its own or an operator's, calls for an epoch. */
-  boolean isDue(QuarantineCounts quarantine) throws IOException {
+  public boolean isDue(QuarantineCounts quarantine) throws IOException {
     long now = clock.getAsLong();
     if (quarantine.mentions() == 0) {
       retries = 0;

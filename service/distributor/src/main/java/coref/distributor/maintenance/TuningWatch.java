@@ -1,4 +1,4 @@
-package coref.distributor;
+package coref.distributor.maintenance;
 
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.model.tuning.Tuning;
@@ -13,11 +13,11 @@ import java.util.Optional;
  * Requests a refit for as long as the model lacks the tuning that an operator wants. One request
  * would not do: a refit that is already rescoring takes it for its own.
  */
-final class TuningWatch {
+public final class TuningWatch {
   private TuningWatch() {}
 
   /** A refit that was given up is left to the {@link RefitRetrySchedule}. */
-  static void requestRefitIfDue(Manifest published, Storage storage) throws IOException {
+  public static void requestRefitIfDue(Manifest published, Storage storage) throws IOException {
     ModelRef model = published.resolution().model();
     if (model == null
         || model.refitGivenUp() != null

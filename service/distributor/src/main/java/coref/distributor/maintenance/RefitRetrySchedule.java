@@ -1,4 +1,4 @@
-package coref.distributor;
+package coref.distributor.maintenance;
 
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.store.ExponentialBackoff;
@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
  * review does again. Kills cannot be told from work that kills its process, so that work is only
  * put off. The snapshot has the count for the backoff, since each try may end this distributor.
  */
-final class RefitRetrySchedule {
-  static final Duration FIRST_DELAY = Duration.ofMinutes(1);
+public final class RefitRetrySchedule {
+  public static final Duration FIRST_DELAY = Duration.ofMinutes(1);
 
   /** It doubles twice for each time. */
   private static final ExponentialBackoff BACKOFF = new ExponentialBackoff(FIRST_DELAY, 10);
@@ -24,13 +24,13 @@ final class RefitRetrySchedule {
   private Long waitingSince;
 
   /** The clock is monotonic, in nanoseconds. */
-  RefitRetrySchedule(EpochPointer pointer, LongSupplier clock) {
+  public RefitRetrySchedule(EpochPointer pointer, LongSupplier clock) {
     this.pointer = pointer;
     this.clock = clock;
   }
 
   /** How many refits have been requested, by operators or by this. */
-  long requests(Manifest published) throws IOException {
+  public long requests(Manifest published) throws IOException {
     long requests = Math.max(published.refitRequests(), pointer.requests().refitRequests());
     ModelRef model = published.resolution().model();
     if (model == null
