@@ -3,6 +3,7 @@
 import http.client
 import json
 import random
+import re
 import ssl
 import time
 from collections.abc import Mapping, Sequence
@@ -13,6 +14,7 @@ from .errors import Ambiguous, BadInput, Erased, Expired, Forked, NotFound, Refu
 from .records import Json
 
 _SILENCE_SECONDS = 30
+_BLANK_LINES = "Coref-Blank-Lines"  # Lets a sparse stream show that it is alive.
 _PIECE_BYTES = 1 << 16
 _OF_LINES = ("/v1/mentions", "/v1/loads", "/v1/matches")
 _REFUSALS = {400: BadInput, 404: NotFound, 410: Expired}
@@ -98,7 +100,7 @@ class Transport:
             if parts.scheme == "https"
             else http.client.HTTPConnection(parts.netloc, timeout=_SILENCE_SECONDS)
         )
-        headers = {"Authorization": f"Bearer {self._token}"}
+        headers = {"Authorization": f"Bearer {self._token}", _BLANK_LINES: "true"}
         if body is not None:
             headers["Content-Type"] = "application/x-ndjson" if target.startswith(_OF_LINES) else "application/json"
             headers["Content-Length"] = str(len(body))
@@ -111,6 +113,8 @@ class Transport:
             content = response.read()
             if not framed and not content:  # The library takes the connection's end for that of the head.
                 raise http.client.IncompleteRead(content)
+            if _BLANK_LINES in response.headers:
+                content = re.sub(rb"\n\n+", b"\n", content).lstrip(b"\n")
             return Answer(url, response.status, response.headers, content)
         finally:
             connection.close()

@@ -5,6 +5,12 @@ public final class ApiConstants {
   /** Names the epoch of the snapshot that an answer comes from. */
   public static final String EPOCH_HEADER = "Coref-Epoch";
 
+  /**
+   * Lets a stream send a blank line for each stretch that has no line to send, so that its reader
+   * can tell a sparse stream from a silent gateway. Such a stream's answer has the header too.
+   */
+  public static final String BLANK_LINES_HEADER = "Coref-Blank-Lines";
+
   /** The largest body of a request for matches. */
   public static final int MAX_MATCH_BYTES = 2 << 20;
 

@@ -64,6 +64,11 @@ public final class CorefClient {
     sender.setNearest(url);
   }
 
+  /** Waits the whole timeout even for a service that has never answered this client. */
+  public void trustUrls() {
+    sender.trustUrls();
+  }
+
   /** Text as one segment of a path, or as the value of a parameter. */
   public static String encode(String text) {
     return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");
@@ -304,7 +309,9 @@ public final class CorefClient {
 
   private byte[] download(String path, ResponseReceiver receiver)
       throws IOException, InterruptedException {
-    HttpResponse<byte[]> response = sender.send(path, HttpRequest.newBuilder(), receiver);
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder().header(ApiConstants.BLANK_LINES_HEADER, "true");
+    HttpResponse<byte[]> response = sender.send(path, request, receiver.withoutBlankLines());
     boolean ours =
         path.startsWith("/v1/snapshots/") || path.startsWith("/v1/changes/")
             ? response.headers().firstValue(ApiConstants.EPOCH_HEADER).isPresent()

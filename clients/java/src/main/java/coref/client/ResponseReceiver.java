@@ -31,6 +31,13 @@ record ResponseReceiver(BodyHandler<byte[]> handler, LongSupplier progress) {
         received::get);
   }
 
+  /** The same for a stream, whose blank lines count as progress and are not kept. */
+  ResponseReceiver withoutBlankLines() {
+    AtomicLong blankLines = new AtomicLong();
+    return new ResponseReceiver(
+        BlankLineFilter.before(handler, blankLines), () -> progress.getAsLong() + blankLines.get());
+  }
+
   /** The body of an error is kept in memory. */
   static ResponseReceiver toFile(Path file) {
     BodyHandler<byte[]> toFile =

@@ -46,7 +46,9 @@ final class RetryingSender {
 
   private static final int MAX_BACKOFF_STEPS = 4;
 
-  /** A URL that has never answered is more likely wrong than down. */
+  /**
+   * A lone URL that has never answered is more likely wrong than down. Several are not all wrong.
+   */
   private static final Duration FIRST_CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
   private final HttpClient http;
@@ -55,7 +57,7 @@ final class RetryingSender {
   private final Duration retryTimeout;
   private final RefusalNotice refusalNotice;
   private final Semaphore slowUploads = new Semaphore(1, true);
-  private volatile boolean reached;
+  private volatile boolean areUrlsTrusted;
 
   RetryingSender(List<URI> urls, String token, Duration timeout, Consumer<String> user) {
     this(
@@ -76,6 +78,7 @@ final class RetryingSender {
     this.gateways = new GatewayBalancer(urls.stream().map(RetryingSender::checked).toList());
     this.token = token;
     this.retryTimeout = timeout;
+    this.areUrlsTrusted = urls.size() > 1;
   }
 
   private static URI checked(URI url) {
@@ -92,6 +95,10 @@ final class RetryingSender {
 
   void setNearest(URI url) {
     gateways.setNearest(checked(url));
+  }
+
+  void trustUrls() {
+    areUrlsTrusted = true;
   }
 
   /** Returns a success. */
@@ -174,7 +181,7 @@ final class RetryingSender {
 
   private boolean hasWaitedEnough(Duration waited) {
     return waited.compareTo(retryTimeout) >= 0
-        || (!reached && waited.compareTo(FIRST_CONNECT_TIMEOUT) >= 0);
+        || (!areUrlsTrusted && waited.compareTo(FIRST_CONNECT_TIMEOUT) >= 0);
   }
 
   /** Returns a success or a 429. */
@@ -199,7 +206,7 @@ final class RetryingSender {
     } finally {
       exchange.cancel(true);
     }
-    reached = true;
+    trustUrls();
     if (response.statusCode() / 100 != 2 && response.statusCode() != 429) {
       throw new ErrorResponseException(
           gateway, response.statusCode(), ClientJson.parse(response.body()));

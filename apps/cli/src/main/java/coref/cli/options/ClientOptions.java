@@ -28,7 +28,11 @@ public final class ClientOptions {
 
   /** A client with this timeout, unless the user has asked for another. */
   public CorefClient client(Duration timeout) {
-    return new CorefClient(urls, token(), retryTimeout(timeout), System.err::println);
+    CorefClient client = new CorefClient(urls, token(), retryTimeout(timeout), System.err::println);
+    if (retrySeconds != null) {
+      client.trustUrls();
+    }
+    return client;
   }
 
   public Duration retryTimeout(Duration byDefault) {

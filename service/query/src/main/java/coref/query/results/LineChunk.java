@@ -7,4 +7,9 @@ public record LineChunk(byte[] lines, HandleRange rest) {
     return new LineChunk(
         lines, covered == slice.last() ? null : new HandleRange(covered + 1, slice.last()));
   }
+
+  /** This chunk, with a blank line if it has no line and more is to come. */
+  public LineChunk orBlankLine() {
+    return lines.length > 0 || rest == null ? this : new LineChunk(new byte[] {'\n'}, rest);
+  }
 }

@@ -13,6 +13,7 @@ import com.google.common.base.Strings;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import coref.client.ApiConstants;
 import coref.client.CorefClient;
 import coref.client.EpochFailureMonitor;
 import coref.client.IngestClient;
@@ -119,6 +120,55 @@ class ClientTest {
     } finally {
       slow.stop(0);
     }
+  }
+
+  @Test
+  @Tag("slow")
+  void aStreamThatFindsNoLineIsNotTakenForSilence() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 10));
+    fixture.bulkReadDelay = Duration.ofSeconds(24).dividedBy(GatewayFixture.SHARDS);
+    Path file = folder.resolve("loaded");
+
+    new CorefClient(List.of(fixture.url), TOKENS.of(TokenRole.ADMIN), Duration.ZERO)
+        .download("/v1/snapshots/latest/loaded", file);
+
+    assertThat(file).isEmptyFile();
+  }
+
+  @Test
+  void blankLinesAreSentOnlyOnRequestAndNeverKept() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 2));
+    String path = "/v1/snapshots/latest/mentions";
+    String plain = fixture.get(path).response().body();
+    var asking =
+        fixture
+            .request(path, TOKENS.of(TokenRole.ADMIN))
+            .header(ApiConstants.BLANK_LINES_HEADER, "true");
+    Path file = folder.resolve("mentions");
+    fixture.client().download(path, file);
+
+    assertThat(plain.lines()).hasSize(2);
+    assertThat(GatewayFixture.send(asking).response().body().lines()).contains("");
+    assertThat(Files.readString(file)).isEqualTo(plain);
+  }
+
+  @Test
+  @Tag("slow")
+  void aClientThatBeginsWhileAllNodesRestartWaitsForThem() throws Exception {
+    CorefClient client =
+        new CorefClient(
+            List.of(fixture.url, URI.create("http://localhost:" + fixture.url.getPort())),
+            TOKENS.of(TokenRole.READ),
+            Duration.ofMinutes(1));
+    FutureTask<JsonNode> asking = new FutureTask<>(client::latest);
+
+    fixture.restartGateway(
+        () -> {
+          new Thread(asking).start();
+          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(13));
+        });
+
+    assertThat(asking.get(2, MINUTES).has("epoch")).isTrue();
   }
 
   @Test

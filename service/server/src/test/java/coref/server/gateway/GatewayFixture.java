@@ -3,6 +3,7 @@ package coref.server.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
@@ -52,6 +53,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -107,6 +109,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   volatile boolean thirdDiskIsBack;
 
   volatile CompletableFuture<Void> shardsWaitFor = completedFuture(null);
+  volatile Duration bulkReadDelay = Duration.ZERO;
   final AtomicInteger unansweredReads = new AtomicInteger();
   final AtomicInteger readsUntilFailure = new AtomicInteger(-1);
 
@@ -169,8 +172,13 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   }
 
   void restartGateway() throws IOException {
+    restartGateway(() -> {});
+  }
+
+  void restartGateway(Runnable meanwhile) throws IOException {
     loop.close();
     gateway.close();
+    meanwhile.run();
     listen(new ListenAddress(url.getHost(), url.getPort(), null, null));
   }
 
@@ -466,6 +474,13 @@ final class GatewayFixture implements Deployment, AutoCloseable {
 
   @Override
   public ShardTransport shards(Manifest snapshot, boolean bulk) {
+    if (bulk && !bulkReadDelay.isZero()) {
+      Executor later = CompletableFuture.delayedExecutor(bulkReadDelay.toMillis(), MILLISECONDS);
+      return (epoch, shard, request) ->
+          server
+              .answer(ShardReadRequest.of(snapshot, shard, bulk, request))
+              .thenApplyAsync(answer -> answer, later);
+    }
     if (!shardsWaitFor.isDone()) {
       unansweredReads.incrementAndGet();
       return (epoch, shard, request) ->

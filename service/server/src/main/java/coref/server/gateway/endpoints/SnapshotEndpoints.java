@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import coref.client.ApiConstants;
 import coref.common.BadInputException;
 import coref.inference.schema.ResolutionState;
 import coref.model.mentions.Revisions;
@@ -181,13 +182,18 @@ public final class SnapshotEndpoints {
       Function<HandleRange, CompletableFuture<LineChunk>> chunks) {
     // A stream confirms nothing before its end, so it need not wait until the voters take writes.
     var unused = epochs.hold(snapshot, request);
+    boolean marksGaps = request.http().headers().contains(ApiConstants.BLANK_LINES_HEADER);
     return part(
-        type,
-        rest ->
-            epochs
-                .unlessIncomplete(snapshot, chunks.apply(rest))
-                .thenCompose(chunk -> epochs.unlessPurged(snapshot).thenApply(retained -> chunk)),
-        slice);
+            type,
+            rest ->
+                epochs
+                    .unlessIncomplete(snapshot, chunks.apply(rest))
+                    .thenCompose(
+                        chunk -> epochs.unlessPurged(snapshot).thenApply(retained -> chunk))
+                    .thenApply(chunk -> marksGaps ? chunk.orBlankLine() : chunk),
+            slice)
+        .thenApply(
+            first -> marksGaps ? first.withHeader(ApiConstants.BLANK_LINES_HEADER, "true") : first);
   }
 
   /** Counts the request among the open streams until it ends, or refuses it. */
