@@ -5,10 +5,30 @@ import subprocess
 
 
 def start(injector, *arguments):
-    with open(injector.cluster.folder / "logs" / "commands.log", "a") as log:
-        command = [*injector.cluster.coref, *map(str, arguments)]
-        environment = {**os.environ, "COREF_TOKEN": injector.cluster.token, "COREF_URL": urls(injector)}
-        return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=log, text=True)
+    with _open_log(injector) as log:
+        return _start(injector, arguments, log)
+
+
+def run_for(injector, seconds, *arguments):
+    """Kills the command after so long. Returns its exit code and its standard error."""
+    with _start(injector, arguments, subprocess.PIPE) as process, _open_log(injector) as log:
+        try:
+            complaint = process.communicate(timeout=seconds)[1]
+        except subprocess.TimeoutExpired:
+            process.kill()
+            complaint = process.communicate()[1]
+        log.write(complaint)
+    return process.returncode, complaint
+
+
+def _start(injector, arguments, stderr):
+    command = [*injector.cluster.coref, *map(str, arguments)]
+    environment = {**os.environ, "COREF_TOKEN": injector.cluster.token, "COREF_URL": urls(injector)}
+    return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=stderr, text=True)
+
+
+def _open_log(injector):
+    return open(injector.cluster.folder / "logs" / "commands.log", "a")
 
 
 def output(injector, *arguments):

@@ -4,7 +4,6 @@ They come after the last snapshot was read, since the other judges let only an e
 """
 
 import random
-import subprocess
 import threading
 import time
 from functools import partial
@@ -48,13 +47,9 @@ def _register(injector: Injector, caller: Caller, prefix: str) -> list:
     def run(*arguments: object, codes: tuple[int, ...]) -> None:
         """One run in three is killed, and another follows."""
         for seconds in [caller.rng.uniform(1, 5)] * (caller.rng.random() < 1 / 3) + [injector.timeout]:
-            with commands.start(injector, *arguments) as process:
-                try:
-                    process.communicate(timeout=seconds)
-                except subprocess.TimeoutExpired:
-                    process.kill()
-        if process.returncode not in codes:
-            raise RuntimeError(f"coref {arguments} exited {process.returncode}; see logs/commands.log")
+            code, complaint = commands.run_for(injector, seconds, *arguments)
+        if code not in codes:
+            raise RuntimeError(f"coref {arguments} exited {code}, and printed last: {complaint[-1000:]}")
 
     return [Register(caller, f"{prefix}register", run, injector.cluster.folder)]
 
