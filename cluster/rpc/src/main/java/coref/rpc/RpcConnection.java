@@ -4,13 +4,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import coref.config.ClusterSecret;
 import coref.rpc.tls.NodeTls;
-import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.NetSocket;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.SSLEngineOptions;
-import io.vertx.core.parsetools.RecordParser;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
@@ -41,6 +40,7 @@ final class RpcConnection {
 
   private static final int CHALLENGE_CHARS = 32;
   private static final int ID_AND_CODE_BYTES = 5;
+  private static final int SPARE_BYTES = 512;
   private static final int NO_CALL = 0;
   private static final long KEEP_ALIVE_NANOS = 500_000_000;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -50,7 +50,7 @@ final class RpcConnection {
   private final EventLoop loop;
   private final NetSocket socket;
   private final ClusterSecret secret;
-  private final RecordParser parser = RecordParser.newFixed(1);
+  private final PieceReader pieces = new PieceReader();
   private Buffer unwritten;
   private boolean frameUnderWay;
   private long signalledAt;
@@ -59,7 +59,7 @@ final class RpcConnection {
     this.loop = loop;
     this.socket = socket;
     this.secret = secret;
-    socket.handler(parser);
+    socket.handler(pieces);
     socket.exceptionHandler(failure -> socket.close());
   }
 
@@ -71,10 +71,10 @@ final class RpcConnection {
   void handshakeAsClient(String called, Runnable trusted) {
     String ours = challenge();
     socket.write(GREETING + ours);
-    expect(
+    pieces.expect(
         CHALLENGE_CHARS,
         theirs -> {
-          String both = ours + theirs.toString(ISO_8859_1) + unlessTls(called);
+          String both = ours + new String(theirs, ISO_8859_1) + unlessTls(called);
           socket.write(proof("caller", both));
           expectExactly(proof("called", both), trusted);
         });
@@ -83,12 +83,13 @@ final class RpcConnection {
   /** The other side. A stranger is sent nothing that depends on the secret. */
   void handshakeAsServer(String called, Runnable trusted) {
     expectExactly(
-        GREETING, () -> expect(CHALLENGE_CHARS, theirs -> challenge(theirs, called, trusted)));
+        GREETING,
+        () -> pieces.expect(CHALLENGE_CHARS, theirs -> challenge(theirs, called, trusted)));
   }
 
-  private void challenge(Buffer theirs, String called, Runnable trusted) {
+  private void challenge(byte[] theirs, String called, Runnable trusted) {
     String ours = challenge();
-    String both = theirs.toString(ISO_8859_1) + ours + unlessTls(called);
+    String both = new String(theirs, ISO_8859_1) + ours + unlessTls(called);
     socket.write(ours);
     expectExactly(
         proof("caller", both),
@@ -116,7 +117,7 @@ final class RpcConnection {
   void onBytes(Runnable listener) {
     socket.handler(
         bytes -> {
-          parser.handle(bytes);
+          pieces.handle(bytes);
           listener.run();
         });
   }
@@ -137,17 +138,17 @@ final class RpcConnection {
 
   void receive(Consumer<Frame> frames) {
     frameUnderWay = false;
-    expect(
-        Integer.BYTES,
-        length -> {
+    pieces.expect(
+        Integer.BYTES + ID_AND_CODE_BYTES,
+        bytes -> {
           frameUnderWay = true;
           signalledAt = System.nanoTime();
-          expect(
-              length.getInt(0),
-              frame -> {
+          ByteBuffer header = ByteBuffer.wrap(bytes);
+          pieces.expect(
+              header.getInt() - ID_AND_CODE_BYTES,
+              payload -> {
                 receive(frames);
-                byte[] payload = frame.getBytes(ID_AND_CODE_BYTES, frame.length());
-                frames.accept(new Frame(frame.getInt(0), frame.getByte(Integer.BYTES), payload));
+                frames.accept(new Frame(header.getInt(), header.get(), payload));
               });
         });
   }
@@ -155,7 +156,7 @@ final class RpcConnection {
   /** Frames that are sent before the event loop gets to them leave in one write. Thread-safe. */
   synchronized void send(Frame frame) {
     if (unwritten == null) {
-      unwritten = Buffer.buffer(1024);
+      unwritten = Buffer.buffer(SPARE_BYTES + frame.payload.length);
       loop.execute(() -> socket.write(takeUnwritten()));
     }
     unwritten
@@ -173,20 +174,14 @@ final class RpcConnection {
   }
 
   private void expectExactly(String text, Runnable then) {
-    expect(
+    pieces.expect(
         text.length(),
         received -> {
-          if (MessageDigest.isEqual(text.getBytes(ISO_8859_1), received.getBytes())) {
+          if (MessageDigest.isEqual(text.getBytes(ISO_8859_1), received)) {
             then.run();
           } else {
-            parser.handler(ignored -> {});
             socket.close();
           }
         });
-  }
-
-  private void expect(int bytes, Handler<Buffer> then) {
-    parser.fixedSizeMode(bytes);
-    parser.handler(then);
   }
 }

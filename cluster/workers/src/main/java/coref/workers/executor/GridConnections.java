@@ -52,9 +52,9 @@ final class GridConnections {
   CompletableFuture<Void> connect(Peers peers) {
     View view = peers.view();
     neighbours =
-        view.nodes.size() <= view.settings.directNodes()
-            ? List.of()
-            : view.neighbours(peers.self()).mapToObj(view.nodes::get).toList();
+        view.relaysAll()
+            ? view.neighbours(peers.self()).mapToObj(view.nodes::get).toList()
+            : List.of();
     firstContacts.keySet().retainAll(neighbours);
     if (attempt == null || attempt != view.id.attempt()) {
       attempt = view.id.attempt();

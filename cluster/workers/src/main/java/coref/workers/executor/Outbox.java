@@ -1,21 +1,24 @@
 package coref.workers.executor;
 
-import coref.dataflow.codec.ByteWriter;
 import coref.rpc.RpcMethod;
 import coref.workers.protocol.Failure;
 import coref.workers.protocol.Mail;
 import coref.workers.protocol.Outcome;
+import coref.workers.protocol.Parcel;
 import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.View;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
  * A node's outgoing mail of one stage, batched by the node that it is for. A full batch leaves at
@@ -33,9 +36,8 @@ final class Outbox {
   private final RunOrder order;
   private final Mail.Visitor local;
   private final Executor mailThread;
-  private final ByteWriter[] batches;
-  private final boolean gridOnly;
-  private final Queue<Iterator<byte[]>> waiting = new ArrayDeque<>();
+  private final Batches batches;
+  private final Queue<Iterator<Parcel>> waiting = new ArrayDeque<>();
   private final Set<Integer> senders = new HashSet<>();
   private final Outcome used = new Outcome();
   private final CompletableFuture<Outcome> delivered = new CompletableFuture<>();
@@ -52,16 +54,15 @@ final class Outbox {
     this.order = order;
     this.local = local;
     this.mailThread = mailThread;
-    batches = new ByteWriter[view.nodes.size()];
-    gridOnly = batches.length > view.settings.directNodes();
+    batches = new Batches(peers, this::nextNode);
   }
 
   /** Both runs of a task that was lent may offer its mail. Only the first offer is taken. */
-  void send(int shard, Iterator<byte[]> chunks) {
+  void send(int shard, Iterator<Parcel> parcels) {
     change(
         () -> {
           if (senders.add(shard)) {
-            waiting.add(chunks);
+            waiting.add(parcels);
           }
         });
   }
@@ -94,10 +95,10 @@ final class Outbox {
   }
 
   private void sendWhatFits() {
-    int windowBytes = view.settings.windowBytes(batches.length);
+    int windowBytes = view.settings.windowBytes(view.nodes.size());
     while (!delivered.isDone() && !waiting.isEmpty() && unacknowledgedBytes < windowBytes) {
       if (waiting.element().hasNext()) {
-        Mail.forEach(waiting.element().next(), this::add);
+        add(waiting.element().next());
       } else {
         waiting.remove();
       }
@@ -111,57 +112,63 @@ final class Outbox {
     }
   }
 
-  private void add(int shard, byte[] bytes, int from, int length) {
-    if (!order.isFor(shard)) {
-      return;
-    }
+  private int nextNode(int shard) {
     int node = view.runner(shard);
-    if (node == peers.self()) {
-      local.visit(shard, bytes, from, length);
-      return;
+    if (!order.isFor(shard) || node == peers.self()) {
+      return Batches.NOWHERE;
     }
-    int hop = gridOnly ? view.relay(peers.self(), node) : node;
-    if (batches[hop] == null) {
-      batches[hop] = new ByteWriter(length);
+    return view.relaysAll() ? view.relay(peers.self(), node) : node;
+  }
+
+  private boolean isLocal(int shard) {
+    return order.isFor(shard) && view.runner(shard) == peers.self();
+  }
+
+  private void add(Parcel parcel) {
+    if (IntStream.of(parcel.recipients()).anyMatch(this::isLocal)) {
+      parcel.forEachPacket(
+          (shard, bytes, from, length) -> {
+            if (isLocal(shard)) {
+              local.visit(shard, bytes, from, length);
+            }
+          });
     }
-    if (batches[hop].raw(bytes, from, length).size() >= view.settings.batchBytes()) {
-      call(hop, gridOnly ? RpcMethod.RELAY : RpcMethod.MAIL, batches[hop].toBytes());
-      batches[hop].clear();
-    }
+    RpcMethod method = view.relaysAll() ? RpcMethod.RELAY : RpcMethod.MAIL;
+    batches.add(parcel, (full, node) -> call(node, method, full));
   }
 
   private void flush() {
-    Map<Integer, ByteWriter> byRelay = new TreeMap<>();
+    Map<Integer, List<Parcel>> byRelay = new TreeMap<>();
     // Each node begins with another, so that they do not all call the same one at once.
-    for (int step = 1; step <= batches.length; step++) {
-      int node = (peers.self() + step) % batches.length;
-      if (batches[node] == null || batches[node].size() == 0) {
+    for (int step = 1; step <= view.nodes.size(); step++) {
+      int node = (peers.self() + step) % view.nodes.size();
+      long bytes = batches.bytesFor(node);
+      if (bytes == 0) {
         continue;
       }
-      byte[] batch = batches[node].toBytes();
-      batches[node] = null;
-      if (gridOnly) {
-        call(node, RpcMethod.RELAY, batch);
-      } else if (view.rows() == 1 || batch.length >= view.settings.directBytes()) {
-        call(node, RpcMethod.MAIL, batch);
+      if (view.relaysAll()) {
+        call(node, RpcMethod.RELAY, batches.take(node));
+      } else if (view.rows() == 1 || bytes >= view.settings.directBytes()) {
+        call(node, RpcMethod.MAIL, batches.take(node));
       } else {
         byRelay
-            .computeIfAbsent(view.relay(peers.self(), node), any -> new ByteWriter())
-            .raw(batch, 0, batch.length);
+            .computeIfAbsent(view.relay(peers.self(), node), any -> new ArrayList<>())
+            .addAll(batches.take(node));
       }
     }
-    byRelay.forEach((relay, batch) -> call(relay, RpcMethod.RELAY, batch.toBytes()));
+    byRelay.forEach((relay, batch) -> call(relay, RpcMethod.RELAY, batch));
   }
 
-  private void call(int node, RpcMethod method, byte[] packets) {
-    int bytes = packets.length;
+  private void call(int node, RpcMethod method, List<Parcel> parcels) {
+    byte[] message = Mail.message(view, order.number(), parcels);
+    int bytes = message.length;
     if (method == RpcMethod.RELAY) {
       used.relays.set(node);
     }
     unacknowledgedBytes += bytes;
     var unused =
         peers
-            .call(node, method, Mail.message(view, order.number(), packets))
+            .call(node, method, message)
             .thenAccept(
                 answer -> {
                   if (answer.failed()) {

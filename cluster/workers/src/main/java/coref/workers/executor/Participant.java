@@ -9,7 +9,6 @@ import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
-import coref.store.compression.WireCompression;
 import coref.workers.protocol.AttemptState;
 import coref.workers.protocol.Failure;
 import coref.workers.protocol.Heartbeat;
@@ -312,11 +311,11 @@ final class Participant {
       return CompletableFuture.failedFuture(new IOException("mail has the wrong checksum"));
     }
     if (method == RpcMethod.RELAY) {
-      return relay.add(stage, WireCompression.read(in));
+      return relay.add(stage, in);
     }
     Supplier<Outcome> deliver =
         () -> {
-          Mail.forEach(WireCompression.read(in), delivery(stage));
+          Mail.forEachParcel(in, parcel -> parcel.forEachPacket(delivery(stage)));
           return new Outcome();
         };
     return supplyAsync(deliver, machine.mailThread()).exceptionally(this::failed);

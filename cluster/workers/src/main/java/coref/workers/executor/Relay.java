@@ -2,13 +2,15 @@ package coref.workers.executor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.dataflow.codec.ByteWriter;
+import coref.dataflow.codec.ByteReader;
 import coref.rpc.RpcMethod;
 import coref.workers.protocol.Mail;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
+import coref.workers.protocol.Parcel;
 import coref.workers.protocol.View;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,48 +21,38 @@ import java.util.concurrent.CompletableFuture;
 final class Relay {
   private final View view;
   private final Peers peers;
-  private final ByteWriter[] batches;
+  private final Batches batches;
   private final Map<Integer, CompletableFuture<Outcome>> lastSent = new HashMap<>();
   private int stage;
 
   Relay(Peers peers) {
     this.view = peers.view();
     this.peers = peers;
-    batches = new ByteWriter[view.nodes.size()];
+    batches = new Batches(peers, view::runner);
   }
 
   /** Completes once the batches that it has filled have arrived, which holds the sender back. */
-  CompletableFuture<Outcome> add(int stage, byte[] packets) {
+  CompletableFuture<Outcome> add(int stage, ByteReader parcels) {
     this.stage = stage;
     OutcomeCollector passedOn = new OutcomeCollector();
-    Mail.forEach(
-        packets,
-        (shard, bytes, from, length) -> {
-          int node = view.runner(shard);
-          if (batches[node] == null) {
-            batches[node] = new ByteWriter();
-          }
-          if (batches[node].raw(bytes, from, length).size() >= view.settings.batchBytes()) {
-            passedOn.expect(send(node));
-          }
-        });
+    Mail.forEachParcel(
+        parcels, parcel -> batches.add(parcel, (full, node) -> passedOn.expect(send(node, full))));
     return passedOn.close();
   }
 
   /** Completes once all that it still holds has arrived. */
   CompletableFuture<Outcome> flush() {
     OutcomeCollector acknowledged = new OutcomeCollector();
-    for (int node = 0; node < batches.length; node++) {
-      if (batches[node] != null) {
-        acknowledged.expect(send(node));
+    for (int node = 0; node < view.nodes.size(); node++) {
+      if (batches.bytesFor(node) > 0) {
+        acknowledged.expect(send(node, batches.take(node)));
       }
     }
     return acknowledged.close();
   }
 
-  private CompletableFuture<Outcome> send(int node) {
-    byte[] message = Mail.message(view, stage, batches[node].toBytes());
-    batches[node] = null;
+  private CompletableFuture<Outcome> send(int node, List<Parcel> parcels) {
+    byte[] message = Mail.message(view, stage, parcels);
     CompletableFuture<Outcome> sent =
         lastSent
             .getOrDefault(node, completedFuture(new Outcome()))

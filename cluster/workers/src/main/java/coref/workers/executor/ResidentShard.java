@@ -9,12 +9,12 @@ import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
 import coref.workers.protocol.Mail;
 import coref.workers.protocol.Outcome;
+import coref.workers.protocol.Parcel;
+import coref.workers.protocol.ParcelPacker;
 import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.StageHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -44,7 +44,7 @@ final class ResidentShard {
   private record Inbox(SpillBuffer chunks, ByteWriter last) {}
 
   /** A stage that has been run, with the places of its writes and its mail in their buffers. */
-  private record Done(Outcome outcome, int endWrite, int firstChunk, int endChunk) {}
+  private record Done(Outcome outcome, int endWrite, int firstParcel, int endParcel) {}
 
   /** A task under way. It is abandoned if its order is withdrawn, or a borrower ends first. */
   private static final class Run {
@@ -63,7 +63,7 @@ final class ResidentShard {
   final int index;
   private final byte[] segments;
   private final Rows rows;
-  private final int chunkBytes;
+  private final ParcelPacker packer;
   private final SpillBuffer.Budget liveBudget;
   private final SpillBuffer writes;
   private final SpillBuffer sent;
@@ -87,20 +87,20 @@ final class ResidentShard {
   // Guarded by results, which is taken before this, and is not held while a task computes.
   private final Object results = new Object();
   private final NavigableMap<Integer, Done> done = new TreeMap<>();
-  private final List<BitSet> recipientsOfChunks = new ArrayList<>();
+  private final List<int[]> recipientsOfParcels = new ArrayList<>();
   private RuntimeException failure;
 
   ResidentShard(
       int index,
       byte[] segments,
       Rows rows,
-      int chunkBytes,
+      ParcelPacker packer,
       SpillBuffer.Budget liveBudget,
       SpillBuffer.Budget sentBudget) {
     this.index = index;
     this.segments = segments;
     this.rows = rows;
-    this.chunkBytes = chunkBytes;
+    this.packer = packer;
     this.liveBudget = liveBudget;
     writes = new SpillBuffer(liveBudget);
     sent = new SpillBuffer(sentBudget);
@@ -113,7 +113,7 @@ final class ResidentShard {
       Inbox inbox =
           inboxes.computeIfAbsent(
               stage, any -> new Inbox(new SpillBuffer(liveBudget), new ByteWriter()));
-      if (inbox.last.raw(bytes, from, length).size() >= chunkBytes) {
+      if (inbox.last.raw(bytes, from, length).size() >= packer.view().settings.batchBytes()) {
         inbox.chunks.add(inbox.last.toBytes());
         inbox.last.clear();
       }
@@ -143,9 +143,9 @@ final class ResidentShard {
     synchronized (results) {
       ordered.entrySet().removeIf(order -> !history.has(order.getKey(), order.getValue()));
       done.keySet().retainAll(ordered.keySet());
-      int endChunk = done.values().stream().mapToInt(Done::endChunk).max().orElse(0);
-      sent.truncate(endChunk);
-      recipientsOfChunks.subList(endChunk, recipientsOfChunks.size()).clear();
+      int endParcel = done.values().stream().mapToInt(Done::endParcel).max().orElse(0);
+      sent.truncate(endParcel);
+      recipientsOfParcels.subList(endParcel, recipientsOfParcels.size()).clear();
       return rewindInputs(done.values().stream().mapToInt(Done::endWrite).max().orElse(0));
     }
   }
@@ -168,9 +168,9 @@ final class ResidentShard {
 
   /**
    * Runs the stage unless it has been run. Either way its mail goes to the sender, but for the
-   * chunks whose recipients are all ahead. The sender is called under a lock.
+   * parcels whose recipients are all ahead. The sender is called under a lock.
    */
-  Outcome run(RunOrder order, Stage stage, Consumer<Iterator<byte[]>> sender) {
+  Outcome run(RunOrder order, Stage stage, Consumer<Iterator<Parcel>> sender) {
     if (!hasResult(order)) {
       synchronized (oneTaskAtATime) {
         begin(order, stage).ifPresent(run -> compute(run, stage));
@@ -182,12 +182,12 @@ final class ResidentShard {
       if (result == null) {
         throw failure != null ? failure : new CancellationException("the task was abandoned");
       }
-      int[] chunks =
-          IntStream.range(result.firstChunk, result.endChunk)
-              .filter(chunk -> recipientsOfChunks.get(chunk).stream().anyMatch(order::isFor))
+      int[] parcels =
+          IntStream.range(result.firstParcel, result.endParcel)
+              .filter(place -> IntStream.of(recipientsOfParcels.get(place)).anyMatch(order::isFor))
               .toArray();
-      if (chunks.length > 0) {
-        sender.accept(IntStream.of(chunks).mapToObj(sent::read).iterator());
+      if (parcels.length > 0) {
+        sender.accept(IntStream.of(parcels).mapToObj(sent::read).map(Parcel::new).iterator());
       }
       return result.outcome;
     }
@@ -322,9 +322,9 @@ final class ResidentShard {
       addWrites(result.writes().bytes());
       outcome.digest += Mail.checksum(result.writes().bytes(), 0);
     }
-    int firstChunk = sent.size();
+    int firstParcel = sent.size();
     keep(result.packets(), outcome);
-    return new Done(outcome, writes.size(), firstChunk, sent.size());
+    return new Done(outcome, writes.size(), firstParcel, sent.size());
   }
 
   private void addWrites(byte[] bytes) {
@@ -335,32 +335,17 @@ final class ResidentShard {
     }
   }
 
-  /**
-   * By recipient, so that a lost shard's mail is in few chunks. Each shard begins with itself, or
-   * else all would send to the same node at once. A packet can be collected once it is copied.
-   */
   private void keep(List<Packet> packets, Outcome outcome) {
-    packets.sort(Comparator.comparingLong(packet -> Integer.toUnsignedLong(packet.to() - index)));
-    ByteWriter chunk = new ByteWriter();
-    for (int i = 0; i < packets.size(); i++) {
-      Packet packet = packets.set(i, null);
+    for (Packet packet : packets) {
       outcome.mailed.set(packet.to());
       outcome.bytesSent += packet.bytes().length;
-      Mail.write(packet, chunk);
-      if (chunk.size() >= chunkBytes || i == packets.size() - 1) {
-        byte[] bytes = chunk.toBytes();
-        chunk.clear();
-        outcome.digest += Mail.checksum(bytes, 0);
-        addSent(bytes);
-      }
     }
+    outcome.digest += packer.pack(packets, this::addSent);
   }
 
-  private void addSent(byte[] chunk) {
-    BitSet recipients = new BitSet();
-    Mail.forEach(chunk, (to, bytes, from, length) -> recipients.set(to));
-    sent.add(chunk);
-    recipientsOfChunks.add(recipients);
+  private void addSent(Parcel parcel) {
+    sent.add(parcel.bytes());
+    recipientsOfParcels.add(parcel.recipients());
   }
 
   /**
@@ -452,11 +437,11 @@ final class ResidentShard {
       abandonRun();
       try {
         result.writes().forEach(this::addWrites);
-        int firstChunk = sent.size();
-        result.mail().forEach(this::addSent);
+        int firstParcel = sent.size();
+        result.mail().forEach(parcel -> addSent(new Parcel(parcel)));
         Outcome outcome = Outcome.of(result.head());
         outcome.times.addLent();
-        done.put(result.stage(), new Done(outcome, writes.size(), firstChunk, sent.size()));
+        done.put(result.stage(), new Done(outcome, writes.size(), firstParcel, sent.size()));
       } catch (RuntimeException e) {
         failure = e;
       }

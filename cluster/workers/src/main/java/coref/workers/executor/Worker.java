@@ -20,6 +20,7 @@ import coref.workers.protocol.Failure.Kind;
 import coref.workers.protocol.Heartbeat;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
+import coref.workers.protocol.ParcelPacker;
 import coref.workers.protocol.Transport;
 import coref.workers.protocol.View;
 import java.time.Duration;
@@ -305,8 +306,8 @@ public final class Worker implements RpcServer.RpcHandler {
             running.remove(origin);
           }
         };
-    return new ResidentShard(
-        shard, segments, rows, view.settings.batchBytes(), liveBudget, sentBudget);
+    ParcelPacker packer = new ParcelPacker(view, view.nodes.indexOf(address));
+    return new ResidentShard(shard, segments, rows, packer, liveBudget, sentBudget);
   }
 
   private CompletableFuture<Outcome> deposed() {

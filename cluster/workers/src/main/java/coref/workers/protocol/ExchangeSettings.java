@@ -9,8 +9,9 @@ import coref.dataflow.codec.ByteWriter;
  * @param oneRowNodes up to so many nodes form one row, so that all mail takes one hop
  * @param directNodes beyond so many, all mail takes two hops: the handshakes of all nodes with all
  *     would cost more
- * @param directBytes between those two sizes, a batch of this size is worth a call of its own
- * @param batchBytes mail is kept and sent in pieces of about this size
+ * @param directBytes between those two sizes, a batch of this size is worth a call of its own.
+ *     Beyond them, it is worth a parcel of its own
+ * @param batchBytes mail is compressed and kept in pieces of about this size
  * @param inFlightBytes what all senders to one worker may together have unacknowledged. It bounds
  *     the memory of a worker that is sent mail faster than it can spill it
  */
@@ -18,6 +19,9 @@ public record ExchangeSettings(
     int oneRowNodes, int directNodes, int directBytes, int batchBytes, int inFlightBytes) {
   public static final ExchangeSettings STANDARD =
       new ExchangeSettings(24, 128, 16 << 10, 128 << 10, 64 << 20);
+
+  private static final int MAX_BATCHES_PER_CALL = 4;
+  private static final int CALLS_PER_WINDOW = 4;
 
   /** A power of two, so that it seldom changes: every connection would be made anew. */
   int columns(int nodes) {
@@ -31,6 +35,12 @@ public record ExchangeSettings(
   public int windowBytes(int nodes) {
     int senders = nodes > directNodes ? columns(nodes) : nodes;
     return Math.max(1, inFlightBytes / Math.max(16, senders));
+  }
+
+  /** Mail for one node leaves once it is so large. A call costs as much as some 40 KB in it. */
+  public int callBytes(int nodes) {
+    int share = windowBytes(nodes) / CALLS_PER_WINDOW;
+    return Math.max(batchBytes, Math.min(MAX_BATCHES_PER_CALL * batchBytes, share));
   }
 
   void writeTo(ByteWriter out) {

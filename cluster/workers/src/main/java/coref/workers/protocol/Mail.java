@@ -3,13 +3,13 @@ package coref.workers.protocol;
 import coref.dataflow.Packet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.store.compression.WireCompression;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
-/** Packets back to back. Senders, relays and inboxes copy them without making objects. */
+/** Packets back to back. Parcels and inboxes copy them without making objects. */
 public final class Mail {
   public interface Visitor {
     void visit(int toShard, byte[] bytes, int from, int length);
@@ -39,27 +39,33 @@ public final class Mail {
     }
   }
 
-  /**
-   * A message with these packets. It has a checksum, since TLS may be off. It is compressed only in
-   * a cluster of several rows, where bytes cross more switches and may take two hops.
-   */
-  public static byte[] message(View view, int stage, byte[] packets) {
-    ByteWriter out = view.message(packets.length).varint(stage).fixed32(0);
+  /** A message with these parcels. It has a checksum, since TLS may be off. */
+  public static byte[] message(View view, int stage, List<Parcel> parcels) {
+    int bytes = parcels.stream().mapToInt(parcel -> parcel.bytes().length + Integer.BYTES).sum();
+    ByteWriter out = view.message(bytes).varint(stage).fixed32(0);
     int start = out.size();
-    byte[] message =
-        (view.rows() > 1
-                ? WireCompression.write(packets, out)
-                : WireCompression.writePlain(packets, out))
-            .toBytes();
+    parcels.forEach(parcel -> out.bytes(parcel.bytes()));
+    byte[] message = out.toBytes();
     ByteBuffer.wrap(message)
         .order(ByteOrder.LITTLE_ENDIAN)
         .putInt(start - Integer.BYTES, checksum(message, start));
     return message;
   }
 
+  /** Reads the rest of a message, after its checksum. */
+  public static void forEachParcel(ByteReader in, Consumer<Parcel> consumer) {
+    while (in.hasMore()) {
+      consumer.accept(new Parcel(in.bytes()));
+    }
+  }
+
   public static int checksum(byte[] bytes, int from) {
+    return checksum(bytes, from, bytes.length);
+  }
+
+  static int checksum(byte[] bytes, int from, int to) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes, from, bytes.length - from);
+    crc.update(bytes, from, to - from);
     return (int) crc.getValue();
   }
 }

@@ -37,6 +37,7 @@ public final class View {
   private final int[] secondHolders;
   private final int keyParts;
   private final int columns;
+  private final boolean onOneMachine;
 
   public View(
       Id id,
@@ -52,6 +53,7 @@ public final class View {
     this.runners = runners;
     this.settings = settings;
     columns = settings.columns(nodes.size());
+    onOneMachine = nodes.stream().map(PeerAddress::host).distinct().count() == 1;
   }
 
   public int shards() {
@@ -89,6 +91,16 @@ public final class View {
 
   public IntStream row(int row) {
     return IntStream.range(leader(row), Math.min(nodes.size(), leader(row + 1)));
+  }
+
+  /** Whether all mail takes two hops. */
+  public boolean relaysAll() {
+    return nodes.size() > settings.directNodes();
+  }
+
+  /** Compression does not pay for one hop over a loopback. */
+  boolean compresses() {
+    return !onOneMachine || rows() > 1;
   }
 
   /** A short last row borrows the relays that it lacks from the row above. */

@@ -7,9 +7,13 @@ import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.dataflow.TableSet;
+import coref.rpc.RpcClient.PeerAddress;
 import coref.store.worker.ShardTask;
+import coref.workers.protocol.ExchangeSettings;
+import coref.workers.protocol.ParcelPacker;
 import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.StageHistory;
+import coref.workers.protocol.View;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -39,7 +43,11 @@ class ResidentShardTest {
 
   private ResidentShard shard(ResidentShard.Rows rows) {
     SpillBuffer.Budget none = new SpillBuffer.Budget(new AtomicLong(), folder);
-    ResidentShard shard = new ResidentShard(0, new byte[0], rows, 1, none, none);
+    List<PeerAddress> nodes = List.of(new PeerAddress("a", 1));
+    View view =
+        new View(new View.Id(1, 1, 1), nodes, new int[1], new int[1], 1, ExchangeSettings.STANDARD);
+    ResidentShard shard =
+        new ResidentShard(0, new byte[0], rows, new ParcelPacker(view, 0), none, none);
     shard.onOrder(0, FIRST.fingerprint());
     return shard;
   }
