@@ -2,13 +2,10 @@ package coref.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Set;
 
 /** Waits until the service says that it holds all that it has acknowledged so far, to anybody. */
 public final class Barrier {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
   private Barrier() {}
 
   /** The service's whole answer, with a new barrier. */
@@ -52,6 +49,17 @@ public final class Barrier {
     return client.get("/v1/barrier?barrier=" + barrier, "state");
   }
 
+  /** The service answers once it has a later epoch than this answer's, or after a while. */
+  private static JsonNode stateAfter(JsonNode answer, CorefClient client)
+      throws IOException, InterruptedException {
+    String query = "barrier=%s&after=%s";
+    return client.get(
+        "/v1/barrier?"
+            + query.formatted(
+                answer.path("barrier").asText(), answer.at("/snapshot/epoch").asLong()),
+        "state");
+  }
+
   /** For a client that has sent nothing yet, and so can have lost nothing. */
   public static void awaitHeld(CorefClient client, EpochFailureMonitor failures)
       throws IOException, InterruptedException {
@@ -82,8 +90,7 @@ public final class Barrier {
     JsonNode answer = take(client);
     while (!isLost(answer) && !wanted.contains(answer.path("state").asText())) {
       failures.check();
-      Thread.sleep(POLL_INTERVAL.toMillis());
-      answer = state(answer.path("barrier").asText(), client);
+      answer = stateAfter(answer, client);
     }
     return answer;
   }

@@ -105,6 +105,11 @@ public final class CorefClient {
     return get("/v1/snapshots/latest", "epoch");
   }
 
+  /** The same once it is a later one than this epoch, or a few seconds have passed. */
+  public JsonNode latestAfter(long epoch) throws IOException, InterruptedException {
+    return get("/v1/snapshots/latest?after=" + epoch, "epoch");
+  }
+
   /** Fails with a 409 if the sample's ids mostly name other people already. */
   public Load beginLoad(byte[] sample) throws IOException, InterruptedException {
     JsonNode answer = post("/v1/loads", sample);

@@ -9,6 +9,7 @@ import java.util.Map;
  * What a run found. It counts only if {@code failures} is empty. What was not measured is null.
  *
  * @param base loading what the service lacked before the first timed day
+ * @param preparation the part of the base's time in which this client had yet to send anything
  * @param total the timed days together
  * @param queued the epochs that then did the large expansions which the days had queued
  * @param queries the latencies during the timed days: of all questions, and of each kind
@@ -19,6 +20,7 @@ public record BenchResult(
     CorpusSpec recipe,
     int cores,
     CatchUpResult base,
+    BasePreparation preparation,
     List<CatchUpResult> days,
     CatchUpResult total,
     EpochBreakdown queued,
@@ -30,6 +32,13 @@ public record BenchResult(
     SearchLoss searchLoss,
     List<String> passed,
     List<String> failures) {
+
+  /**
+   * @param generateSeconds to make up the mentions, which a load of real files does not need
+   * @param sortSeconds to check, sample and sort them, as {@code coref ingest --base} does too. On
+   *     several cores some of that is done while more are made up
+   */
+  public record BasePreparation(double generateSeconds, double sortSeconds) {}
 
   /**
    * From the first byte until a settled snapshot held it all.

@@ -29,6 +29,9 @@ public final class BenchResultPrinter {
       print("queries during the days", result.queries());
       print(result.epochs(), result.total(), result.cores());
     }
+    if (result.preparation() != null) {
+      line("%n%s", describe(result.preparation()));
+    }
     if (result.paced() != null) {
       line(
           "%nAt %,d mentions a second, from acknowledged to found: %s",
@@ -162,6 +165,14 @@ public final class BenchResultPrinter {
         stage.exchangeMillis() / 1e3,
         stage.slowestMillis() / 1e3,
         stage.bytesSent() / mentions);
+  }
+
+  static String describe(BenchResult.BasePreparation base) {
+    return String.format(
+        Locale.ROOT,
+        "The base's time includes %,.1f s in which the client made up the mentions, and %,.1f s more to check, sample and sort them.",
+        base.generateSeconds(),
+        base.sortSeconds());
   }
 
   static String summary(Percentiles ms) {

@@ -11,9 +11,10 @@ import it.unimi.dsi.fastutil.doubles.DoubleList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 
 /**
  * Sends mentions at a steady rate, ten requests a second among all clients, and times each request
@@ -22,17 +23,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 final class FreshnessBenchmark {
   private static final int REQUESTS_PER_SECOND = 10;
   private static final int MAX_IN_FLIGHT = 64;
-  private static final long POLL_MILLIS = 20;
-
-  /** With more clients, more wait at the same time, so each looks less often. */
-  private static final int CLIENTS_PER_POLL_STEP = 100;
 
   private record AcknowledgedRequest(String path, long at) {}
 
   private final CorefClient client;
   private final MentionSequence mentionSequence;
   private final Duration timeout;
-  private final Queue<AcknowledgedRequest> waiting = new ConcurrentLinkedQueue<>();
+  private final BlockingQueue<AcknowledgedRequest> waiting = new LinkedBlockingQueue<>();
   private final DoubleList millis = new DoubleArrayList();
 
   FreshnessBenchmark(CorefClient client, MentionSequence mentionSequence, Duration timeout) {
@@ -52,8 +49,7 @@ final class FreshnessBenchmark {
     long mentions = (long) rate * seconds;
     long start = System.nanoTime();
     try (ParallelTasks tasks = new ParallelTasks(MAX_IN_FLIGHT)) {
-      tasks.start(
-          () -> watch(turns, POLL_MILLIS * Math.max(1, part.count() / CLIENTS_PER_POLL_STEP)));
+      tasks.start(() -> watch(turns));
       for (int i = part.index(); i < requests; i += part.count()) {
         long from = first + mentions * i / requests;
         long to = first + mentions * (i + 1) / requests;
@@ -71,35 +67,42 @@ final class FreshnessBenchmark {
     waiting.add(new AcknowledgedRequest(path, System.nanoTime()));
   }
 
-  /** Looks for each request once when it is acknowledged, and again in each new epoch. */
-  private void watch(int requests, long pollMillis) throws IOException, InterruptedException {
+  /**
+   * Looks for the requests that wait in each new epoch. It does not poll for one: on a small node
+   * that would take the core from the epoch.
+   */
+  private void watch(int requests) throws IOException, InterruptedException {
     List<AcknowledgedRequest> missing = new ArrayList<>();
-    long epoch = -1;
+    long epoch = 0;
     while (millis.size() < requests) {
-      Thread.sleep(pollMillis);
-      if (waiting.isEmpty() && missing.isEmpty()) {
-        continue;
-      }
-      long latest = client.latest().required("epoch").asLong();
-      if (latest != epoch) {
-        epoch = latest;
-        waiting.addAll(missing);
-        missing.clear();
-      }
-      for (AcknowledgedRequest request; (request = waiting.poll()) != null; ) {
-        if (client.find(request.path, "mention").isPresent()) {
-          millis.add((double) (System.nanoTime() - request.at) / MILLISECONDS.toNanos(1));
-        } else {
-          missing.add(request);
+      if (missing.isEmpty()) {
+        missing.add(waiting.take());
+      } else {
+        long before = epoch;
+        epoch = client.latestAfter(epoch).required("epoch").asLong();
+        if (epoch == before) {
+          requireInTime(missing.get(0));
+          continue;
         }
       }
-      if (!missing.isEmpty() && System.nanoTime() - missing.get(0).at > timeout.toNanos()) {
-        throw new IOException(
-            missing.get(0).path
-                + " was acknowledged, but is in no snapshot after "
-                + timeout.toMinutes()
-                + " minutes");
+      waiting.drainTo(missing);
+      for (Iterator<AcknowledgedRequest> each = missing.iterator(); each.hasNext(); ) {
+        AcknowledgedRequest request = each.next();
+        if (client.find(request.path, "mention").isPresent()) {
+          millis.add((double) (System.nanoTime() - request.at) / MILLISECONDS.toNanos(1));
+          each.remove();
+        } else {
+          requireInTime(request);
+        }
       }
+    }
+  }
+
+  private void requireInTime(AcknowledgedRequest request) throws IOException {
+    if (System.nanoTime() - request.at > timeout.toNanos()) {
+      throw new IOException(
+          "%s was acknowledged, but is in no snapshot after %d minutes"
+              .formatted(request.path, timeout.toMinutes()));
     }
   }
 }

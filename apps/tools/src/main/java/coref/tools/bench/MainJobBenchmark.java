@@ -41,11 +41,6 @@ public final class MainJobBenchmark {
   /** Beyond so many, further requests in flight would only queue at the voters. */
   private static final int MANY_CLIENTS = 300;
 
-  /** Between two looks at the newest snapshot, by any of the clients. */
-  private static final long POLL_MILLIS = 25;
-
-  private static final long MAX_POLL_MILLIS = 1000;
-
   /** Each client asks other questions, and begins at another place in the mix of a hundred. */
   private static final long QUERIES_PER_PART = 100_000_037;
 
@@ -113,6 +108,10 @@ public final class MainJobBenchmark {
   private final int lastDay;
   private final List<JsonNode> reports = new ArrayList<>();
   private JsonNode snapshot;
+  private long generatingNanos;
+
+  /** Null unless the base was sent as one. */
+  private BenchResult.BasePreparation preparation;
 
   /** Keeps its files in {@code scratch}, and tells {@code log} what it is doing. */
   public MainJobBenchmark(
@@ -160,6 +159,9 @@ public final class MainJobBenchmark {
             asked.shareOf(settings.part), queryMix, checker, settings.queriesPerSecond)) {
       queryLoad.skip(settings.part.index() * QUERIES_PER_PART);
       warmUp(queryLoad);
+      if (!files.isEmpty() || settings.pace > 0) {
+        new StartBarrier(client, settings.part, log).await(mentionSequence.through(firstDay - 1));
+      }
       queryLoad.start();
       for (Path file : files) {
         days.add(timeDay(firstDay + days.size(), file));
@@ -177,6 +179,7 @@ public final class MainJobBenchmark {
         settings.corpusSpec,
         service.cores(),
         base,
+        preparation,
         days,
         days.isEmpty() ? null : CatchUpResult.sum("all days", days),
         queued,
@@ -228,9 +231,13 @@ public final class MainJobBenchmark {
     IngestClient ingest = new IngestClient(sender, parallel, settings.part.count());
     try (BaseClient base =
         new BaseClient(client, ingest, settings.part.index(), settings.part.count(), log)) {
+      long start = System.nanoTime();
       base.read(
           List.of(new LocalFile("base", "base", false, 0)),
           (file, lines) -> generate(from, to, lines));
+      long reading = System.nanoTime() - start - generatingNanos;
+      preparation = new BenchResult.BasePreparation(generatingNanos / 1e9, reading / 1e9);
+      log.accept(BenchResultPrinter.describe(preparation));
       base.send();
       log.accept("all mentions are acknowledged");
     }
@@ -240,6 +247,7 @@ public final class MainJobBenchmark {
   private void generate(long from, long to, IngestClient.LineConsumer lines)
       throws IOException, InterruptedException {
     for (long next = from; next < to; ) {
+      long start = System.nanoTime();
       List<List<byte[]>> made =
           LongStream.iterate(next, first -> first < to, first -> first + REQUEST_MENTIONS)
               .limit(Runtime.getRuntime().availableProcessors())
@@ -248,6 +256,7 @@ public final class MainJobBenchmark {
               .parallelStream()
               .map(first -> mentionSequence.lines(first, Math.min(to, first + REQUEST_MENTIONS)))
               .toList();
+      generatingNanos += System.nanoTime() - start;
       for (byte[] line : Iterables.concat(made)) {
         lines.accept(line, ++next);
       }
@@ -341,8 +350,7 @@ public final class MainJobBenchmark {
         throw new IOException("the queued expansions have not run. See `coref status`.");
       }
       long next = last.required("epoch").asLong() + 1;
-      if (client.latest().required("epoch").asLong() < next) {
-        Thread.sleep(Math.min(MAX_POLL_MILLIS, POLL_MILLIS * settings.part.count()));
+      if (client.latestAfter(next - 1).required("epoch").asLong() < next) {
         continue;
       }
       JsonNode earlier = last;
@@ -394,9 +402,8 @@ public final class MainJobBenchmark {
             "no epoch has followed %d in %d minutes; it has %,d of %,d mentions. See `coref status`."
                 .formatted(figure("epoch"), TIMEOUT.toMinutes(), figure("mentions"), mentions));
       }
-      Thread.sleep(Math.min(MAX_POLL_MILLIS, POLL_MILLIS * settings.part.count()));
       long epoch = figure("epoch");
-      snapshot = client.latest();
+      snapshot = client.latestAfter(epoch);
       since = figure("epoch") == epoch ? since : System.nanoTime();
     }
     // Another client may have been quicker to see that, and have begun the next day.

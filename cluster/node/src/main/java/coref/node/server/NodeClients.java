@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The server processes of the cluster's nodes, by id. The distributor reaches them this way too.
@@ -49,17 +51,16 @@ public final class NodeClients implements SegmentLoadClient {
   public CompletableFuture<Void> load(String node, Set<Integer> shards, Manifest manifest) {
     SegmentStacks stacks = manifest.stacks();
     SegmentStacks before = loadedBefore(stacks);
-    return CompletableFuture.allOf(
-        shards.stream()
-            .map(
-                shard ->
-                    load(node, ShardLoadRequest.between(before, stacks, shard))
-                        .thenCompose(
-                            followed ->
-                                followed
-                                    ? completedFuture(true)
-                                    : load(node, ShardLoadRequest.whole(stacks, shard))))
-            .toArray(CompletableFuture[]::new));
+    List<Integer> asked = List.copyOf(shards);
+    return load(node, asked.stream().map(it -> ShardLoadRequest.between(before, stacks, it)))
+        .thenCompose(
+            followed ->
+                load(
+                    node,
+                    IntStream.range(0, followed.length)
+                        .filter(place -> followed[place] == 0)
+                        .mapToObj(place -> ShardLoadRequest.whole(stacks, asked.get(place)))))
+        .thenRun(() -> {});
   }
 
   @Override
@@ -77,8 +78,9 @@ public final class NodeClients implements SegmentLoadClient {
     return previous;
   }
 
-  private CompletableFuture<Boolean> load(String node, ShardLoadRequest request) {
-    return call(node, RpcMethod.LOAD, request.toBytes()).thenApply(reply -> reply[0] == 1);
+  private CompletableFuture<byte[]> load(String node, Stream<ShardLoadRequest> requests) {
+    byte[] payload = ShardLoadRequest.toBytes(requests.toList());
+    return payload.length == 0 ? completedFuture(payload) : call(node, RpcMethod.LOAD, payload);
   }
 
   /** A call to a handler that {@link StatusServer#forOwnCluster} guards. */

@@ -218,10 +218,10 @@ public final class NodeServer implements Deployment {
       case READ -> server.answerInlineIfFast(ShardReadRequest.fromBytes(payload));
       case REGISTER_READ -> relay.answer(call, payload);
       case SHARE_RESPONSE -> responseOwner.answer(call, payload);
-      case LOAD ->
-          server
-              .load(ShardLoadRequest.fromBytes(payload))
-              .thenApply(followed -> new byte[] {(byte) (followed ? 1 : 0)});
+      case LOAD -> {
+        gateway.expectEpoch();
+        yield server.loadAll(ShardLoadRequest.listOf(payload));
+      }
       case UPLOAD ->
           uploader
               .upload(node.id(), UploadTask.fromBytes(payload))

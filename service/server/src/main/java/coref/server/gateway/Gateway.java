@@ -319,6 +319,11 @@ public final class Gateway implements AutoCloseable {
     return epochs.known();
   }
 
+  /** Says that an epoch is about to be published. */
+  public void expectEpoch() {
+    epochs.expectEpoch();
+  }
+
   /** How many queries this gateway has put to shards. */
   public long queries() {
     return queries.asked();

@@ -4,6 +4,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.store.snapshot.SegmentStacks;
 import coref.store.snapshot.StackDelta;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -30,14 +31,22 @@ public record ShardLoadRequest(long name, long hash, long base, StackDelta chang
     return new ShardLoadRequest(after.name(shard), after.hash(shard), before.hash(shard), changes);
   }
 
-  public byte[] toBytes() {
-    ByteWriter out = new ByteWriter().fixed64(name).fixed64(hash).fixed64(base);
-    changes.writeTo(out);
+  /** All of one node's requests take one call. */
+  public static byte[] toBytes(List<ShardLoadRequest> requests) {
+    ByteWriter out = new ByteWriter();
+    for (ShardLoadRequest request : requests) {
+      request.changes.writeTo(
+          out.fixed64(request.name).fixed64(request.hash).fixed64(request.base));
+    }
     return out.toBytes();
   }
 
-  public static ShardLoadRequest fromBytes(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
-    return new ShardLoadRequest(in.fixed64(), in.fixed64(), in.fixed64(), StackDelta.read(in));
+  public static List<ShardLoadRequest> listOf(byte[] bytes) {
+    List<ShardLoadRequest> requests = new ArrayList<>();
+    for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
+      requests.add(
+          new ShardLoadRequest(in.fixed64(), in.fixed64(), in.fixed64(), StackDelta.read(in)));
+    }
+    return requests;
   }
 }

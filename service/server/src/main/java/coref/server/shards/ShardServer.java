@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Answers from this node's copies of segments, and fetches first whatever it lacks. A view that
@@ -122,11 +123,22 @@ public final class ShardServer implements AutoCloseable {
         .stack(read.shard());
   }
 
+  /** Loads each, and gives a byte for each: 1 if it was followed, and else 0. */
+  public CompletableFuture<byte[]> loadAll(List<ShardLoadRequest> requests) {
+    byte[] followed = new byte[requests.size()];
+    return CompletableFuture.allOf(
+            IntStream.range(0, followed.length)
+                .mapToObj(
+                    i -> load(requests.get(i)).thenAccept(it -> followed[i] = (byte) (it ? 1 : 0)))
+                .toArray(CompletableFuture[]::new))
+        .thenApply(loaded -> followed);
+  }
+
   /**
    * Completes once the segments can be read, and keeps them for a while. It gives false at once if
    * the stack that the request builds on is not open here.
    */
-  public CompletableFuture<Boolean> load(ShardLoadRequest request) {
+  private CompletableFuture<Boolean> load(ShardLoadRequest request) {
     Optional<List<Segment>> stack =
         openStack(request.base())
             .map(request.changes()::applyTo)

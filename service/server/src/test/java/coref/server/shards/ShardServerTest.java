@@ -77,7 +77,9 @@ class ShardServerTest {
   }
 
   private boolean load(ShardLoadRequest request) throws Exception {
-    return server.load(ShardLoadRequest.fromBytes(request.toBytes())).get();
+    return server.loadAll(ShardLoadRequest.listOf(ShardLoadRequest.toBytes(List.of(request))))
+            .get()[0]
+        == 1;
   }
 
   private static Manifest snapshot(List<Segment> first, List<Segment> second) {

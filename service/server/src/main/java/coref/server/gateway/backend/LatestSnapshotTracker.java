@@ -11,6 +11,8 @@ import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,12 @@ final class LatestSnapshotTracker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LatestSnapshotTracker.class);
   private static final long TIMEOUT_MILLIS = 2000;
 
+  /** While an epoch is both awaited and expected, the pointer is read this many times as often. */
+  private static final int EAGER_FACTOR = 10;
+
+  /** It is expected for so many of the usual pauses. */
+  private static final int EXPECTED_PAUSES = 6;
+
   private final EpochPointer pointer;
 
   /** Without requests the pointer is still read this often, to notice epochs and splits. */
@@ -38,6 +46,11 @@ final class LatestSnapshotTracker implements AutoCloseable {
   private final Thread reader = new Thread(this::readLoop, "newest-snapshot");
   private final AtomicReference<Manifest> lastSeen = new AtomicReference<>();
   private final Set<CompletableFuture<?>> inFlight = ConcurrentHashMap.newKeySet();
+
+  /** Each with the epoch after which it wants one. */
+  private final Map<CompletableFuture<Void>, Long> waiters = new ConcurrentHashMap<>();
+
+  private volatile long expectedUntil = System.nanoTime();
   private CompletableFuture<Manifest> nextRead;
   private volatile boolean lastReadFailed;
   private volatile long readAt;
@@ -71,6 +84,33 @@ final class LatestSnapshotTracker implements AutoCloseable {
               return completedFuture(recordSnapshot(known));
             })
         .orElseGet(this::get);
+  }
+
+  /**
+   * Completes once a later epoch than this has been seen, or the time is up. It only spares its
+   * caller from polling, so no answer may rest on it.
+   */
+  @SuppressWarnings("CollectionUndefinedEquality") // Identity is what is meant.
+  CompletableFuture<Void> laterThan(long epoch, Duration timeout) {
+    CompletableFuture<Void> waiter =
+        new CompletableFuture<Void>().completeOnTimeout(null, timeout.toMillis(), MILLISECONDS);
+    waiters.put(waiter, epoch);
+    var unused = waiter.whenComplete((seen, failure) -> waiters.remove(waiter));
+    if (lastSeen().filter(seen -> seen.epoch() > epoch).isPresent()) {
+      waiter.complete(null);
+    }
+    wakeReader();
+    return waiter;
+  }
+
+  /** Says that an epoch is about to be published. */
+  void expectEpoch() {
+    expectedUntil = System.nanoTime() + MILLISECONDS.toNanos(EXPECTED_PAUSES * idleMillis);
+    wakeReader();
+  }
+
+  private synchronized void wakeReader() {
+    notifyAll();
   }
 
   private synchronized CompletableFuture<Manifest> joinNextRead() {
@@ -118,8 +158,18 @@ final class LatestSnapshotTracker implements AutoCloseable {
   }
 
   private Manifest recordSnapshot(Manifest snapshot) {
-    lastSeen.accumulateAndGet(
-        snapshot, (old, seen) -> old == null || seen.epoch() > old.epoch() ? seen : old);
+    Manifest before =
+        lastSeen.getAndAccumulate(
+            snapshot, (old, seen) -> old == null || seen.epoch() > old.epoch() ? seen : old);
+    if (before == null || snapshot.epoch() > before.epoch()) {
+      waiters.forEach(
+          (waiter, after) -> {
+            if (snapshot.epoch() > after) {
+              expectedUntil = System.nanoTime();
+              waiter.complete(null);
+            }
+          });
+    }
     return snapshot;
   }
 
@@ -136,14 +186,22 @@ final class LatestSnapshotTracker implements AutoCloseable {
 
   private synchronized CompletableFuture<Manifest> awaitRequests() throws InterruptedException {
     readAt = System.nanoTime();
-    for (long left = idleMillis;
+    for (long left = pauseMillis();
         nextRead == null && left > 0;
-        left = idleMillis - NANOSECONDS.toMillis(System.nanoTime() - readAt)) {
+        left = pauseMillis() - NANOSECONDS.toMillis(System.nanoTime() - readAt)) {
       wait(left);
     }
     CompletableFuture<Manifest> waiting = nextRead == null ? new CompletableFuture<>() : nextRead;
     nextRead = null;
     return waiting;
+  }
+
+  /** A pointer that knows the newest epoch costs nothing to read. */
+  private long pauseMillis() {
+    boolean eager =
+        !waiters.isEmpty()
+            && (expectedUntil - System.nanoTime() > 0 || pointer.latestIfKnown().isPresent());
+    return eager ? Math.max(1, idleMillis / EAGER_FACTOR) : idleMillis;
   }
 
   private void read(CompletableFuture<Manifest> waiting) {

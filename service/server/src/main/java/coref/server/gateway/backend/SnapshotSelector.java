@@ -9,6 +9,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
 import coref.client.ApiConstants;
+import coref.common.BadInputException;
 import coref.query.results.AmbiguousIdException;
 import coref.query.results.MentionErasedException;
 import coref.server.BoundedThreadPool;
@@ -31,6 +32,10 @@ import java.util.function.Function;
 /** Chooses the one snapshot that a request is answered from, and names it in the reply. */
 public final class SnapshotSelector implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 3;
+
+  /** Far below any client's timeout, and short enough for one that also watches the status. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
   private static final Manifest NONE = Manifest.empty(1, 0);
 
   /** Makes a reply from a snapshot. */
@@ -66,6 +71,26 @@ public final class SnapshotSelector implements AutoCloseable {
   /** Fails soon if this node is cut off. */
   public CompletableFuture<Manifest> latest() {
     return latest.get();
+  }
+
+  /** Completes once a later epoch than this is likely to be found, or after a while. */
+  public CompletableFuture<Void> laterThan(long epoch) {
+    return latest.laterThan(epoch, MAX_WAIT);
+  }
+
+  /** The same for the request's parameter {@code after}. Without that it is complete at once. */
+  public CompletableFuture<Void> laterThanAsked(ApiRequest request) {
+    String after = request.parameter("after");
+    if (after != null && !after.matches("[0-9]{1,18}")) {
+      throw new BadInputException(
+          "\"after\" is \"" + after + "\"; expected the number of an epoch");
+    }
+    return after == null ? completedFuture(null) : laterThan(Long.parseLong(after));
+  }
+
+  /** Says that an epoch is about to be published, so that those who wait learn of it sooner. */
+  public void expectEpoch() {
+    latest.expectEpoch();
   }
 
   public CompletableFuture<ApiResponse> failIfPartitioned(CompletableFuture<ApiResponse> reply) {

@@ -79,7 +79,15 @@ final class AwaitedEntities {
   private void poll() {
     if (!answer.isDone()) {
       var unused =
-          newest().thenCompose(this::advance).whenCompleteAsync((step, e) -> poll(), AFTER_PAUSE);
+          newest()
+              .thenCompose(this::advance)
+              .whenCompleteAsync((step, e) -> awaitNext(), AFTER_PAUSE);
+    }
+  }
+
+  private void awaitNext() {
+    if (!answer.isDone()) {
+      var unused = epochs.laterThan(wanted - 1).thenRun(this::poll);
     }
   }
 

@@ -57,6 +57,10 @@ public final class SnapshotEndpoints {
   }
 
   public CompletableFuture<ApiResponse> describe(ApiRequest request) {
+    return epochs.laterThanAsked(request).thenCompose(waited -> figures(request));
+  }
+
+  private CompletableFuture<ApiResponse> figures(ApiRequest request) {
     return read(
         request,
         request.flag("hold") && request.caller().rights().contains(Right.READ),

@@ -66,7 +66,8 @@ public final class BarrierEndpoint implements AutoCloseable {
     Lineage.Token given = text == null ? null : Lineage.Token.decode(text, "barrier");
     boolean stamped = request.flag("stamped");
     return epochs
-        .latest()
+        .laterThanAsked(request)
+        .thenCompose(waited -> epochs.latest())
         .thenCompose(
             snapshot ->
                 (given == null ? take(stamped, snapshot) : read(given))

@@ -12,6 +12,7 @@ import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,22 @@ class LatestSnapshotTrackerTest {
       results.addAll(List.of(1L, 2L));
       assertThat(first.get(1, MINUTES).epoch()).isEqualTo(2);
       assertThat(second.get(1, MINUTES).epoch()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aWaiterIsReleasedByALaterEpochOrByItsTimeout() throws Exception {
+    try (LatestSnapshotTracker latest = new LatestSnapshotTracker(pointer, nanos -> {})) {
+      CompletableFuture<Void> waiter = latest.laterThan(1, Duration.ofHours(1));
+      latest.expectEpoch();
+      results.add(1L);
+      readsBegun.acquire(3);
+      assertThat(latest.laterThan(0, Duration.ofHours(1))).isDone();
+      latest.laterThan(1, Duration.ofMillis(1)).get(1, MINUTES);
+      assertThat(waiter).isNotDone();
+
+      results.add(2L);
+      waiter.get(1, MINUTES);
     }
   }
 
