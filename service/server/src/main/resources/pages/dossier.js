@@ -41,7 +41,7 @@ async function fromOneEpoch(id) {
     const parts = await Promise.all([
       get(path`entities/${id}/profile`),
       get(path`entities/${id}`, { order: "date", limit: MOST_MENTIONS }),
-      get(path`entities/${id}/links`, { limit: MOST_LINKS }),
+      get(path`entities/${id}/links`, { limit: MOST_LINKS, sample: 200 }),
     ]);
     if (parts.every(({ epoch }) => epoch === parts[0].epoch)) return parts;
   }

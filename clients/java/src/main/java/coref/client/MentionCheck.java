@@ -2,6 +2,7 @@ package coref.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.Mention;
+import coref.model.mentions.RelationJson;
 import coref.model.mentions.Revisions;
 import java.io.IOException;
 
@@ -20,6 +21,6 @@ public final class MentionCheck {
       maxRevision =
           Revisions.max(latest.path("epoch").asLong(), latest.path("restored_revision").asLong());
     }
-    return Revisions.check(mention, maxRevision);
+    return Revisions.check(RelationJson.check(mention), maxRevision);
   }
 }

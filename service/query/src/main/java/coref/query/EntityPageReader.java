@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import coref.inference.schema.EntityIds;
 import coref.model.mentions.Mention;
+import coref.query.SnapshotReader.EntityHandles;
 import coref.query.SnapshotReader.EntityListing;
 import coref.query.SnapshotReader.EntitySample;
 import coref.query.index.EntityPreview;
@@ -137,23 +138,31 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
    * over it, since neighbours on a page are alike.
    */
   CompletableFuture<Optional<EntitySample>> sample(long id) {
-    return members(id, new HashSet<>())
+    return handles(id, /* sampled= */ true)
         .thenCompose(
             found ->
                 found.isEmpty()
                     ? completedFuture(Optional.empty())
-                    : sample(found.get()).thenApply(Optional::of));
+                    : mentions(found.get().handles())
+                        .thenCombine(
+                            completed(found.get().entity(), client),
+                            (mentions, named) -> Optional.of(new EntitySample(named, mentions))));
   }
 
-  private CompletableFuture<EntitySample> sample(EntityMembersQuery.Answer first) {
-    EntityPreview entity = first.entity();
-    return (entity.size() <= limit ? handlesOf(first) : sampleHandles(entity))
+  /** Those of a sample, or of the cursor's page. */
+  CompletableFuture<Optional<EntityHandles>> handles(long id, boolean sampled) {
+    return members(id, new HashSet<>())
         .thenCompose(
-            handles ->
-                mentions(handles)
-                    .thenCombine(
-                        completed(entity, client),
-                        (mentions, named) -> new EntitySample(named, mentions, handles)));
+            found -> {
+              if (found.isEmpty()) {
+                return completedFuture(Optional.empty());
+              }
+              EntityPreview entity = found.get().entity();
+              return (sampled && entity.size() > limit
+                      ? sampleHandles(entity)
+                      : handlesOf(found.get()))
+                  .thenApply(handles -> Optional.of(new EntityHandles(entity, handles)));
+            });
   }
 
   CompletableFuture<long[]> sampleHandles(EntityPreview entity) {

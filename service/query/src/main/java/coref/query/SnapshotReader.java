@@ -62,16 +62,11 @@ public final class SnapshotReader {
                 hit -> new Posting(EntityIds.parse(hit.entity.id()), hit.entity.size()).place());
   }
 
-  /**
-   * An entity, under its present id, and all or some of its mentions.
-   *
-   * @param handles of some of its mentions, which need not be those
-   */
-  public record EntitySample(EntityPreview entity, List<Mention> mentions, long[] handles) {
-    public EntitySample(EntityPreview entity, List<Mention> mentions) {
-      this(entity, mentions, new long[0]);
-    }
+  /** An entity, under its present id, and the handles of all or some of its mentions. */
+  public record EntityHandles(EntityPreview entity, long[] handles) {}
 
+  /** An entity, under its present id, and all or some of its mentions. */
+  public record EntitySample(EntityPreview entity, List<Mention> mentions) {
     public boolean isPartial() {
       return mentions.size() < entity.size();
     }
@@ -142,6 +137,19 @@ public final class SnapshotReader {
   /** The entity, or the successor of a retired one, without any of its mentions. */
   public CompletableFuture<Optional<EntityPreview>> preview(String id) {
     return new EntityPageReader(client, 1, null).preview(EntityIds.parse(id));
+  }
+
+  /** The entity, or the successor of a retired one, with a stretch of its handles. */
+  public CompletableFuture<Optional<EntityHandles>> handles(String id, long from, int most) {
+    long entity = EntityIds.parse(id);
+    return new EntityPageReader(client, most, new PageCursor(client.epoch(), entity, from))
+        .handles(entity, /* sampled= */ false);
+  }
+
+  /** The same with the handles of a {@link #sample}. */
+  public CompletableFuture<Optional<EntityHandles>> sampledHandles(String id, int most) {
+    return new EntityPageReader(client, most, null)
+        .handles(EntityIds.parse(id), /* sampled= */ true);
   }
 
   /** The handles of the mentions that {@link #sample} would give if all were short. */

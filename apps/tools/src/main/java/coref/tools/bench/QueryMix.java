@@ -165,7 +165,8 @@ public final class QueryMix {
           altered(kind, mention, mention.name().split(" ", -1)[0] + " " + unknownWord(random));
       case ENTITY -> new BenchQuery(kind, entityPath(lookUpsAgo) + "?limit=25", null);
       case PROFILE -> new BenchQuery(kind, entityPath(lookUpsAgo) + "/profile", null);
-      case LINKS -> new BenchQuery(kind, entityPath(lookUpsAgo) + "/links?limit=25", null);
+      case LINKS ->
+          new BenchQuery(kind, entityPath(lookUpsAgo) + "/links?limit=25&sample=200", null);
       case HOTTEST_NAME -> hottestName;
       case LARGEST_ENTITY -> largestEntity;
     };

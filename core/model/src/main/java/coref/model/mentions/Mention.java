@@ -119,6 +119,10 @@ public record Mention(
     }
     Map<String, String> others = new HashMap<>(extra);
     others.remove(field);
+    return withExtra(others);
+  }
+
+  public Mention withExtra(Map<String, String> others) {
     return new Mention(
         id, doc, type, name, attrs, context, revision, others, load, guarded, revisioned, ticket);
   }

@@ -44,7 +44,8 @@ public record Source(String name, boolean sharesDocs) {
   public Mention qualify(Mention mention) {
     String id = qualify(mention.id());
     boolean keepsDoc = sharesDocs || !mention.hasFiling();
-    return mention.withIds(id, keepsDoc ? mention.doc() : name + ":" + mention.doc());
+    return RelationJson.withOtherIds(mention, this::qualify)
+        .withIds(id, keepsDoc ? mention.doc() : name + ":" + mention.doc());
   }
 
   /**

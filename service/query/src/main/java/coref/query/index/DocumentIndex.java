@@ -5,17 +5,21 @@ import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.Hashes;
+import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
+import coref.model.mentions.RelationJson;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
 import coref.query.postings.PostingTables;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
- * Leads from a filing to the handles of its mentions. It does not change when mentions move.
+ * Leads from a filing to the handles of its mentions. Lists of the same kind lead from a mention's
+ * id to the mentions that state a relation about it. Neither changes when mentions move.
  *
  * <p>A feed may give one {@code doc} to all its mentions, which no shard could take. So a list
  * stops growing at {@link #MAX_MENTIONS}, and is then marked as incomplete.
@@ -28,6 +32,9 @@ public final class DocumentIndex {
 
   /** The least that a shard may send for one filing, however many shards there are. */
   private static final int MIN_SHARE = 128;
+
+  /** Many sources give a filing the id of its mention. */
+  private static final long RELATIONS_SALT = 1;
 
   private final Exchange exchange;
   private final int share;
@@ -43,22 +50,40 @@ public final class DocumentIndex {
     return Sharding.key(Hashes.of(doc));
   }
 
+  /** It lies on the shard of the mention with this id, whether or not that is stored. */
+  public static long keyOfRelationsTo(String id) {
+    return Sharding.colocatedKey(ShardLookup.keyOf(id), Hashes.of(Hashes.of(id), RELATIONS_SALT));
+  }
+
   /** Reports that a mention's body has changed. Either is null if it had none, or has none. */
   void send(long handle, Mention before, Mention after) {
-    if (before != null && after != null && Objects.equals(before.doc(), after.doc())) {
-      return;
+    LongSet old = listsOf(before);
+    LongSet now = listsOf(after);
+    for (long list : old) {
+      if (!now.contains(list)) {
+        send(list, new Posting(handle, -1));
+      }
     }
-    if (before != null && before.hasFiling()) {
-      send(keyOf(before.doc()), new Posting(handle, -1));
-    }
-    if (after != null && after.hasFiling()) {
-      long list = keyOf(after.doc());
-      int earlier = added.addTo(list, 1);
+    for (long list : now) {
+      int earlier = old.contains(list) ? Integer.MAX_VALUE : added.addTo(list, 1);
       if (earlier <= share) {
         // A change of 0 says that mentions are left out.
         send(list, new Posting(handle, earlier < share ? 1 : 0));
       }
     }
+  }
+
+  private static LongSet listsOf(Mention mention) {
+    if (mention == null) {
+      return LongSet.of();
+    }
+    LongSet filing = mention.hasFiling() ? LongSet.of(keyOf(mention.doc())) : LongSet.of();
+    if (!RelationJson.isStatedBy(mention)) {
+      return filing;
+    }
+    LongSet lists = new LongLinkedOpenHashSet(filing);
+    RelationJson.of(mention).forEach(relation -> lists.add(keyOfRelationsTo(relation.other())));
+    return lists;
   }
 
   private void send(long list, Posting change) {

@@ -5,180 +5,304 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.EntityIds;
 import coref.model.mentions.Mention;
-import coref.query.CompletableFutures;
 import coref.query.SnapshotReader;
+import coref.query.SnapshotReader.EntityHandles;
 import coref.query.index.EntityPreview;
-import coref.query.postings.TermFilter;
+import coref.query.postings.ListPlace;
 import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
-import coref.query.shard.EntityPreviewQuery;
+import coref.query.shard.TieQueries.TypeAndSize;
+import coref.query.shard.TieQueries.TypeAndSizeOf;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
- * Finds who is named in the same filings as an entity. No link is stored, since each merge would
- * rewrite them: they are worked out on request, from a bounded number of filings.
+ * Lists an entity's links, the strongest first. Each page works them out anew from a bounded
+ * <i>part</i> of its mentions and filings. Nearly every entity has only one part. The pages of a
+ * larger one go through its parts in turn, so that a link may come again with other filings.
  *
- * @param executor sorts the links, if they are many
+ * @param executor works on the links, if they are many
  */
 public record LinkReader(SnapshotReader reader, Executor executor) {
-  private static final int MAX_SORTED_INLINE = 256;
+  /** The entity's own mentions in one part. */
+  public static final int MAX_OWN_MENTIONS = 10_000;
+
+  /** The mentions of its filings in one part, and those that state relations about it. */
+  static final int MAX_OTHER_MENTIONS = 100_000;
+
+  /** A sample has so many of the latter for each of the former. */
+  static final int SAMPLED_OTHERS_PER_MENTION = 20;
+
+  /** Among so many candidates for a page, it is not worth a call to choose before the previews. */
+  private static final int MAX_PREVIEWED = 2000;
 
   /**
    * What is asked for.
    *
    * @param type the only type wanted, or null
    * @param sharedWith a second entity with which they have to be linked too, or null
+   * @param sample if not 0, only so many of the entity's mentions are read, for all pages together
    * @param cursor null for the first page
    */
   public record LinkRequest(
-      String entity, Mention.Type type, String sharedWith, int limit, PageCursor cursor) {
+      String entity,
+      Mention.Type type,
+      String sharedWith,
+      LinkFilter filter,
+      int sample,
+      int limit,
+      PageCursor cursor) {
     long fingerprint() {
-      return Hashes.of(entity + "\n" + type + "\n" + sharedWith);
+      return Hashes.of(entity + "\n" + type + "\n" + sharedWith + "\n" + filter + "\n" + sample);
     }
   }
 
-  /** An entity, and the filings that name it with the first entity and with the second. */
-  public record Link(
-      EntityPreview entity, SortedSet<String> filings, SortedSet<String> filingsWithOther) {
-    /** A very large entity is linked to nearly everybody, so among equals it comes last. */
-    private static final Comparator<Link> STRONGEST_FIRST =
-        Comparator.comparingInt((Link link) -> -link.filings.size() - link.filingsWithOther.size())
-            .thenComparingLong(link -> link.entity.size())
-            .thenComparing(link -> link.entity.id());
-  }
+  /** An entity, and its ties with the first entity and, if there is one, with the second. */
+  public record Link(EntityPreview entity, Tie tie, Tie tieWithOther) {}
 
   /**
    * A page of an entity's links.
    *
    * @param other the present id of the second entity, or null
-   * @param together the filings that name both entities
+   * @param together what links the two entities, or null
+   * @param sampled whether the counts and the total are of only a part
    */
   public record LinkPage(
       String entity,
       String other,
-      SortedSet<String> together,
+      Tie together,
       boolean sampled,
       int total,
       ResultPage<Link> links) {}
+
+  /**
+   * Where a page begins.
+   *
+   * @param window counts the stretches of {@link #MAX_OWN_MENTIONS}
+   * @param slice the position in the long lists of those mentions
+   * @param offset how many links of that part came before
+   */
+  private record Place(long window, long slice, int offset) {
+    static final Place START = new Place(0, 0, 0);
+
+    private static final int OFFSET_BITS = 24;
+
+    static Place of(long position) {
+      long part = position >>> OFFSET_BITS;
+      return new Place(
+          part >>> ListPlace.POSITION_BITS,
+          part % ListPlace.POSITIONS,
+          (int) (position % (1 << OFFSET_BITS)));
+    }
+
+    long position() {
+      return (window * ListPlace.POSITIONS + slice) << OFFSET_BITS | offset;
+    }
+  }
+
+  /** {@code next} is null after the last part. */
+  private record Part(long entity, Long2ObjectMap<Tie> ties, boolean isAll, Place next) {
+    Tie tieWith(long other) {
+      return ties.containsKey(other) ? ties.get(other) : new Tie();
+    }
+  }
+
+  /** {@code size} is 0 until it has been read. */
+  private record Candidate(long entity, int strength, long size) {
+    /** A very large entity is linked to nearly everybody, so among equals it comes last. */
+    static final Comparator<Candidate> STRONGEST_FIRST =
+        Comparator.comparingInt((Candidate it) -> -it.strength)
+            .thenComparingLong(Candidate::size)
+            .thenComparingLong(Candidate::entity);
+  }
 
   /** Empty if one of the entities does not exist. */
   public CompletableFuture<Optional<LinkPage>> read(LinkRequest request) {
     if (request.cursor != null && request.cursor.listing() != request.fingerprint()) {
       throw PageCursor.refused();
     }
-    return CompletableFutures.all(
-            Stream.of(request.entity, request.sharedWith)
-                .filter(Objects::nonNull)
-                .map(id -> Neighbours.of(id, reader))
-                .toList())
-        .thenCompose(
-            sides ->
-                sides.stream().anyMatch(Optional::isEmpty)
-                    ? completedFuture(Optional.empty())
-                    : read(
-                            request,
-                            sides.get(0).get(),
-                            sides.size() == 1 ? null : sides.get(1).get())
-                        .thenApply(Optional::of));
+    Place place = request.cursor == null ? Place.START : Place.of(request.cursor.position());
+    var second =
+        request.sharedWith == null
+            ? completedFuture(Optional.<Part>empty())
+            : part(request.sharedWith, request, Place.START);
+    return part(request.entity, request, place)
+        .thenCombine(
+            second,
+            (own, other) ->
+                own.isEmpty() || (request.sharedWith != null && other.isEmpty())
+                    ? completedFuture(Optional.<LinkPage>empty())
+                    : new Page(request, place, own.get(), other.orElse(null))
+                        .read()
+                        .thenApply(Optional::of))
+        .thenCompose(page -> page);
   }
 
-  private CompletableFuture<LinkPage> read(LinkRequest request, Neighbours own, Neighbours other) {
-    Map<Long, Integer> strengths = new HashMap<>();
-    own.filings()
-        .forEach(
-            (entity, filings) -> {
-              if (other == null || other.filings().containsKey(entity)) {
-                strengths.put(
-                    entity,
-                    filings.size() + (other == null ? 0 : other.filingsWith(entity).size()));
+  private CompletableFuture<Optional<Part>> part(String id, LinkRequest request, Place place) {
+    var found =
+        request.sample > 0
+            ? reader.sampledHandles(id, request.sample)
+            : reader.handles(id, place.window * MAX_OWN_MENTIONS, MAX_OWN_MENTIONS);
+    return found.thenCompose(
+        own ->
+            own.isEmpty()
+                ? completedFuture(Optional.empty())
+                : part(own.get(), request, place).thenApply(Optional::of));
+  }
+
+  private CompletableFuture<Part> part(EntityHandles own, LinkRequest request, Place place) {
+    long entity = EntityIds.parse(own.entity().id());
+    int budget =
+        request.sample > 0
+            ? Math.min(MAX_OTHER_MENTIONS, request.sample * SAMPLED_OTHERS_PER_MENTION)
+            : MAX_OTHER_MENTIONS;
+    TieReader ties = new TieReader(reader.shards(), executor, request.filter);
+    return ties.read(Map.of(entity, own.handles()), budget, place.slice)
+        .thenApply(
+            read -> {
+              Place next = null;
+              if (read.nextPosition() < ListPlace.POSITIONS) {
+                next = new Place(place.window, read.nextPosition(), 0);
+              } else if ((place.window + 1) * MAX_OWN_MENTIONS < own.entity().size()) {
+                next = new Place(place.window + 1, 0, 0);
               }
+              return new Part(
+                  entity,
+                  ties.graph().tiesOf(entity),
+                  read.partial().isEmpty() && own.handles().length == own.entity().size(),
+                  request.sample > 0 ? null : next);
             });
-    int weakest = weakestOnPage(strengths.values(), request);
-    List<EntityPreviewQuery> linked =
-        strengths.keySet().stream()
-            .filter(entity -> strengths.get(entity) >= weakest)
-            .map(entity -> new EntityPreviewQuery(entity, TermFilter.NONE))
-            .toList();
-    return reader
-        .shards()
-        .queryAll(linked)
-        .thenComposeAsync(
-            previews -> {
-              List<Link> links = new ArrayList<>();
-              for (int i = 0; i < linked.size(); i++) {
-                long id = linked.get(i).key();
-                EntityPreview entity = previews.get(i).orElseThrow().entity();
-                if (request.type == null || entity.type() == request.type) {
-                  links.add(
-                      new Link(
-                          entity,
-                          own.filingsWith(id),
-                          other == null ? Collections.emptySortedSet() : other.filingsWith(id)));
-                }
-              }
-              links.sort(Link.STRONGEST_FIRST);
-              int total = links.size() + strengths.size() - linked.size();
-              return pageOf(links, total, request)
-                  .thenApply(page -> describe(own, other, total, page));
-            },
-            linked.size() <= MAX_SORTED_INLINE ? Runnable::run : executor);
   }
 
-  /** Weaker links need no preview, unless their types decide what is on the page. */
-  private static int weakestOnPage(Collection<Integer> strengths, LinkRequest request) {
-    long from = request.cursor == null ? 0 : request.cursor.position();
-    return request.type != null || from >= strengths.size()
-        ? 0
-        : strengths.stream()
-            .sorted(Comparator.reverseOrder())
-            .skip(from + request.limit - 1)
-            .findFirst()
-            .orElse(0);
-  }
+  /** Chooses and describes the links of one page. {@code other} may be null. */
+  private final class Page {
+    private final LinkRequest request;
+    private final Place place;
+    private final Part own;
+    private final Part other;
+    private final LinkedEntities entities = new LinkedEntities(reader);
+    private final Map<Long, EntityPreview> previews = new HashMap<>();
 
-  private CompletableFuture<ResultPage<Link>> pageOf(
-      List<Link> links, int total, LinkRequest request) {
-    int from = (int) Math.min(links.size(), request.cursor == null ? 0 : request.cursor.position());
-    int end = Math.min(links.size(), from + request.limit);
-    PageCursor next =
-        end == total ? null : new PageCursor(reader.shards().epoch(), request.fingerprint(), end);
-    return CompletableFutures.all(links.subList(from, end).stream().map(this::completed).toList())
-        .thenApply(named -> new ResultPage<>(named, next));
-  }
+    /** The links that are known to come before and after the candidates. */
+    private int before;
 
-  private CompletableFuture<Link> completed(Link link) {
-    return reader
-        .completed(link.entity)
-        .thenApply(named -> new Link(named, link.filings, link.filingsWithOther));
-  }
+    private int after;
 
-  private static LinkPage describe(
-      Neighbours own, Neighbours other, int total, ResultPage<Link> page) {
-    String id = EntityIds.format(own.entity());
-    if (other == null) {
-      return new LinkPage(id, null, Collections.emptySortedSet(), own.sampled(), total, page);
+    Page(LinkRequest request, Place place, Part own, Part other) {
+      this.request = request;
+      this.place = place;
+      this.own = own;
+      this.other = other;
     }
-    SortedSet<String> together = new TreeSet<>(own.filingsWith(other.entity()));
-    together.addAll(other.filingsWith(own.entity()));
-    return new LinkPage(
-        id,
-        EntityIds.format(other.entity()),
-        together,
-        own.sampled() || other.sampled(),
-        total,
-        page);
+
+    CompletableFuture<LinkPage> read() {
+      List<Candidate> all = new ArrayList<>();
+      own.ties.forEach(
+          (entity, tie) -> {
+            if (other == null || other.ties.containsKey((long) entity)) {
+              int withOther = other == null ? 0 : other.tieWith(entity).filings().size();
+              all.add(new Candidate(entity, tie.filings().size() + withOther, 0));
+            }
+          });
+      List<Candidate> candidates = request.type == null ? asStrongAsThePage(all) : all;
+      return typesAndSizes(candidates.stream().map(Candidate::entity).toList())
+          .thenComposeAsync(
+              facts -> describe(sorted(candidates, facts)),
+              candidates.size() <= MAX_PREVIEWED ? Runnable::run : executor);
+    }
+
+    /** The sizes of stronger and of weaker links do not matter. */
+    private List<Candidate> asStrongAsThePage(List<Candidate> all) {
+      if (place.offset >= all.size()) {
+        return all;
+      }
+      all.sort(Candidate.STRONGEST_FIRST);
+      int strongest = all.get(place.offset).strength;
+      int weakest = all.get(Math.min(all.size(), place.offset + request.limit) - 1).strength;
+      before = (int) all.stream().filter(it -> it.strength > strongest).count();
+      after = (int) all.stream().filter(it -> it.strength < weakest).count();
+      return all.subList(before, all.size() - after);
+    }
+
+    private CompletableFuture<List<TypeAndSize>> typesAndSizes(List<Long> ids) {
+      if (ids.size() > MAX_PREVIEWED) {
+        return reader.shards().queryAll(ids.stream().map(TypeAndSizeOf::new).toList());
+      }
+      return preview(ids)
+          .thenApply(
+              done ->
+                  ids.stream()
+                      .map(previews::get)
+                      .map(it -> new TypeAndSize(it.type(), it.size()))
+                      .toList());
+    }
+
+    private CompletableFuture<?> preview(List<Long> ids) {
+      return entities
+          .previews(ids.stream().filter(id -> !previews.containsKey(id)).toList())
+          .thenAccept(read -> read.forEach(it -> previews.put(EntityIds.parse(it.id()), it)));
+    }
+
+    private List<Candidate> sorted(List<Candidate> candidates, List<TypeAndSize> facts) {
+      List<Candidate> wanted = new ArrayList<>();
+      for (int i = 0; i < candidates.size(); i++) {
+        if (request.type == null || facts.get(i).type() == request.type) {
+          Candidate one = candidates.get(i);
+          wanted.add(new Candidate(one.entity, one.strength, facts.get(i).size()));
+        }
+      }
+      wanted.sort(Candidate.STRONGEST_FIRST);
+      return wanted;
+    }
+
+    private CompletableFuture<LinkPage> describe(List<Candidate> sorted) {
+      int total = before + sorted.size() + after;
+      List<Long> ids =
+          sorted.stream()
+              .skip(place.offset - before)
+              .limit(request.limit)
+              .map(Candidate::entity)
+              .toList();
+      int end = place.offset + ids.size();
+      Place next = end < total ? new Place(place.window, place.slice, end) : own.next;
+      PageCursor cursor =
+          next == null
+              ? null
+              : new PageCursor(reader.shards().epoch(), request.fingerprint(), next.position());
+      return preview(ids)
+          .thenCompose(done -> entities.completed(ids.stream().map(previews::get).toList()))
+          .thenApply(
+              shown ->
+                  IntStream.range(0, ids.size())
+                      .mapToObj(
+                          i ->
+                              new Link(
+                                  shown.get(i),
+                                  own.tieWith(ids.get(i)),
+                                  other == null ? null : other.tieWith(ids.get(i))))
+                      .toList())
+          .thenApply(links -> page(total, new ResultPage<>(links, cursor)));
+    }
+
+    private LinkPage page(int total, ResultPage<Link> links) {
+      String id = EntityIds.format(own.entity);
+      if (other == null) {
+        return new LinkPage(id, null, null, !own.isAll, total, links);
+      }
+      Tie together = own.tieWith(other.entity);
+      if (request.filter.direction() == null) {
+        together.addReversed(other.tieWith(own.entity));
+      }
+      return new LinkPage(
+          id, EntityIds.format(other.entity), together, !own.isAll || !other.isAll, total, links);
+    }
   }
 }

@@ -21,7 +21,11 @@ public final class FilingDate {
    * year of four digits.
    */
   public static String of(Mention mention) {
-    String json = mention.dateJson();
+    return ofJson(mention.dateJson());
+  }
+
+  /** The same for a {@link Mention#dateJson}. */
+  public static String ofJson(String json) {
     if (json == null || json.length() > MAX_LENGTH) {
       return null;
     }

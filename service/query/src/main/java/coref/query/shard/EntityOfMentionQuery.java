@@ -2,7 +2,6 @@ package coref.query.shard;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 
 /** The id of the entity that holds the mention with this handle. */
@@ -29,28 +28,5 @@ public record EntityOfMentionQuery(long key) implements ShardQuery<Long> {
   @Override
   public Long readAnswer(ByteReader in) {
     return in.key();
-  }
-
-  /** Whether the mention is in {@link InferenceTables#AMBIGUOUS_FILINGS}. */
-  public record HasAmbiguousFiling(String id) implements ShardQuery.ByMentionId<Boolean> {
-    @Override
-    public Kind kind() {
-      return Kind.AMBIGUOUS_FILING;
-    }
-
-    static HasAmbiguousFiling readFrom(ByteReader in) {
-      return new HasAmbiguousFiling(in.string());
-    }
-
-    @Override
-    public void answer(ShardLookup shard, ByteWriter out) {
-      out.varint(
-          shard.rows().get(InferenceTables.AMBIGUOUS_FILINGS, shard.handleOf(id)) == null ? 0 : 1);
-    }
-
-    @Override
-    public Boolean readAnswer(ByteReader in) {
-      return in.count() == 1;
-    }
   }
 }

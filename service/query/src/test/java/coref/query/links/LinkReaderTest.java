@@ -14,15 +14,19 @@ import coref.query.links.LinkReader.LinkPage;
 import coref.query.links.LinkReader.LinkRequest;
 import coref.query.results.PageCursor;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 final class LinkReaderTest {
   private final ScriptedCorpus corpus = new ScriptedCorpus(8);
+  private int sample;
 
   @AfterEach
   void close() {
@@ -80,24 +84,25 @@ final class LinkReaderTest {
     assertThat(described(links(1, COMPANY, null))).containsExactly(id(100) + "[a]");
     LinkPage shared = links(1, null, id(4));
     assertThat(described(shared)).containsExactly(id(3) + "[b]", id(100) + "[a]");
-    assertThat(shared.links().items().get(0).filingsWithOther()).containsExactly("c");
-    assertThat(shared.together()).isEmpty();
-    assertThat(links(1, null, id(2)).together()).containsExactly("a", "b");
+    assertThat(shared.links().items().get(0).tieWithOther().filings()).containsExactly("c");
+    assertThat(shared.together().filings()).isEmpty();
+    assertThat(links(1, null, id(2)).together().filings()).containsExactly("a", "b");
   }
 
   @Test
   void aLargeEntityOrAHugeFilingIsSampledAndHidesNoShortFiling() {
+    sample = 200;
     IntStream.range(0, 1000).forEach(i -> file("f" + i, 100, 1000 + i));
     file("huge", IntStream.range(1000, 7000).toArray());
     file("long", IntStream.range(1, 90).toArray());
     IntStream.range(0, 150).forEach(i -> file("g" + i, 1));
     LinkPage ofLarge = links(100, null, null);
     assertThat(ofLarge.sampled()).isTrue();
-    assertThat(ofLarge.total()).isEqualTo(Neighbours.MAX_OWN_MENTIONS);
-    assertThat(links(100, null, id(1999)).together()).containsExactly("f999");
+    assertThat(ofLarge.total()).isEqualTo(sample);
+    assertThat(links(100, null, id(1999)).together().filings()).containsExactly("f999");
     LinkPage inHuge = links(6000, null, null);
     assertThat(inHuge.sampled()).isTrue();
-    assertThat(inHuge.total()).isLessThanOrEqualTo(Neighbours.MAX_OTHER_MENTIONS);
+    assertThat(inHuge.total()).isLessThanOrEqualTo(4000);
     assertThat(links(1, null, null)).matches(page -> !page.sampled() && page.total() == 88);
   }
 
@@ -107,7 +112,7 @@ final class LinkReaderTest {
     corpus.quarantine("m0");
     assertThat(described(links(2, null, null))).containsExactly(id(3) + "[f]");
     assertThat(described(links(1, null, null))).isEmpty();
-    assertThat(links(2, null, id(1)).together()).isEmpty();
+    assertThat(links(2, null, id(1)).together().filings()).isEmpty();
   }
 
   @Test
@@ -125,13 +130,64 @@ final class LinkReaderTest {
     PageCursor cursor = null;
     do {
       LinkPage page =
-          reader.read(new LinkRequest(id(1), null, null, 2, cursor)).join().orElseThrow();
+          reader
+              .read(new LinkRequest(id(1), null, null, LinkFilter.NONE, 0, 2, cursor))
+              .join()
+              .orElseThrow();
       assertThat(page.total()).isEqualTo(9);
       paged.addAll(described(page));
       cursor = page.links().next();
     } while (cursor != null);
 
     assertThat(paged).hasSize(9).isEqualTo(whole);
+  }
+
+  @Test
+  void thePagesOfALargeEntityHaveEachLinkOnceWithAllItsFilings() {
+    IntStream.range(0, 3000).forEach(i -> file("f" + i, 100, 1000 + i % 2500));
+
+    List<LinkPage> pages = allPages(100);
+
+    assertThat(pages).allMatch(page -> !page.sampled() && page.total() == 2500);
+    assertThat(pages.stream().flatMap(page -> page.links().items().stream()))
+        .isSortedAccordingTo(Comparator.comparingInt(link -> -link.tie().filings().size()))
+        .extracting(link -> link.entity().id() + link.tie().filings().size())
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 2500).mapToObj(i -> id(1000 + i) + (i < 500 ? 2 : 1)).toList());
+  }
+
+  @Test
+  void thePagesGoThroughEveryPartOfAGiantAndOfItsLongFilings() {
+    int filings = LinkReader.MAX_OWN_MENTIONS + 500;
+    IntStream.range(0, filings).forEach(i -> file("f" + i, 1, 1000 + i / 4));
+    file("huge", 1);
+    for (int i = 0; i < 1.2 * LinkReader.MAX_OTHER_MENTIONS; i++) {
+      file("huge", i % 100 == 0 ? 10_000 + i / 100 : 2);
+    }
+
+    List<LinkPage> pages = allPages(1);
+
+    Set<String> listed = new HashSet<>();
+    for (LinkPage page : pages) {
+      for (LinkReader.Link link : page.links().items()) {
+        link.tie().filings().forEach(doc -> listed.add(link.entity().id() + doc));
+      }
+    }
+    assertThat(pages).allMatch(LinkPage::sampled);
+    assertThat(listed).hasSize(filings + 1200 + 1);
+  }
+
+  private List<LinkPage> allPages(int entity) {
+    LinkReader reader = new LinkReader(corpus.publish(), Runnable::run);
+    List<LinkPage> pages = new ArrayList<>();
+    PageCursor cursor = null;
+    do {
+      LinkRequest request =
+          new LinkRequest(id(entity), null, null, LinkFilter.NONE, 0, 700, cursor);
+      pages.add(reader.read(request).join().orElseThrow());
+      cursor = pages.get(pages.size() - 1).links().next();
+    } while (cursor != null);
+    return pages;
   }
 
   /** Those from 100 on are companies. */
@@ -151,13 +207,15 @@ final class LinkReaderTest {
 
   private LinkPage links(int entity, Mention.Type type, String other) {
     return new LinkReader(corpus.publish(), Runnable::run)
-        .read(new LinkRequest(id(entity), type, other, 10, null))
+        .read(new LinkRequest(id(entity), type, other, LinkFilter.NONE, sample, 10, null))
         .join()
         .orElseThrow();
   }
 
   private static List<String> described(LinkPage page) {
-    return page.links().items().stream().map(link -> link.entity().id() + link.filings()).toList();
+    return page.links().items().stream()
+        .map(link -> link.entity().id() + link.tie().filings())
+        .toList();
   }
 
   private static String id(int entity) {

@@ -45,6 +45,9 @@ final class AnsweredEntities {
           Map.entry("/v1/entities/{id}/profile", List.of("id")),
           Map.entry(
               "/v1/entities/{id}/links", List.of("id", "shared_with/id", "links/*/entity/id")),
+          Map.entry("/v1/entities/{id}/network", List.of("entities/*/id", "skipped/*")),
+          Map.entry("/v1/entities/{id}/owners", List.of("entities/*/id", "skipped/*")),
+          Map.entry("/v1/paths", List.of("entities/*/id", "skipped/*")),
           Map.entry("/v1/suggestions", List.of("suggestions/*/entities/*/id")),
           Map.entry("/v1/questions", List.of("questions/*/entities/*")),
           Map.entry("/v1/documents/{id}", List.of("mentions/*/entity")),

@@ -1,33 +1,36 @@
 package coref.server.gateway.analysis;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import coref.common.BadInputException;
+import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.RelationJson;
+import coref.model.text.DateRange;
 import coref.query.SnapshotReader;
 import coref.query.links.DocumentReader;
 import coref.query.links.DocumentReader.DocumentPage;
+import coref.query.links.LinkFilter;
 import coref.query.links.LinkReader;
-import coref.query.links.LinkReader.LinkPage;
 import coref.query.links.LinkReader.LinkRequest;
+import coref.query.links.NetworkReader;
+import coref.query.links.NetworkReader.NetworkRequest;
+import coref.query.links.PathFinder;
+import coref.query.links.PathFinder.PathRequest;
 import coref.query.results.PageCursor;
 import coref.server.gateway.endpoints.QueryEndpoints;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import java.io.IOException;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Whom a filing names, and who is named together with an entity. */
+/** Whom a filing names, and how entities are linked: directly, along paths, and as owners. */
 public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
-  private static final int LISTED_FILINGS = 10;
-
-  /**
-   * The filings of both entities come once in an answer, so they have the room of this many links.
-   */
-  private static final int LISTED_TOGETHER = 40;
-
-  /** For the ids in one list of filings. One long id, repeated for each link, could fill a heap. */
-  private static final int LISTED_CHARACTERS = 4096;
+  private static final int MIN_SAMPLE = 100;
+  private static final int DEFAULT_PATH_HOPS = 4;
+  private static final int DEFAULT_PATHS = 10;
+  private static final int DEFAULT_NETWORK_HOPS = 2;
+  private static final int DEFAULT_NETWORK_ENTITIES = 5000;
 
   public CompletableFuture<ApiResponse> document(ApiRequest request) {
     int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
@@ -41,12 +44,15 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
   }
 
   public CompletableFuture<ApiResponse> links(ApiRequest request) {
-    String type = request.parameter("type");
     LinkRequest wanted =
         new LinkRequest(
             request.argument(),
-            type == null ? null : MentionJson.type(type),
+            type(request),
             request.parameter("shared_with"),
+            filter(request),
+            request.parameter("sample") == null
+                ? 0
+                : integer(request, "sample", 0, MIN_SAMPLE, LinkReader.MAX_OWN_MENTIONS),
             request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT),
             QueryEndpoints.cursor(request));
     return queries.answer(
@@ -54,7 +60,100 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
         wanted.cursor(),
         QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
         reader -> new LinkReader(reader, executor).read(wanted),
-        LinkEndpoints::writeLinks);
+        writer(request)::writeLinks);
+  }
+
+  public CompletableFuture<ApiResponse> paths(ApiRequest request) {
+    PathRequest wanted =
+        new PathRequest(
+            entityId(request, "from"),
+            entityId(request, "to"),
+            integer(request, "max_hops", DEFAULT_PATH_HOPS, 1, PathFinder.MAX_HOPS),
+            request.limit(DEFAULT_PATHS, PathFinder.MAX_PATHS),
+            filter(request));
+    return queries.answer(
+        request,
+        null,
+        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
+        reader -> PathFinder.find(reader, executor, wanted),
+        writer(request)::writePaths);
+  }
+
+  public CompletableFuture<ApiResponse> network(ApiRequest request) {
+    NetworkRequest wanted =
+        new NetworkRequest(
+            request.argument(),
+            integer(request, "hops", DEFAULT_NETWORK_HOPS, 1, NetworkReader.MAX_HOPS),
+            type(request),
+            filter(request),
+            request.limit(DEFAULT_NETWORK_ENTITIES, NetworkReader.MAX_ENTITIES));
+    return queries.answer(
+        request,
+        null,
+        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
+        reader -> NetworkReader.read(reader, executor, wanted),
+        (network, json) -> writer(request).writeNetwork(network, /* ofOwners= */ false, json));
+  }
+
+  public CompletableFuture<ApiResponse> owners(ApiRequest request) {
+    DateRange on = filter(request).on();
+    int limit = request.limit(DEFAULT_NETWORK_ENTITIES, NetworkReader.MAX_ENTITIES);
+    return queries.answer(
+        request,
+        null,
+        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
+        reader -> NetworkReader.readOwners(reader, executor, request.argument(), on, limit),
+        (network, json) -> writer(request).writeNetwork(network, /* ofOwners= */ true, json));
+  }
+
+  private static LinkJson writer(ApiRequest request) {
+    return new LinkJson(request.memory()::charge);
+  }
+
+  private static Mention.Type type(ApiRequest request) {
+    String type = request.parameter("type");
+    return type == null ? null : MentionJson.type(type);
+  }
+
+  private static String entityId(ApiRequest request, String name) {
+    if (request.parameter(name) == null) {
+      throw new BadInputException("\"%s\" is missing; give an entity's id".formatted(name));
+    }
+    return request.parameter(name);
+  }
+
+  private static int integer(ApiRequest request, String name, int otherwise, int min, int max) {
+    int value = request.integer(name, otherwise);
+    if (value < min || value > max) {
+      throw new BadInputException(
+          "\"%s\" is %d; expected %d to %d".formatted(name, value, min, max));
+    }
+    return value;
+  }
+
+  /** A route refuses those of these parameters that it does not describe. */
+  private static LinkFilter filter(ApiRequest request) {
+    String kind = request.parameter("kind");
+    String on = request.parameter("on");
+    return new LinkFilter(
+        kind == null ? null : RelationJson.checkKind(kind),
+        direction(request.parameter("direction")),
+        DateRange.of("on", on, "on", on),
+        DateRange.of(
+            "date_from", request.parameter("date_from"), "date_to", request.parameter("date_to")));
+  }
+
+  private static LinkFilter.Direction direction(String word) {
+    if (word == null) {
+      return null;
+    }
+    return switch (word) {
+      case "in" -> LinkFilter.Direction.IN;
+      case "out" -> LinkFilter.Direction.OUT;
+      default ->
+          throw new BadInputException(
+              "\"direction\" is \"%s\"; expected in or out".formatted(word));
+    };
   }
 
   private static void writeDocument(String id, DocumentPage page, JsonGenerator json)
@@ -72,48 +171,5 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
     }
     json.writeEndArray();
     QueryEndpoints.writeNext(page.mentions(), json);
-  }
-
-  private static void writeLinks(LinkPage page, JsonGenerator json) throws IOException {
-    json.writeStringField("id", page.entity());
-    json.writeBooleanField("sampled", page.sampled());
-    json.writeNumberField("total", page.total());
-    if (page.other() != null) {
-      json.writeObjectFieldStart("shared_with");
-      json.writeStringField("id", page.other());
-      writeFilings(page.together(), LISTED_TOGETHER, json);
-      json.writeEndObject();
-    }
-    json.writeArrayFieldStart("links");
-    for (LinkReader.Link link : page.links().items()) {
-      json.writeStartObject();
-      json.writeObjectFieldStart("entity");
-      QueryEndpoints.writeEntity(link.entity(), json);
-      json.writeEndObject();
-      writeFilings(link.filings(), 1, json);
-      if (page.other() != null) {
-        json.writeObjectFieldStart("shared_with");
-        writeFilings(link.filingsWithOther(), 1, json);
-        json.writeEndObject();
-      }
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    QueryEndpoints.writeNext(page.links(), json);
-  }
-
-  /** Lists as many filings as so many links may have. */
-  private static void writeFilings(Set<String> filings, int links, JsonGenerator json)
-      throws IOException {
-    json.writeNumberField("count", filings.size());
-    json.writeArrayFieldStart("documents");
-    int room = links * LISTED_CHARACTERS;
-    for (String doc : filings.stream().limit((long) links * LISTED_FILINGS).toList()) {
-      if (doc.length() <= room) {
-        json.writeString(doc);
-        room -= doc.length();
-      }
-    }
-    json.writeEndArray();
   }
 }

@@ -4,6 +4,8 @@ import coref.common.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.Relation;
+import coref.model.mentions.RelationJson;
 import coref.model.mentions.Source;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;
@@ -28,6 +30,7 @@ public record RequestSource(Source named, String allowed) {
   }
 
   public Mention qualify(Mention given) {
+    RelationJson.check(given);
     Mention mention = named == null ? given : named.qualify(given);
     // An export has to be readable again.
     if (named != null && MentionJson.toBytes(mention).length > LineReader.MAX_LINE_BYTES) {
@@ -45,7 +48,19 @@ public record RequestSource(Source named, String allowed) {
           "This token may not add to the filing \"%s\", whose id may be that of another source; pass --source %s without --shared-docs. Nothing was stored."
               .formatted(mention.doc(), allowed));
     }
+    if (allowed != null) {
+      RelationJson.of(mention).forEach(this::requireOwnSource);
+    }
     return mention;
+  }
+
+  private void requireOwnSource(Relation relation) {
+    if (!relation.other().startsWith(allowed + ":")) {
+      throw new ProblemException(
+          403,
+          "This token may state relations only with ids that begin with \"%s:\", and \"%s\" does not. Nothing was stored."
+              .formatted(allowed, relation.other()));
+    }
   }
 
   /** Sources are not registered, so whatever stands before a colon may be one. */
