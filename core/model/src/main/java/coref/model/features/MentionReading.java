@@ -114,6 +114,11 @@ public final class MentionReading {
     return attributes;
   }
 
+  /** Whether its {@link #attributes} are just the mention's {@code attrs}, and it has some. */
+  public boolean hasAttributesAsSent() {
+    return isSame(byKey, mention.attrs()) && !attributes.isEmpty();
+  }
+
   /** See {@link MentionAttributes#withParts}. */
   public List<Attribute> attributesWithParts() {
     return isSame(byKey, mention.attrs())

@@ -17,9 +17,11 @@ import coref.inference.schema.MentionChange;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.model.Summary;
+import coref.model.features.MentionReading;
 import coref.model.mentions.Mention;
 import coref.query.index.NamePostingList.NameDelta;
 import coref.query.names.NameSpelling;
+import coref.query.names.NameSpellings;
 import coref.query.names.SearchName;
 import coref.query.postings.AttributeKeyIndex;
 import coref.query.postings.Posting;
@@ -122,7 +124,6 @@ record EmitIndexDeltasStage(
     if (change.before() == null) {
       mention = lookup.effectiveMention(handle);
       combiner.documents.send(handle, null, mention);
-      combiner.keys.note(mention);
       sources.add(handle, mention, 1);
     } else {
       long from = change.before().entity();
@@ -134,9 +135,6 @@ record EmitIndexDeltasStage(
       if (change.replaced() != null) {
         mention = now == null ? null : lookup.effectiveMention(handle);
         combiner.documents.send(handle, change.replaced(), mention);
-        if (mention != null) {
-          combiner.keys.note(mention);
-        }
         if (indexed != EntityIds.NONE) {
           combiner.add(indexed, ProfileDelta.removing(change.replaced()), true);
           indexed = EntityIds.NONE;
@@ -188,7 +186,9 @@ record EmitIndexDeltasStage(
 
   /** Returns whether its lists had room for it. */
   private static boolean add(Mention mention, long to, DeltaCombiner combiner) {
-    ProfileDelta added = ProfileDelta.adding(mention);
+    MentionReading reading = new MentionReading(mention);
+    combiner.keys.note(reading);
+    ProfileDelta added = ProfileDelta.adding(reading);
     if (combiner.hasFullList(to, added)) {
       return false;
     }
@@ -305,7 +305,10 @@ record EmitIndexDeltasStage(
           }
         }
       }
-      exchange.send(ProfileDelta.CHANNEL, entity, mentions.withLists(lists.toLongArray()));
+      exchange.send(
+          ProfileDelta.CHANNEL,
+          entity,
+          mentions.withNameTag(NameSpellings.tagOf(lists.getLong(0))));
     }
   }
 }

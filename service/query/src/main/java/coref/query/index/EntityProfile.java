@@ -1,6 +1,5 @@
 package coref.query.index;
 
-import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
@@ -17,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +33,16 @@ public final class EntityProfile {
 
   private static final int OVERFLOWED = 2;
   private static final int INCOMPLETE = 4;
-  private static final int FLAGS = 3;
+  private static final int HAS_SOURCES = 8;
+  private static final int FLAGS = 4;
 
   private final long entity;
   private final TermCounts terms;
-  private final EntityNames names = new EntityNames();
   private final NameSpellings spellings = new NameSpellings();
   private List<PreviewAttribute> previewAttributes;
   private List<String> sources = List.of();
   private long size;
+  private int storedBytes;
 
   /** Empty if all the mentions that had it have left, and none has joined since. */
   private NameSpelling shown;
@@ -70,17 +69,17 @@ public final class EntityProfile {
     shown = new NameSpelling(TypeBit.in(header), in.string());
     shownHolders = in.varint();
     previewAttributes = PreviewAttribute.read(in);
-    names.readFrom(in);
     spellings.readFrom(in, shown.text());
-    sources = EntitySources.read(in);
+    sources = (header & HAS_SOURCES) == 0 ? List.of() : EntitySources.read(in);
     terms.readFrom(in, (header & OVERFLOWED) != 0);
+    storedBytes = row.length;
   }
 
-  /** Gives the term index of one of its names all that it needs of the entity. */
-  void sendTerms(Channel<EntityTerms> channel, long list, Exchange exchange) {
-    if (names.mayInclude(list)) {
-      new EntityTerms(entity, names.allCodes(terms)).send(channel, list, exchange);
-    }
+  /** For the term indexes of its names, so many of which have long lists. */
+  EntityTerms allTerms(int names) {
+    return terms.hasOverflowed()
+        ? EntityTerms.unknown(entity)
+        : EntityTerms.of(entity, terms.inline(), names);
   }
 
   /** The size of the entity whose profile this row is. */
@@ -131,16 +130,24 @@ public final class EntityProfile {
     return terms.count(AttributeTerms.ofSource(source));
   }
 
-  /** Applies the contributions, and writes the profile. */
-  void update(Shard shard, List<ProfileDelta> contributions, LongSet longLists, Exchange exchange) {
-    LongList newTerms = new LongArrayList();
+  /**
+   * Applies the contributions, and writes the profile.
+   *
+   * @param longLists those of its names, which are sent its new terms. One that the entity joins
+   *     now gets all its terms a stage later
+   */
+  void update(
+      Shard shard, List<ProfileDelta> contributions, LongList longLists, Exchange exchange) {
+    PreviewAttribute.resolveTerms(previewAttributes, terms.entries());
+    LongList newTerms = longLists.isEmpty() ? null : new LongArrayList();
     for (ProfileDelta mentions : contributions) {
       size += mentions.mentions();
       terms.add(AttributeTerms.ofSpelling(mentions.spelling()), mentions.mentions());
       for (int i = 0; i < mentions.terms().length; i++) {
-        if (terms.add(mentions.terms()[i], mentions.count(i))) {
-          newTerms.add(mentions.terms()[i]);
+        if (newTerms != null && mentions.count(i) > 0) {
+          terms.collectMissing(mentions.terms()[i], newTerms);
         }
+        terms.add(mentions.terms()[i], mentions.count(i));
       }
     }
     if (size > 0) {
@@ -150,7 +157,10 @@ public final class EntityProfile {
       chooseShown(contributions);
       countSpellings(contributions);
       incomplete |= PreviewAttribute.showsLess(previewAttributes, before);
-      names.update(entity, contributions, newTerms, longLists, exchange);
+      if (newTerms != null) {
+        EntityTerms.of(entity, newTerms, longLists.size())
+            .send(EntityTerms.GAINED, longLists, exchange);
+      }
     }
     save(shard);
   }
@@ -169,14 +179,18 @@ public final class EntityProfile {
   }
 
   private void dropUnheld(List<ProfileDelta> contributions) {
-    Long2LongMap withdrawn = new Long2LongOpenHashMap(0);
+    Long2LongMap withdrawn = null;
     for (ProfileDelta mentions : contributions) {
-      mentions.addWithdrawnTo(withdrawn);
+      if (mentions.withdrawn().length > 0) {
+        withdrawn = withdrawn == null ? new Long2LongOpenHashMap() : withdrawn;
+        mentions.addWithdrawnTo(withdrawn);
+      }
       shownHolders += mentions.spelling().equals(shown) ? Math.min(0, mentions.mentions()) : 0;
     }
-    if (!withdrawn.isEmpty()) {
+    if (withdrawn != null) {
+      Long2LongMap byText = withdrawn;
       previewAttributes.replaceAll(
-          one -> one.withHolders(one.holders() - withdrawn.get(one.textHash())));
+          one -> one.withHolders(one.holders() - byText.get(one.textHash())));
       previewAttributes.removeIf(one -> one.holders() <= 0);
     }
     if (shown != null && shownHolders <= 0) {
@@ -192,8 +206,8 @@ public final class EntityProfile {
       }
     }
     for (ProfileDelta delta : contributions) {
-      if (delta.mentions() > 0 && delta.lists().length > 0) {
-        spellings.add(delta.lists()[0], delta.spelling().text(), delta.mentions());
+      if (delta.mentions() > 0) {
+        spellings.add(delta.nameTag(), delta.spelling().text(), delta.mentions());
       }
     }
   }
@@ -230,17 +244,21 @@ public final class EntityProfile {
   }
 
   private void save(Shard shard) {
-    ByteWriter row = new ByteWriter(256);
+    ByteWriter row = new ByteWriter(storedBytes + 256);
+    terms.compact();
     if (size > 0) {
       row.varint(
           size << FLAGS
+              | (sources.isEmpty() ? 0 : HAS_SOURCES)
               | (incomplete ? INCOMPLETE : 0)
               | (terms.hasOverflowed() ? OVERFLOWED : 0)
               | TypeBit.of(shown.type()));
-      PreviewAttribute.write(previewAttributes, row.string(shown.text()).varint(shownHolders));
-      names.writeTo(row);
+      row.string(shown.text()).varint(shownHolders);
+      PreviewAttribute.write(previewAttributes, terms.entries(), terms.size(), row);
       spellings.writeTo(row, shown.text());
-      EntitySources.write(sources, row);
+      if (!sources.isEmpty()) {
+        EntitySources.write(sources, row);
+      }
     }
     terms.save(shard, row);
     if (size > 0) {

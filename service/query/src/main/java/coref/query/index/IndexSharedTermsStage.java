@@ -9,9 +9,9 @@ import coref.query.postings.SizeIndex;
 
 /**
  * The query index's third stage: a crowded name's {@link TermIndex} takes the terms that its
- * entities have gained, as {@link EntityNames} sent them. The {@link FuzzyNameIndex} takes the
- * names that came or went. The homes send the sizes that the {@link SizeIndex} lacks, and the terms
- * of the entities that have joined a long list.
+ * entities have gained, as their homes sent them. The {@link FuzzyNameIndex} takes the names that
+ * came or went. The homes send the sizes that the {@link SizeIndex} lacks, and the terms of the
+ * entities that have joined a long list.
  */
 record IndexSharedTermsStage() implements Stage {
   @Override
@@ -29,10 +29,10 @@ record IndexSharedTermsStage() implements Stage {
         shard,
         exchange,
         entity -> EntityProfile.sizeOf(shard, entity),
-        (entity, lists) -> {
-          EntityProfile profile = new EntityProfile(shard, entity);
-          lists.forEach(list -> profile.sendTerms(EntityTerms.ALL, list, exchange));
-        });
+        (entity, joined, all) ->
+            new EntityProfile(shard, entity)
+                .allTerms(all.ofNames().size())
+                .send(EntityTerms.ALL, joined, exchange));
   }
 
   /** Takes the terms of the entities that have joined a long list. It sends nothing. */

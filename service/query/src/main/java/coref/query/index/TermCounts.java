@@ -7,30 +7,39 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.IndexTables;
+import coref.query.terms.TermCodec;
+import coref.query.terms.Terms;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 
 /**
  * How many of an entity's mentions have each of their {@link AttributeTerms}. With counts a mention
  * leaves at the cost of joining, and no other mention is read.
  *
- * <p>The first terms lie in the entity's profile, in the order in which they came, so that a
- * changed row is a short patch. Each further term has a row of its own, so no row grows with the
- * entity.
+ * <p>The first {@linkplain Terms entries} lie in the entity's profile, in the order in which they
+ * came, so that a changed row is a short patch. Each further term has a row of its own, so no row
+ * grows with the entity.
  */
 final class TermCounts {
   static final int MAX_INLINE = 192;
 
-  private static final long HAS_COUNT = 1L << AttributeTerms.BITS;
+  /** Room for the new entries of a mention. */
+  private static final int SPARE = 16;
+
+  private static final int USUAL_ENTRY_BYTES = 5;
+  private static final long[] NO_ENTRIES = {};
+  private static final int[] NO_COUNTS = {};
   private static final byte[] ONCE = {};
 
   private final RowReader rows;
   private final long entity;
-  private long[] terms = new long[32];
-  private int[] counts = new int[32];
+  private long[] entries = NO_ENTRIES;
+  private int[] counts = NO_COUNTS;
   private int size;
   private boolean overflowed;
 
@@ -45,9 +54,10 @@ final class TermCounts {
   /** Reads to the end of the row. */
   void readFrom(ByteReader in, boolean overflowed) {
     this.overflowed = overflowed;
+    resize((in.length() - in.position()) / USUAL_ENTRY_BYTES + SPARE);
+    TermCodec codec = new TermCodec();
     while (in.hasMore()) {
-      long entry = Integer.toUnsignedLong(in.fixed32()) | (long) in.fixed24() << Integer.SIZE;
-      append(entry & ~HAS_COUNT, (entry & HAS_COUNT) == 0 ? 1 : in.count());
+      append(codec.read(in), codec.flag() ? in.count() : 1);
     }
   }
 
@@ -57,66 +67,103 @@ final class TermCounts {
 
   /** All the terms, unless it has overflowed. */
   LongList inline() {
-    LongList held = new LongArrayList(size);
+    LongSet held = new LongLinkedOpenHashSet(2 * size);
     for (int i = 0; i < size; i++) {
       if (counts[i] > 0) {
-        held.add(terms[i]);
+        Terms.forEachTerm(entries[i], held::add);
       }
     }
-    return held;
+    return new LongArrayList(held);
   }
 
   long count(long term) {
-    int at = indexOf(term);
-    return (at < 0 ? 0 : counts[at]) + (overflowed ? overflowCount(keyOf(term)) : 0);
+    return inlineCount(term) + (overflowed ? overflowCount(keyOf(term)) : 0);
   }
 
-  /** Returns whether the term may be new to the entity. */
-  boolean add(long term, int amount) {
-    if (amount <= 0) {
-      remove(term, -amount);
-      return false;
-    }
-    int at = indexOf(term);
-    if (at >= 0) {
-      counts[at] = Math.addExact(counts[at], amount);
-      return counts[at] == amount;
-    }
-    if (size < MAX_INLINE) {
-      append(term, amount);
-      return true;
-    }
-    long key = keyOf(term);
-    long before = overflowCount(key);
-    setOverflowCount(key, before + amount);
-    return before == 0;
-  }
-
-  /** A term may be counted in both places, if the profile has had room again. */
-  private void remove(long term, int amount) {
-    long key = keyOf(term);
-    long held = overflowed ? overflowCount(key) : 0;
-    if (held > 0) {
-      setOverflowCount(key, Math.max(0, held - amount));
-    }
-    if (held < amount) {
+  private long inlineCount(long term) {
+    if (!Terms.isDate(term)) {
       int at = indexOf(term);
-      if (at < 0 || held + counts[at] < amount) {
-        throw new IllegalStateException(
-            "entity %d has too few of term %d: a change was reported twice, or not at all"
-                .formatted(entity, term));
+      return at < 0 ? 0 : counts[at];
+    }
+    long count = 0;
+    for (int i = 0; i < size; i++) {
+      count += Terms.coversDate(entries[i], term) ? counts[i] : 0;
+    }
+    return count;
+  }
+
+  /** Adds those of the entry's terms that no mention has yet. */
+  void collectMissing(long entry, LongList missing) {
+    Terms.forEachTerm(
+        entry,
+        term -> {
+          if (count(term) == 0) {
+            missing.add(term);
+          }
+        });
+  }
+
+  /** An entry may be counted in both places, if the profile has had room again. */
+  void add(long entry, int amount) {
+    int at = indexOf(entry);
+    if (at >= 0) {
+      int sum = Math.addExact(counts[at], amount);
+      counts[at] = Math.max(0, sum);
+      if (sum < 0) {
+        addOverflow(entry, sum);
       }
-      counts[at] -= (int) (amount - held);
+    } else if (amount > 0 && size < MAX_INLINE) {
+      append(entry, amount);
+    } else if (amount != 0) {
+      addOverflow(entry, amount);
     }
   }
 
-  /** Ends the profile's row with the inline terms, and writes the overflow rows that changed. */
-  void save(Shard shard, ByteWriter profile) {
+  private void addOverflow(long entry, int amount) {
+    Terms.forEachTerm(
+        entry,
+        term -> {
+          long key = keyOf(term);
+          long count = overflowCount(key) + amount;
+          if (count < 0) {
+            throw new IllegalStateException(
+                "entity %d has too few of term %d: a change was reported twice, or not at all"
+                    .formatted(entity, term));
+          }
+          setOverflowCount(key, count);
+        });
+  }
+
+  /** Closes the gaps of the entries that no mention has any more. */
+  void compact() {
+    int kept = 0;
     for (int i = 0; i < size; i++) {
-      if (counts[i] == 1) {
-        profile.fixed(terms[i], AttributeTerms.BYTES);
-      } else if (counts[i] > 1) {
-        profile.fixed(terms[i] | HAS_COUNT, AttributeTerms.BYTES).varint(counts[i]);
+      entries[kept] = entries[i];
+      counts[kept] = counts[i];
+      kept += counts[i] > 0 ? 1 : 0;
+    }
+    size = kept;
+  }
+
+  /** The inline entries, of which {@link #size} count. They must not be changed. */
+  long[] entries() {
+    return entries;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /**
+   * Ends the profile's row with the inline entries, and writes the overflow rows that changed. It
+   * has to be {@linkplain #compact compacted}.
+   */
+  void save(Shard shard, ByteWriter profile) {
+    TermCodec codec = new TermCodec();
+    for (int i = 0; i < size; i++) {
+      codec.write(entries[i], counts[i] > 1, profile);
+      if (counts[i] > 1) {
+        profile.varint(counts[i]);
       }
     }
     if (changed == null) {
@@ -137,23 +184,26 @@ final class TermCounts {
     }
   }
 
-  private int indexOf(long term) {
-
+  private int indexOf(long entry) {
     for (int i = 0; i < size; i++) {
-      if (terms[i] == term) {
+      if (entries[i] == entry) {
         return i;
       }
     }
     return -1;
   }
 
-  private void append(long term, int count) {
+  private void append(long entry, int count) {
     if (size == counts.length) {
-      terms = Arrays.copyOf(terms, MAX_INLINE);
-      counts = Arrays.copyOf(counts, MAX_INLINE);
+      resize(2 * size + SPARE);
     }
-    terms[size] = term;
+    entries[size] = entry;
     counts[size++] = count;
+  }
+
+  private void resize(int capacity) {
+    entries = Arrays.copyOf(entries, capacity);
+    counts = Arrays.copyOf(counts, capacity);
   }
 
   private long keyOf(long term) {

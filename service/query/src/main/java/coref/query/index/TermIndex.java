@@ -25,7 +25,7 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
  *
  * <p>It is append-only. A stale entry costs a search one look at the list or at a profile, which
  * have the truth. The entities that were on the list before it was indexed are under a code of
- * their own, and are candidates in every search. So are those that {@link EntityNames} gives up on.
+ * their own, and are candidates in every search. So are those that {@link EntityTerms} gives up on.
  */
 final class TermIndex {
 
@@ -44,7 +44,7 @@ final class TermIndex {
   private TermIndex() {}
 
   static int code(long term) {
-    return (int) (term >>> Byte.SIZE);
+    return (int) Hashes.of(term, 0);
   }
 
   /**
@@ -111,12 +111,9 @@ final class TermIndex {
     exchange.forEachKey(
         channel,
         (list, entities) -> {
-          // An entity with too many names cannot tell their lists from those of its values.
-          if (new NamePostingList(shard, list).isIndexed()) {
-            for (EntityTerms terms : entities) {
-              if (!has(shard, list, UNKNOWN_TERMS, ListPlace.positionOf(terms.entity()))) {
-                writer.add(list, terms);
-              }
+          for (EntityTerms terms : entities) {
+            if (!has(shard, list, UNKNOWN_TERMS, ListPlace.positionOf(terms.entity()))) {
+              writer.add(list, terms);
             }
           }
         });

@@ -8,6 +8,7 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.plan.Pipeline;
 import coref.inference.schema.IndexTables;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * Fills the {@link TermIndex} of some shards anew from the entities' profiles. A purge needs that,
@@ -59,10 +60,10 @@ public final class TermIndexRefill {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
           TERM_REQUESTS,
-          (entity, lists) -> {
-            EntityProfile profile = new EntityProfile(shard, entity);
-            lists.forEach(list -> profile.sendTerms(EntityTerms.ALL, list, exchange));
-          });
+          (entity, lists) ->
+              new EntityProfile(shard, entity)
+                  .allTerms(lists.size())
+                  .send(EntityTerms.ALL, new LongArrayList(lists), exchange));
     }
   }
 }

@@ -13,6 +13,7 @@ import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
 import coref.query.postings.PostingTables;
 import coref.query.postings.SizeIndex;
+import coref.query.terms.Terms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -48,7 +49,7 @@ public final class ValueIndex {
   static void forEachChange(
       long entity, ProfileDelta delta, Sharding sharding, ObjLongConsumer<Posting> changes) {
     for (int i = 0; i < delta.terms().length; i++) {
-      if (AttributeTerms.isSearchable(delta.terms()[i]) && delta.count(i) != 0) {
+      if (Terms.isSearchable(delta.terms()[i]) && delta.count(i) != 0) {
         long part = ListPlace.positionOf(entity) % sharding.keyParts();
         long list =
             keyOf(AttributeTerms.listedUnder(delta.terms()[i]), delta.spelling().type(), part);

@@ -47,9 +47,13 @@ public final class NameSpellings {
     entries.removeIf(entry -> entry.holders <= 0);
   }
 
-  /** Counts mentions that join, whose name has the list with this key. */
-  public void add(long list, String text, int mentions) {
-    int tag = (int) (list >>> 1) & 0xFFFF;
+  /** Two bytes that stand for the name whose list has this key. */
+  public static int tagOf(long list) {
+    return (int) (list >>> 1) & 0xFFFF;
+  }
+
+  /** Counts mentions that join. */
+  public void add(int tag, String text, int mentions) {
     for (Entry entry : entries) {
       if (entry.text.equals(text)) {
         entry.holders += mentions;

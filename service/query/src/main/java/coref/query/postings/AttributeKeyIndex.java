@@ -7,7 +7,7 @@ import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.IndexTables;
 import coref.model.features.AttributeKey;
 import coref.model.features.MentionAttributes;
-import coref.model.mentions.Mention;
+import coref.model.features.MentionReading;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -26,13 +26,24 @@ public final class AttributeKeyIndex {
 
   /** What the index has of a key. It is too short to give away a key of an erased mention. */
   public static int hashOf(String key) {
-    return (int) (AttributeKey.of(key).hash() & 0xFFFFFF);
+    return hashOf(AttributeKey.of(key));
+  }
+
+  private static int hashOf(AttributeKey key) {
+    return (int) (key.hash() & 0xFFFFFF);
   }
 
   /** Takes a mention that enters the query index. */
-  public void note(Mention mention) {
-    if (noted.size() < MAX_KEYS) {
-      MentionAttributes.keysOf(mention).forEach(key -> noted.add(hashOf(key)));
+  public void note(MentionReading reading) {
+    if (noted.size() >= MAX_KEYS) {
+      return;
+    }
+    if (!reading.hasAttributesAsSent()) {
+      MentionAttributes.keysOf(reading.mention()).forEach(key -> noted.add(hashOf(key)));
+      return;
+    }
+    for (MentionReading.Attribute attribute : reading.attributes()) {
+      noted.add(hashOf(attribute.key()));
     }
   }
 

@@ -74,6 +74,10 @@ public final class PostingList {
     return key;
   }
 
+  boolean isOfName() {
+    return tables == PostingTables.NAMES;
+  }
+
   public long size() {
     return head.size() + tailSize;
   }

@@ -4,18 +4,9 @@ import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
-import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
-import coref.dataflow.codec.ByteReader;
-import coref.dataflow.codec.ByteWriter;
-import coref.inference.schema.IndexTables;
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongSets;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -35,8 +26,8 @@ public final class SizeIndex {
   public static final String OUTDATED = "outdated_sizes";
 
   /** Tells an entity's home how its mentions on a long list have changed. */
-  public static final Channel<Posting> LONG_LISTS =
-      Channel.of("long_lists", Posting::writeChange, Posting::readChange);
+  public static final Channel<LongLists.Entry> LONG_LISTS =
+      Channel.of("long_lists", LongLists.Entry::writeTo, LongLists.Entry::readFrom);
 
   /** Tells a list's copy how an entity's size has changed. */
   public static final Channel<Posting> SIZE_DELTAS =
@@ -57,32 +48,13 @@ public final class SizeIndex {
       PostingList list, List<Posting> changes, Shard shard, Exchange exchange, Counters counters) {
     if (becomesLong(list, changes)) {
       list.mark();
-      list.forEach(old -> tellHome(old.member(), list.key(), old.mentions(), exchange));
+      list.forEach(old -> tellHome(old, list, exchange));
     }
     if (list.isMarked()) {
-      changes.forEach(one -> tellHome(one.member(), list.key(), one.mentions(), exchange));
+      changes.forEach(one -> tellHome(one, list, exchange));
       counters.add(OUTDATED, 1);
     }
     list.update(shard, changes);
-  }
-
-  /** At an entity's home: the long lists that had it after the last {@link #sendSizes}. */
-  public static LongSet longListsOf(RowReader home, long entity) {
-    byte[] row = home.get(IndexTables.LONG_LISTS, entity);
-    if (row == null) {
-      return LongSets.emptySet();
-    }
-    ByteReader in = new ByteReader(row);
-    in.varint();
-    return readLists(in).keySet();
-  }
-
-  private static Long2LongMap readLists(ByteReader in) {
-    Long2LongMap mentions = new Long2LongLinkedOpenHashMap();
-    while (in.hasMore()) {
-      mentions.put(in.key(), in.varint());
-    }
-    return mentions;
   }
 
   /**
@@ -90,17 +62,20 @@ public final class SizeIndex {
    * #update}.
    */
   public static void noteResized(long entity, Exchange exchange, Counters counters) {
-    tellHome(entity, 0, 0, exchange);
+    exchange.send(LONG_LISTS, entity, new LongLists.Entry(0, false, 0));
     counters.add(OUTDATED, 1);
   }
 
-  private static void tellHome(long entity, long list, long mentions, Exchange exchange) {
-    exchange.send(LONG_LISTS, entity, new Posting(list, mentions));
+  private static void tellHome(Posting change, PostingList list, Exchange exchange) {
+    exchange.send(
+        LONG_LISTS,
+        change.member(),
+        new LongLists.Entry(list.key(), list.isOfName(), change.mentions()));
   }
 
-  /** Told of the long lists that an entity is on for the first time, or again. */
+  /** Told of the long lists of names that an entity is on for the first time, or again. */
   public interface JoinListener {
-    void joined(long entity, LongList lists);
+    void joined(long entity, LongList lists, LongLists all);
   }
 
   /** At the homes, one stage after {@link #update}. */
@@ -109,49 +84,19 @@ public final class SizeIndex {
     exchange.forEachKey(
         LONG_LISTS,
         (entity, changes) -> {
-          LongList joined = sendSize(entity, sizeOf.applyAsLong(entity), changes, shard, exchange);
+          LongLists before = LongLists.of(shard, entity);
+          LongLists after = before.with(changes, sizeOf.applyAsLong(entity));
+          after.forEachSizeChange(
+              before,
+              (list, change) -> exchange.send(SIZE_DELTAS, list, new Posting(entity, change)));
+          if (!after.isEmpty() || !before.isEmpty()) {
+            after.store(shard, entity);
+          }
+          LongList joined = after.ofNamesNotIn(before);
           if (!joined.isEmpty()) {
-            listener.joined(entity, joined);
+            listener.joined(entity, joined, after);
           }
         });
-  }
-
-  /**
-   * The row has the size that the copies know, and then each list with its count of mentions.
-   * Returns the lists that are new in it.
-   */
-  private static LongList sendSize(
-      long entity, long size, List<Posting> changes, Shard shard, Exchange exchange) {
-    byte[] row = shard.get(IndexTables.LONG_LISTS, entity);
-    ByteReader in = new ByteReader(row == null ? new byte[1] : row);
-    long oldSize = in.varint();
-    Long2LongMap before = readLists(in);
-    LongList joined = new LongArrayList();
-    Long2LongMap after = new Long2LongLinkedOpenHashMap(before);
-    changes.forEach(change -> after.mergeLong(change.member(), change.mentions(), Long::sum));
-    ByteWriter out = new ByteWriter().varint(size);
-    boolean listed = false;
-    for (Long2LongMap.Entry entry : after.long2LongEntrySet()) {
-      long list = entry.getLongKey();
-      long change = before.containsKey(list) ? -oldSize : 0;
-      if (entry.getLongValue() > 0) {
-        out.key(list).varint(entry.getLongValue());
-        change += size;
-        listed = true;
-        if (!before.containsKey(list)) {
-          joined.add(list);
-        }
-      }
-      if (change != 0) {
-        exchange.send(SIZE_DELTAS, list, new Posting(entity, change));
-      }
-    }
-    if (listed) {
-      shard.put(IndexTables.LONG_LISTS, entity, out.toBytes());
-    } else if (row != null) {
-      shard.delete(IndexTables.LONG_LISTS, entity);
-    }
-    return joined;
   }
 
   /** Applies to the copies what {@link #sendSizes} sent. It sends nothing. */

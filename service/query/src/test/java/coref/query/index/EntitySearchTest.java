@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -689,6 +690,68 @@ class EntitySearchTest {
     add(1001, "Vera Long", Map.of("city", "York"));
     assertThat(ids(corpus.publish(), "Wei Wang", PERSON, Map.of("city", "York")))
         .containsExactlyInAnyOrder(entity(1000), entity(1001));
+  }
+
+  @Test
+  void anEntityWithVeryManyCrowdedNamesIsNarrowedUnderEach() {
+    int names = EntityTerms.MAX_NAMES + 2;
+    for (int name = 0; name < names; name++) {
+      for (int i = 0; i <= SizeIndex.MAX_UNINDEXED; i++) {
+        add(1000 * (name + 1) + i, "Wei Wang" + (char) ('a' + name), Map.of());
+      }
+    }
+    corpus.publish();
+    for (int name = 0; name < names; name++) {
+      add(0, "Wei Wang" + (char) ('a' + name), Map.of("city", "c" + name));
+      SnapshotReader reader = corpus.publish();
+      for (int sought = 0; sought <= name; sought++) {
+        for (int city : new int[] {0, name}) {
+          SearchRequest search =
+              new SearchRequest(
+                  "Wei Wang" + (char) ('a' + sought), PERSON, Map.of("city", "c" + city), 1);
+          assertThat(reader.search(search).join())
+              .extracting(hit -> EntityIds.parse(hit.entity().id()))
+              .containsExactly(entity(0));
+        }
+      }
+    }
+  }
+
+  /** Entity 0 outgrows its profile, so its dates are counted both folded and singly. */
+  @Test
+  void narrowsByDaysMonthsAndYearsAsBruteForceDoesWhileDatesComeAndGo() {
+    long seed = System.nanoTime();
+    System.out.println("seed " + seed);
+    Random random = new Random(seed);
+    Supplier<String> dates =
+        () ->
+            "%d-%02d-%02d"
+                .formatted(1990 + random.nextInt(20), 1 + random.nextInt(3), 1 + random.nextInt(9))
+                .substring(0, 4 + 3 * Math.min(2, random.nextInt(5)));
+    for (int round = 0; round < 8; round++) {
+      for (int i = 0; i < 800; i++) {
+        int entity = round % 4 < 2 && i % 2 == 0 ? 0 : random.nextInt(200);
+        Map<String, String> attrs = Map.of("appointed_on", dates.get(), "birth_date", dates.get());
+        String id = "m" + random.nextInt(900);
+        corpus.put(new Mention(id, null, PERSON, "Wei Wang", attrs, null), entity(entity));
+      }
+      SnapshotReader reader = corpus.publish();
+      for (int i = 0; i < 30; i++) {
+        String key = i % 2 == 0 ? "appointed_on" : "birth_date";
+        String date = dates.get();
+        Map<Long, List<Mention>> holders = corpus.entities();
+        holders
+            .values()
+            .removeIf(all -> all.stream().noneMatch(it -> it.attrs().get(key).startsWith(date)));
+        SearchRequest search =
+            new SearchRequest("Wei Wang", PERSON, Map.of(key, date), SearchRequest.MAX_LIMIT);
+        assertThat(reader.search(search).join())
+            .as("%s %s", key, date)
+            .extracting(hit -> EntityIds.parse(hit.entity().id()))
+            .hasSize(Math.min(SearchRequest.MAX_LIMIT, holders.size()))
+            .isSubsetOf(holders.keySet());
+      }
+    }
   }
 
   @Test

@@ -131,7 +131,7 @@ final class SearchNameTest {
                 name -> Stream.of(Mention.Type.values()).map(type -> SearchName.of(name, type)))
             .mapToLong(name -> Hashes.of(name.words().toString()))
             .reduce(terms, Hashes::of);
-    assertThat(hash).isEqualTo(-5658423983593706703L);
+    assertThat(hash).isEqualTo(-2574683675664174293L);
   }
 
   private static Stream<String> listed(String... lists) {
