@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * All that a node and its children are told. The supervisor saves it in the node's folder, and
@@ -73,6 +74,7 @@ public record NodeConfig(
     erasureDeadlineIn(settings);
     autoSplitMentionsIn(settings);
     keepsRebuildReserveIn(settings);
+    derivedCopiesIn(settings);
     if (settings.containsKey(ZONE) && !settings.get(ZONE).matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
       throw new BadInputException(
           "The zone is \"%s\"; use letters, digits, dots, dashes and underscores."
@@ -150,7 +152,7 @@ public record NodeConfig(
   }
 
   private static boolean keepsRebuildReserveIn(Map<String, String> settings) {
-    // With "off", a disk takes about 1.8 times as many mentions. That is not the default, since an
+    // With "off", a disk takes about a third more mentions. That is not the default, since an
     // upgrade, a purge or a salvage then has to wait for more disk. Choose it if you can add disk
     // or nodes at short notice. See journal/room-for-a-rebuild.md.
     String value = settings.getOrDefault("rebuild-reserve", "on");
@@ -159,6 +161,23 @@ public record NodeConfig(
           "rebuild-reserve is \"%s\"; expected \"on\" or \"off\".".formatted(value));
     }
     return value.equals("on");
+  }
+
+  /** How many copies derived tables have. It is absent if that follows how full the disks are. */
+  public OptionalInt derivedCopies() {
+    return derivedCopiesIn(settings);
+  }
+
+  private static OptionalInt derivedCopiesIn(Map<String, String> settings) {
+    // With "2", epochs send two fifths less to other disks even while those are empty. That is not
+    // the default, since two nodes that are down together can then stop the epochs and some
+    // queries. See journal/two-copies-of-derived-tables.md.
+    String value = settings.getOrDefault("derived-copies", "auto");
+    if (!value.matches("auto|2|3")) {
+      throw new BadInputException(
+          "derived-copies is \"%s\"; expected \"auto\", 2 or 3.".formatted(value));
+    }
+    return value.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(value));
   }
 
   public Duration lostAfter() {

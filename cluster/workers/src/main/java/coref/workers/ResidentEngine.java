@@ -268,8 +268,8 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   }
 
   /**
-   * By shard: those that serve it, then the other owners of its files, and last those that still
-   * fetch them.
+   * By shard: those that serve it, then the other owners of all its files, and last those that
+   * still fetch them.
    */
   private List<List<String>> nodesWithFiles(
       Map<String, PeerAddress> present, ShardPlacement placed) {
@@ -279,7 +279,8 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     for (int shard = 0; shard < shards; shard++) {
       Set<String> nodes = new LinkedHashSet<>(placed.copies().get(shard).storingNodes());
       if (plan.shards() == shards) {
-        plan.owners().get(shard).forEach(it -> nodes.add(registry.nameOf(Transport.workerAt(it))));
+        plan.keepers(shard, plan.derived().kept())
+            .forEach(it -> nodes.add(registry.nameOf(Transport.workerAt(it))));
       }
       List<String> fetching = placed.copies().get(shard).fetching();
       byShard.add(

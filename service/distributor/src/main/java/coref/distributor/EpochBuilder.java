@@ -61,9 +61,7 @@ final class EpochBuilder {
       LongSupplier clock) {
     this.diskBudget =
         new DiskBudget(
-            environment.storage().blobs().replicationFactor(),
-            environment.segments().freeBytes(),
-            clock);
+            environment.storage().blobs()::copiesOf, environment.segments().freeBytes(), clock);
     this.attempts = new AttemptLog(environment.storage().pointer());
     this.clock = clock;
     this.environment = environment;

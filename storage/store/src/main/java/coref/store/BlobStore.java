@@ -1,6 +1,8 @@
 package coref.store;
 
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,7 +74,8 @@ public interface BlobStore {
    *
    * @param checksum the CRC-32C of the file
    */
-  default StoredSegment putSegment(Path file, int checksum, long epoch, int shard, long firstKey)
+  default StoredSegment putSegment(
+      Path file, int checksum, long epoch, int shard, TableFamily family, long firstKey)
       throws IOException {
     return new StoredSegment(put(file, epoch), List.of());
   }
@@ -95,6 +98,20 @@ public interface BlobStore {
   /** On how many disks a blob is stored. */
   default int replicationFactor() {
     return 1;
+  }
+
+  /** On how many a segment of this family is kept at present. */
+  default int copiesOf(TableFamily family) {
+    return replicationFactor();
+  }
+
+  /**
+   * For a rebuild that is short of room: until the result is closed, derived segments are stored on
+   * one disk only. The other copies are made once the epoch is published. Only the leading
+   * distributor may call it.
+   */
+  default Closeable writeDerivedOnce(long epoch) throws IOException {
+    return () -> {};
   }
 
   /**

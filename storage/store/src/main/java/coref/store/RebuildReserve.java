@@ -7,7 +7,8 @@ import coref.store.snapshot.SegmentStacks;
 import coref.store.snapshot.TableFamily;
 
 /**
- * The free disk that a rebuild needs, since it writes its derived tables beside the old ones.
+ * The free disk that a rebuild needs, since it writes its derived tables beside the old ones. Where
+ * room is short it writes one copy of them, and the others are made once the old tables are gone.
  * Ingest leaves that much free, and an upgrade does not begin without it. See
  * journal/room-for-a-rebuild.md.
  */
@@ -15,8 +16,11 @@ public final class RebuildReserve {
   /** For each byte of the derived tables: their new files, and those that wait to be merged. */
   private static final double ROOM_PER_BYTE = 1.3;
 
-  /** The derived tables' share of all stored bytes, for a node that cannot read a manifest yet. */
-  private static final double DERIVED_SHARE = 0.6;
+  /**
+   * A rebuild's least need as a share of all stored bytes, for a node that cannot read a manifest
+   * yet.
+   */
+  private static final double DERIVED_SHARE = 0.25;
 
   private RebuildReserve() {}
 
@@ -28,11 +32,19 @@ public final class RebuildReserve {
     SegmentStacks stacks = snapshot.stacks();
     long one = stacks.bytes(TableFamily.GENERATION_0);
     long other = stacks.bytes(TableFamily.GENERATION_1);
-    long derived = Math.max(one, other) + stacks.bytes(TableFamily.DIRECTORY);
+
     // A salvage also writes the record of a damaged shard anew.
     long oneShard = stacks.bytes(TableFamily.RECORD) / stacks.shards();
-    long reserve = (long) (ROOM_PER_BYTE * derived) + oneShard - Math.min(one, other);
-    return reserve * copies / Math.max(copies, disks);
+    long reserve = forOneCopy(snapshot) + copies * (oneShard - Math.min(one, other));
+    return Math.max(0, reserve) / Math.max(1, Math.min(stacks.shards(), disks));
+  }
+
+  /** What one copy of the new derived tables takes at most, on all disks together. */
+  public static long forOneCopy(Manifest snapshot) {
+    SegmentStacks stacks = snapshot.stacks();
+    long generation =
+        Math.max(stacks.bytes(TableFamily.GENERATION_0), stacks.bytes(TableFamily.GENERATION_1));
+    return (long) (ROOM_PER_BYTE * (generation + stacks.bytes(TableFamily.DIRECTORY)));
   }
 
   /** Refuses to upgrade a node whose disk cannot hold its share of the new tables. */

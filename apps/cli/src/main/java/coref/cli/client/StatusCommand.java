@@ -88,8 +88,10 @@ public final class StatusCommand implements Callable<Integer> {
     }
     row(out, "backup", describeBackup(status.path("backup")));
     row(out, "shards", snapshot.path("shards").asText());
-    row(out, "copies", status.path("copies") + " of each mention");
     JsonNode storage = status.path("storage");
+    String derived =
+        storage.path("derived_copies").asInt() == 2 ? ", and 2 of the derived tables" : "";
+    row(out, "copies", status.path("copies") + " of each mention" + derived);
     if (!storage.isMissingNode()) {
       row(out, "rebuilding", storage.path("short_of_copies") + " ledgers and shards lack a copy");
       row(out, "refilling", storage.path("refilling").size() + " nodes");

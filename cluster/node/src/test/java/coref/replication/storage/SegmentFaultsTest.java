@@ -127,7 +127,8 @@ class SegmentFaultsTest {
   }
 
   private Segment write() throws Exception {
-    return segment(retry(() -> blobs.putSegment(contents, checksum, epoch, 0, 0)).blob());
+    return segment(
+        retry(() -> blobs.putSegment(contents, checksum, epoch, 0, TableFamily.RECORD, 0)).blob());
   }
 
   private void checkBeforePublishing(Segment segment) throws Exception {

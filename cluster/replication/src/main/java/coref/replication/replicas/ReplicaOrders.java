@@ -46,8 +46,12 @@ public record ReplicaOrders(
   public record ShardFiles(
       List<NodeAddress> sources, List<BlobFile> current, List<BlobFile> older) {}
 
-  /** Files that the node may delete once these owners have verified their copies. */
-  public record Surplus(List<NodeAddress> owners, List<Long> ids) {}
+  /**
+   * Files that the node may delete once these owners have verified their copies.
+   *
+   * @param copies how many owners that takes at least
+   */
+  public record Surplus(List<NodeAddress> owners, int copies, List<Long> ids) {}
 
   /**
    * What is to become of the {@linkplain ReplicaReport#strays strays} of the node's last report.
@@ -68,7 +72,7 @@ public record ReplicaOrders(
     WireLists.write(
         out,
         verdicts.surplus,
-        it -> WireLists.writeIds(WireLists.writeNodes(out, it.owners), it.ids));
+        it -> WireLists.writeIds(WireLists.writeNodes(out, it.owners).varint(it.copies), it.ids));
     WireLists.writeIds(out, verdicts.spared);
   }
 
@@ -93,7 +97,8 @@ public record ReplicaOrders(
                 : Optional.empty()),
         new Verdicts(
             WireLists.readIds(in),
-            WireLists.read(in, () -> new Surplus(WireLists.readNodes(in), WireLists.readIds(in))),
+            WireLists.read(
+                in, () -> new Surplus(WireLists.readNodes(in), in.count(), WireLists.readIds(in))),
             WireLists.readIds(in)));
   }
 

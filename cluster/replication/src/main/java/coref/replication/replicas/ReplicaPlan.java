@@ -5,15 +5,17 @@ import coref.dataflow.Sharding;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
+import coref.store.snapshot.Segment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * The three <em>owners</em> of each shard, which should hold its files. Writers and readers may
- * have an outdated plan, which costs only time: a file is deleted from a node only after its owners
- * have verified their copies.
+ * The three <em>owners</em> of each shard, which should hold its files. The two that serve it come
+ * first, and the third may be spared the {@linkplain DerivedCopies derived tables}. Writers and
+ * readers may have an outdated plan, which costs only time: a file is deleted from a node only
+ * after its owners have verified their copies.
  *
  * @param version rises with every change
  * @param nodes every member, and every owner
@@ -26,7 +28,8 @@ public record ReplicaPlan(
     List<PlannedNode> nodes,
     List<List<NodeAddress>> owners,
     boolean hasLedgers,
-    Set<NodeAddress> full) {
+    Set<NodeAddress> full,
+    DerivedCopies derived) {
 
   /** A node as the distributor last saw it. */
   public record PlannedNode(NodeAddress address, String zone, boolean live, boolean draining) {
@@ -44,8 +47,32 @@ public record ReplicaPlan(
     this(version, nodes, owners, hasLedgers, Set.of());
   }
 
+  /** With three copies of everything. */
+  public ReplicaPlan(
+      long version,
+      List<PlannedNode> nodes,
+      List<List<NodeAddress>> owners,
+      boolean hasLedgers,
+      Set<NodeAddress> full) {
+    this(version, nodes, owners, hasLedgers, full, DerivedCopies.THREE);
+  }
+
   public ReplicaPlan withVersion(long other) {
-    return new ReplicaPlan(other, nodes, owners, hasLedgers, full);
+    return new ReplicaPlan(other, nodes, owners, hasLedgers, full, derived);
+  }
+
+  public ReplicaPlan with(DerivedCopies other) {
+    return new ReplicaPlan(version, nodes, owners, hasLedgers, full, other);
+  }
+
+  /** The owners that should hold those of the shard's files that have so many copies. */
+  public List<NodeAddress> keepers(int shard, int copies) {
+    List<NodeAddress> all = owners.get(shard);
+    return all.subList(0, Math.min(copies, all.size()));
+  }
+
+  public List<NodeAddress> keepersOf(Segment segment) {
+    return keepers(shardOf(segment.firstKey()), derived.keptOf(segment.family()));
   }
 
   public int shards() {
@@ -95,7 +122,7 @@ public record ReplicaPlan(
         out, owners, three -> WireLists.write(out, three, node -> out.varint(places.get(node))));
     out.varint(hasLedgers ? 1 : 0);
     WireLists.write(out, List.copyOf(full), node -> out.string(node.toString()));
-    return out.toBytes();
+    return out.varint(derived.kept()).varint(derived.written()).toBytes();
   }
 
   public static ReplicaPlan fromBytes(byte[] bytes) {
@@ -112,6 +139,8 @@ public record ReplicaPlan(
     boolean hasLedgers = in.varint() > 0;
     List<NodeAddress> full =
         in.hasMore() ? WireLists.read(in, () -> NodeAddress.parse(in.string())) : List.of();
-    return new ReplicaPlan(version, nodes, owners, hasLedgers, Set.copyOf(full));
+    DerivedCopies derived =
+        in.hasMore() ? new DerivedCopies(in.count(), in.count()) : DerivedCopies.THREE;
+    return new ReplicaPlan(version, nodes, owners, hasLedgers, Set.copyOf(full), derived);
   }
 }

@@ -13,8 +13,9 @@ import java.util.List;
  *     epochs. There may be more
  * @param unobtainable files of the newest snapshot that it lacks, and that no source gave it
  * @param awaitsDiscard whether a purge or a drain waits for files of an unpublished epoch
- * @param full whether it should be given no more shards
+ * @param spareShards how many more shards it has room for
  * @param withoutRoom wanted files that it lacks, and has no room for
+ * @param diskBytes the size of its disk, or 0
  */
 public record ReplicaReport(
     long term,
@@ -22,18 +23,24 @@ public record ReplicaReport(
     List<Long> strays,
     List<Long> unobtainable,
     boolean awaitsDiscard,
-    boolean full,
-    List<Long> withoutRoom) {
+    int spareShards,
+    List<Long> withoutRoom,
+    long diskBytes) {
 
   /** From a node that has no lists to compare its folder with. */
   public static ReplicaReport empty(long term) {
-    return new ReplicaReport(term, 0, List.of(), List.of(), false, false, List.of());
+    return new ReplicaReport(term, 0, List.of(), List.of(), false, 0, List.of(), 0);
+  }
+
+  /** Whether it should be given no more shards. Only a report with a digest says so. */
+  public boolean full() {
+    return spareShards == 0;
   }
 
   ByteWriter writeTo(ByteWriter out) {
     WireLists.writeIds(out.fixed64(term).fixed64(digest), strays);
     WireLists.writeIds(out, unobtainable).varint(awaitsDiscard ? 1 : 0);
-    return WireLists.writeIds(out.varint(full ? 1 : 0), withoutRoom);
+    return WireLists.writeIds(out.varint(spareShards), withoutRoom).varint(diskBytes);
   }
 
   static ReplicaReport read(ByteReader in) {
@@ -43,7 +50,8 @@ public record ReplicaReport(
         WireLists.readIds(in),
         WireLists.readIds(in),
         in.varint() > 0,
-        in.varint() > 0,
-        WireLists.readIds(in));
+        in.count(),
+        WireLists.readIds(in),
+        in.varint());
   }
 }

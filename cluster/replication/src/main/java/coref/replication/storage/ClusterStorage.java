@@ -227,6 +227,7 @@ public final class ClusterStorage implements Storage {
             + lostOnRunningNodes()
             + files.map(ReplicaCensus::shortOfCopies).orElse(1L),
         counts.poorlySpread() + files.map(it -> it.plan().poorlySpreadShards()).orElse(0L),
+        replicas.derivedCopies().kept(),
         census.repairingNodes(up).stream().map(NodeAddress::toString).sorted().toList(),
         files.map(it -> it.warnings(bookieAnswers)).orElse(List.of()));
   }

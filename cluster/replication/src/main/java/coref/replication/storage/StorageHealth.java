@@ -16,6 +16,7 @@ import java.util.TreeMap;
  * @param shortOfCopies how many ledgers have a copy on a bookie that is down, or are lost
  * @param poorlySpread how many ledgers and shards have two copies in one zone, and none in another
  *     that is up
+ * @param derivedCopies how many copies the derived tables should have
  * @param refilling those whose bookies have started, and may still lack entries
  * @param warnings about the nodes' disks. The status lists them with its other warnings
  */
@@ -26,6 +27,7 @@ public record StorageHealth(
     List<String> bookies,
     long shortOfCopies,
     long poorlySpread,
+    int derivedCopies,
     List<String> refilling,
     @JsonIgnore List<String> warnings) {
 
@@ -47,6 +49,7 @@ public record StorageHealth(
         bookies,
         shortOfCopies + shards,
         poorlySpread,
+        derivedCopies,
         refilling,
         warnings);
   }

@@ -198,6 +198,54 @@ final class ReplicaScenariosTest {
   }
 
   @Test
+  void noShardLeavesAFullNodeUntilAnotherHasRoomForAllOfIt() throws IOException {
+    cluster.nodes.subList(3, 6).forEach(node -> node.full = true);
+    owners.get(0).maxFiles = 1;
+    cluster.nodes.get(5).full = false;
+    cluster.planOwners(
+        List.of(addresses(owners), addresses(cluster.nodes.subList(3, 6)), addresses(owners)));
+    cluster.publish(
+        cluster.leader,
+        List.of(
+            segment,
+            cluster.writeSegment(cluster.leader, 2, 0, 1),
+            cluster.writeSegment(cluster.leader, 2, 1, BYTES),
+            cluster.writeSegment(cluster.leader, 2, 2, 1)));
+    cluster.nodes.get(5).spareBytes = BYTES / 2;
+    cluster.passes(cluster.leader, 3);
+    NodeAddress crowded = owners.get(0).address;
+    assertThat(cluster.leader.coordinator.fullNodes())
+        .containsEntry(crowded, Set.of())
+        .containsKey(cluster.nodes.get(5).address);
+
+    cluster.nodes.get(5).spareBytes = Long.MAX_VALUE;
+    cluster.passes(cluster.leader, 1);
+    cluster.nodes.get(5).spareBytes = BYTES * 3 / 2;
+    cluster.passes(cluster.leader, 1);
+    assertThat(cluster.leader.coordinator.fullNodes()).containsEntry(crowded, Set.of(0));
+
+    cluster.nodes.get(5).spareBytes = 3 * BYTES;
+    cluster.passes(cluster.leader, 1);
+    assertThat(cluster.leader.coordinator.fullNodes()).containsEntry(crowded, Set.of(0, 2));
+  }
+
+  @Test
+  void derivedTablesLoseTheirThirdCopyOnDenseDisksAndGetItBackOnSparseOnes() throws IOException {
+    ReplicaPlan three = cluster.tree.plan;
+    ReplicaPlan two = three.with(DerivedCopies.TWO);
+    // Three copies on six disks take half of the segment's bytes on each.
+    for (int percent : List.of(20, 35, 45)) {
+      cluster.nodes.forEach(node -> node.diskBytes = BYTES * 50L / percent);
+      cluster.nodes.get(0).diskBytes = 1L << 40;
+      cluster.passes(cluster.leader, 1);
+      assertThat(cluster.leader.coordinator.suitableCopies(three).kept())
+          .isEqualTo(percent < 45 ? 3 : 2);
+      assertThat(cluster.leader.coordinator.suitableCopies(two).kept())
+          .isEqualTo(percent > 20 ? 2 : 3);
+    }
+  }
+
+  @Test
   void aNodeThatIsGivenRoomForAllItsShardsIsNoLongerFull() throws IOException {
     SimulatedNode crowded = overflowAnOwner();
 

@@ -92,6 +92,13 @@ final class ReplicaSimulation {
   /** Whether the next shard names each new file too, as both halves of a split shard do. */
   boolean sharesFiles;
 
+  /**
+   * Whether every other shard's segments are derived, and moves change how many copies those have.
+   */
+  boolean hasDerived;
+
+  private DerivedCopies derived = DerivedCopies.THREE;
+  private final Set<Long> derivedFiles = new HashSet<>();
   private final Path folder;
   private final Random random;
   private final PlantedBug bug;
@@ -175,6 +182,10 @@ final class ReplicaSimulation {
    * Half of the moves get far, also while another node is paused in the middle of an earlier one.
    */
   private void move() {
+    if (hasDerived) {
+      derived = random.nextInt(3) == 0 ? DerivedCopies.THREE : DerivedCopies.TWO;
+      derived = random.nextInt(4) == 0 ? derived.writtenOnce() : derived;
+    }
     planFor(nodes.stream().limit(plannedNodes).filter(it -> random.nextInt(6) > 0).toList());
     if (random.nextBoolean()) {
       stepsLeft -= NODES;
@@ -269,12 +280,13 @@ final class ReplicaSimulation {
   void planOwners(List<List<NodeAddress>> owners) {
     tree.plan =
         new ReplicaPlan(
-            tree.plan.version() + 1,
-            nodes.stream()
-                .map(it -> new ReplicaPlan.PlannedNode(it.address, "", true, false))
-                .toList(),
-            owners,
-            false);
+                tree.plan.version() + 1,
+                nodes.stream()
+                    .map(it -> new ReplicaPlan.PlannedNode(it.address, "", true, false))
+                    .toList(),
+                owners,
+                false)
+            .with(derived);
     leader.plan = ReplicaPlan.fromBytes(tree.plan.toBytes());
   }
 
@@ -325,9 +337,11 @@ final class ReplicaSimulation {
   }
 
   Segment writeSegment(Leader by, long epoch, int shard, int bytes) throws IOException {
-    BlobFile file = store(LedgerIds.blob(epoch, ++lastNumber), bytes, by.plan, shard);
+    TableFamily family =
+        hasDerived && (epoch + shard) % 2 == 0 ? TableFamily.DIRECTORY : TableFamily.RECORD;
+    BlobFile file = store(LedgerIds.blob(epoch, ++lastNumber), bytes, by.plan, shard, family);
     long key = SimulatedTree.SHARDING.firstKey(shard);
-    return new Segment(TableFamily.RECORD, file.id(), file.bytes(), file.checksum(), key, key);
+    return new Segment(family, file.id(), file.bytes(), file.checksum(), key, key);
   }
 
   /** Two epochs are retained. */
@@ -356,7 +370,7 @@ final class ReplicaSimulation {
     }
     try {
       ReplicaPlan plan = (deposed.isEmpty() ? leader : any(deposed)).plan;
-      BlobFile file = store(id, 10, plan, plan.homeOf(id));
+      BlobFile file = store(id, 10, plan, plan.homeOf(id), TableFamily.RECORD);
       interleave(2);
       tree.registered.put(id, file);
     } finally {
@@ -364,15 +378,20 @@ final class ReplicaSimulation {
     }
   }
 
-  private BlobFile store(long id, int length, ReplicaPlan plan, int shard) throws IOException {
+  private BlobFile store(long id, int length, ReplicaPlan plan, int shard, TableFamily family)
+      throws IOException {
     byte[] bytes = new byte[length];
     random.nextBytes(bytes);
     Path path = Files.write(folder.resolve("new-" + id), bytes);
     BlobFile file = BlobFile.of(id, path);
     uploading.add(file);
-    owed.put(file, REPLICATION_FACTOR);
+    if (family != TableFamily.RECORD) {
+      derivedFiles.add(id);
+    }
+    owed.put(file, Math.min(mostOwed(file), plan.derived().writtenOf(family)));
     try {
-      var unused = new ReplicaWriter(network, nodes.get(0).address).store(file, path, plan, shard);
+      var unused =
+          new ReplicaWriter(network, nodes.get(0).address).store(file, path, plan, shard, family);
       return file;
     } catch (IOException e) {
       owed.remove(file);
@@ -381,6 +400,15 @@ final class ReplicaSimulation {
       uploading.remove(file);
       Files.delete(path);
     }
+  }
+
+  /** Any plan may spare a derived file its third copy. */
+  private int mostOwed(BlobFile file) {
+    return derivedFiles.contains(file.id()) ? 2 : REPLICATION_FACTOR;
+  }
+
+  private int keptOf(long id) {
+    return derivedFiles.contains(id) ? tree.plan.derived().kept() : REPLICATION_FACTOR;
   }
 
   /** ZooKeeper returns to an earlier state, and its epochs go on past the true ones for a while. */
@@ -424,13 +452,19 @@ final class ReplicaSimulation {
       assertThat(node.held())
           .as("the files of %s", node.address)
           .isEqualTo(
-              Multimaps.filterValues(
-                      shards, it -> tree.plan.owners().get(it).contains(node.address))
+              Multimaps.filterEntries(
+                      shards,
+                      it ->
+                          tree.plan
+                              .keepers(it.getValue(), keptOf(it.getKey()))
+                              .contains(node.address))
                   .keySet());
       assertThat(node.replica.summary().lacking()).isZero();
       assertThat(node.replica.hasCaughtUp()).isTrue();
     }
-    assertThat(owed).hasSameSizeAs(shards.keySet()).doesNotContainValue(1).doesNotContainValue(2);
+    assertThat(owed)
+        .hasSameSizeAs(shards.keySet())
+        .allSatisfy((file, copies) -> assertThat(copies).isEqualTo(mostOwed(file)));
   }
 
   private void step(Step step) {
@@ -469,7 +503,7 @@ final class ReplicaSimulation {
                     .formatted(file.getKey(), copies, file.getValue())));
       }
       if (depth == 0) { // Or else a copy may be about to go, on a word from before the fault.
-        file.setValue(Math.min(REPLICATION_FACTOR, copies));
+        file.setValue(Math.min(mostOwed(file.getKey()), copies));
       }
     }
     if (failure != null) {

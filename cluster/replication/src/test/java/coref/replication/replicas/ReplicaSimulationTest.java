@@ -37,6 +37,17 @@ final class ReplicaSimulationTest {
     }
   }
 
+  @Test
+  void derivedFilesKeepTwoCopiesWhileTheirNumberChanges() throws IOException {
+    for (long seed = 0; seed < Integer.getInteger("replica.seeds", 10); seed++) {
+      var cluster =
+          new ReplicaSimulation(folder.resolve("" + seed), seed, ReplicaSimulation.PlantedBug.NONE);
+      cluster.hasDerived = true;
+      cluster.sharesFiles = seed % 3 == 0;
+      cluster.run(STEPS);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void aPlantedBugLosesACopy(ReplicaSimulation.PlantedBug bug) throws IOException {

@@ -38,6 +38,8 @@ final class SimulatedNode implements HistoryFile {
   boolean reachable = true;
   boolean full;
   int maxFiles = Integer.MAX_VALUE;
+  long diskBytes = 1L << 40;
+  long spareBytes = Long.MAX_VALUE;
 
   /** Runs before each sync, and says whether that takes place. */
   Predicate<Path> beforeSync = any -> true;
@@ -193,7 +195,12 @@ final class SimulatedNode implements HistoryFile {
 
     @Override
     public long spareBytes() {
-      return full ? -1 : Long.MAX_VALUE;
+      return full ? -1 : spareBytes;
+    }
+
+    @Override
+    public long totalBytes() {
+      return diskBytes;
     }
 
     @Override

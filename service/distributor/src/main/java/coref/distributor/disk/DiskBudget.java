@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,7 @@ public final class DiskBudget {
    */
   public record Allowance(RefitDiskSpace refit, long mergedBytes, double freeRatio) {}
 
-  private final int replicationFactor;
+  private final ToIntFunction<TableFamily> copies;
   private final LongSupplier clock;
   private Long noSpaceSince;
   private long builtAt;
@@ -87,11 +88,12 @@ public final class DiskBudget {
   private long unmergedRevisions;
 
   /**
+   * @param copies on how many disks each family is kept at present
    * @param ownRoom that of this node. A cluster that is full sends its new distributor no mentions
    * @param clock monotonic, in nanoseconds
    */
-  public DiskBudget(int replicationFactor, long ownRoom, LongSupplier clock) {
-    this.replicationFactor = replicationFactor;
+  public DiskBudget(ToIntFunction<TableFamily> copies, long ownRoom, LongSupplier clock) {
+    this.copies = copies;
     this.clock = clock;
     needsCompaction = DiskReserve.mentionsThatFit(ownRoom) < FEW_MENTIONS;
     builtAt = clock.getAsLong();
@@ -113,7 +115,7 @@ public final class DiskBudget {
     double wanted =
         isUnderWay(refit)
             ? 2.0 * slice
-            : REFIT_SPACE_FACTOR * onDisk(base, TableFamily::isGeneration, replicationFactor);
+            : REFIT_SPACE_FACTOR * onDisk(base, TableFamily::isGeneration, copies);
     refitFits = wanted <= spare;
     RefitDiskSpace diskSpace = decideRefit(refit, wanted <= room);
     long left = spare - (diskSpace == RefitDiskSpace.ENOUGH ? slice : 0);
@@ -121,8 +123,8 @@ public final class DiskBudget {
     boolean refitWaits = diskSpace == RefitDiskSpace.NOT_YET && noSpaceSince != null;
     return new Allowance(
         diskSpace,
-        (left >> Math.min(failures, Long.SIZE - 1)) / replicationFactor,
-        refitWaits ? 0 : room / (onDisk(base, family -> true, replicationFactor) + 1));
+        (left >> Math.min(failures, Long.SIZE - 1)) / mostCopies(),
+        refitWaits ? 0 : room / (onDisk(base, family -> true, copies) + 1));
   }
 
   /** A refit that would fit without the epoch's mentions waits for as long as they keep coming. */
@@ -151,7 +153,11 @@ public final class DiskBudget {
   }
 
   public FreeSpaceMeasuringWorkers measuring(Workers workers) {
-    return new FreeSpaceMeasuringWorkers(workers, replicationFactor);
+    return new FreeSpaceMeasuringWorkers(workers, mostCopies());
+  }
+
+  private int mostCopies() {
+    return copies.applyAsInt(TableFamily.RECORD);
   }
 
   public static long freeBytesForEachShard(Workers workers, int replicationFactor) {
@@ -165,11 +171,9 @@ public final class DiskBudget {
   }
 
   /** Fails unless a refit could begin with so much room for each shard. */
-  public static void requireRoomForRefit(long room, Manifest snapshot, int replicationFactor)
-      throws IOException {
-    long needed =
-        (long)
-            (REFIT_SPACE_FACTOR * onDisk(snapshot, TableFamily::isGeneration, replicationFactor));
+  public static void requireRoomForRefit(
+      long room, Manifest snapshot, ToIntFunction<TableFamily> copies) throws IOException {
+    long needed = (long) (REFIT_SPACE_FACTOR * onDisk(snapshot, TableFamily::isGeneration, copies));
     if (room < needed) {
       throw new IOException(
           "A purge needs %d MiB of free disk for each shard, and there are %d. Add nodes or disk."
@@ -179,10 +183,14 @@ public final class DiskBudget {
 
   /** What all replicas of an average shard take. A file that several shards share counts once. */
   private static double onDisk(
-      Manifest snapshot, Predicate<TableFamily> families, int replicationFactor) {
+      Manifest snapshot, Predicate<TableFamily> families, ToIntFunction<TableFamily> copies) {
     SegmentStacks stacks = snapshot.stacks();
-    long bytes = Stream.of(TableFamily.values()).filter(families).mapToLong(stacks::bytes).sum();
-    return (double) replicationFactor * bytes / stacks.shards();
+    long bytes =
+        Stream.of(TableFamily.values())
+            .filter(families)
+            .mapToLong(it -> copies.applyAsInt(it) * stacks.bytes(it))
+            .sum();
+    return (double) bytes / stacks.shards();
   }
 
   /**
@@ -232,7 +240,8 @@ public final class DiskBudget {
   public boolean isCompactionDue(Manifest base) {
     boolean inherited =
         !hasTriedMerges
-            && onDisk(base, family -> true, 1) >= Compactor.CompactionLimits.DEFAULT.youngBytes();
+            && onDisk(base, family -> true, family -> 1)
+                >= Compactor.CompactionLimits.DEFAULT.youngBytes();
     return (needsCompaction || owesMerges || inherited) && hasPassed(GC_DELAY, builtAt);
   }
 

@@ -2,7 +2,9 @@ package coref.distributor.maintenance;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Comparators;
 import coref.distributor.rebuild.RestoredTuning;
+import coref.store.RebuildReserve;
 import coref.store.Storage;
 import coref.store.Storage.UnreadableData;
 import coref.store.log.Cut;
@@ -34,6 +36,11 @@ final class DataLossMonitor implements AutoCloseable {
   /** A rebuild reads the whole corpus, so nodes that are only restarting get this long. */
   private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A large corpus takes far longer to rebuild than a machine to reboot, so it waits longer. */
+  private static final long SHARD_BYTES_PER_SECOND = 1 << 20;
+
+  private static final Duration MAX_RESTART_TIMEOUT = Duration.ofMinutes(5);
+
   private final Storage storage;
   private final Thread thread = new Thread(this::repeat, "damage-monitor");
   private volatile Manifest newest;
@@ -63,7 +70,7 @@ final class DataLossMonitor implements AutoCloseable {
     DataLoss last = found;
     if (last.irreplaceable().isEmpty()
         && last.ledgers().stream().anyMatch(ledger -> !ledger.downNodes().isEmpty())
-        && System.nanoTime() - undamagedAtNanos < RESTART_TIMEOUT.toNanos()) {
+        && System.nanoTime() - undamagedAtNanos < restartTimeout(published).toNanos()) {
       return DataLoss.NONE;
     }
     if (last.ledgers().isEmpty() || last.epoch() == published.epoch()) {
@@ -77,6 +84,12 @@ final class DataLossMonitor implements AutoCloseable {
         last.ledgers().stream()
             .filter(ledger -> ledger.kind() != Kind.LOG && needed.containsKey(ledger.id()))
             .toList());
+  }
+
+  private static Duration restartTimeout(Manifest snapshot) {
+    long shardBytes = RebuildReserve.forOneCopy(snapshot) / snapshot.sharding().shards();
+    return Comparators.min(
+        MAX_RESTART_TIMEOUT, RESTART_TIMEOUT.plusSeconds(shardBytes / SHARD_BYTES_PER_SECOND));
   }
 
   /**

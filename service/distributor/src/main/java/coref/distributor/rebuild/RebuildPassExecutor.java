@@ -11,6 +11,8 @@ import coref.inference.stages.ids.FormerIdUpgrade;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
+import coref.store.BlobStore;
+import coref.store.RebuildReserve;
 import coref.store.compaction.Compactor;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
@@ -23,6 +25,7 @@ import coref.store.worker.EpochWorkers;
 import coref.store.worker.MemoryBoundedWorkers;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.WriteSegmentsStage;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -73,6 +76,27 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
   /** Later passes see only these segments. */
   void retain(Predicate<Segment> wanted) throws IOException {
     deleteReplaced(stacks.stream().map(stack -> stack.stream().filter(wanted).toList()).toList());
+  }
+
+  /**
+   * Has derived tables written to one disk only, until the result is closed, if all their copies
+   * would not fit beside the old tables. The stacks must name no lost segment.
+   */
+  Closeable fitCopiesToDisks() throws IOException {
+    BlobStore blobs = environment.storage().blobs();
+    int copies = blobs.copiesOf(TableFamily.DIRECTORY);
+    if (copies > 1) {
+      try (EpochWorkers workers = factory.begin(result(base.resolution(), base.provenance()), 0)) {
+        long free =
+            stacks.size() * DiskBudget.freeBytesForEachShard(workers, blobs.replicationFactor());
+        if (free < copies * RebuildReserve.forOneCopy(base)) {
+          LOG.warn(
+              "The new derived tables have room for one copy only. The others follow once the old tables are gone");
+          return blobs.writeDerivedOnce(base.epoch() + 1);
+        }
+      }
+    }
+    return () -> {};
   }
 
   /** For a record that has no histories of ids yet. */

@@ -25,6 +25,7 @@ import coref.store.snapshot.TableFamily;
 import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -251,12 +252,14 @@ public final class SnapshotRebuilder {
       passes.run(pipeline -> pipeline.run(new DropCarriedSearchStage()));
     }
     Tuning wanted = environment.storage().pointer().requests().tuningFor(base).orElse(Tuning.NONE);
-    ResolutionState rebuilt =
-        new DerivedTableRebuild(passes.models(), settings, passes, wanted)
-            .run(base.resolution(), model);
-    if (base.provenance().format().outdated().contains(TableFamily.RECORD)) {
-      upgradeRecord(passes, base.provenance().format(), rebuilt);
+    try (Closeable unused = passes.fitCopiesToDisks()) {
+      ResolutionState rebuilt =
+          new DerivedTableRebuild(passes.models(), settings, passes, wanted)
+              .run(base.resolution(), model);
+      if (base.provenance().format().outdated().contains(TableFamily.RECORD)) {
+        upgradeRecord(passes, base.provenance().format(), rebuilt);
+      }
+      return passes.result(rebuilt, base.provenance().upgraded());
     }
-    return passes.result(rebuilt, base.provenance().upgraded());
   }
 }

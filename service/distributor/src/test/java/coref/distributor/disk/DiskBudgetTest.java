@@ -40,7 +40,7 @@ class DiskBudgetTest {
     ResolutionState fitting =
         empty.resolution().with(null, new RefitProgress(RefitPhase.FITTING, null, null, 0));
     Manifest base = new Manifest(1, 0, empty.cut(), fitting, empty.segments(), empty.report());
-    DiskBudget budget = new DiskBudget(1, ROOM, () -> 0);
+    DiskBudget budget = new DiskBudget(family -> 1, ROOM, () -> 0);
 
     DiskBudget.Allowance ofRetry = null;
     for (int epoch = 0; epoch < epochs; epoch++) {
@@ -56,7 +56,7 @@ class DiskBudgetTest {
   @Test
   void theMergesThatADayPutsOffAreMadeWhenTheServiceIsIdleUntilNoneIsLeft() {
     AtomicLong now = new AtomicLong();
-    DiskBudget budget = new DiskBudget(1, ROOM, now::get);
+    DiskBudget budget = new DiskBudget(family -> 1, ROOM, now::get);
     Manifest day = written(20 << 20, 0);
     DiskBudget.Allowance ample = budget.allocate(ROOM, day, 0);
 
@@ -75,7 +75,7 @@ class DiskBudgetTest {
 
   @Test
   void daysWithoutAPauseMergeAgainOnceTheyHaveReplacedTheWholeCorpus() {
-    DiskBudget budget = new DiskBudget(1, ROOM, () -> 0);
+    DiskBudget budget = new DiskBudget(family -> 1, ROOM, () -> 0);
     Manifest smallDay = written(1000, 0);
     DiskBudget.Allowance ample = budget.allocate(ROOM, smallDay, 0);
     for (int days = 0; days < 3; days++) {
@@ -102,7 +102,7 @@ class DiskBudgetTest {
   @Test
   void aNewDistributorTriesOnceForTheMergesThatAnotherPutOff() {
     AtomicLong now = new AtomicLong();
-    DiskBudget budget = new DiskBudget(1, ROOM, now::get);
+    DiskBudget budget = new DiskBudget(family -> 1, ROOM, now::get);
     Manifest small = written(1000, 0);
     Segment old = new Segment(TableFamily.RECORD, 1, 20 << 20, 0, 0, Long.MAX_VALUE);
     Manifest large =

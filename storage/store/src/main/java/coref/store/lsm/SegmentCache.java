@@ -315,7 +315,7 @@ public final class SegmentCache implements AutoCloseable {
       } finally {
         filling.release();
       }
-      BlobStore.StoredSegment stored = store(file, checksum, epoch, shard, firstKey);
+      BlobStore.StoredSegment stored = store(file, checksum, epoch, shard, family, firstKey);
       Segment segment =
           new Segment(
               family,
@@ -339,11 +339,12 @@ public final class SegmentCache implements AutoCloseable {
   }
 
   private BlobStore.StoredSegment store(
-      Path file, int checksum, long epoch, int shard, long firstKey) throws IOException {
+      Path file, int checksum, long epoch, int shard, TableFamily family, long firstKey)
+      throws IOException {
     int bytes = (int) Math.min(FILE_BYTES_IN_FLIGHT, Files.size(file));
     ThreadPools.acquire(bytesInFlight, bytes);
     try {
-      return blobs.putSegment(file, checksum, epoch, shard, firstKey);
+      return blobs.putSegment(file, checksum, epoch, shard, family, firstKey);
     } finally {
       bytesInFlight.release(bytes);
     }

@@ -1,5 +1,6 @@
 package coref.replication.replicas.coordinator;
 
+import static coref.config.NodeConfig.REPLICATION_FACTOR;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
@@ -10,6 +11,7 @@ import coref.replication.replicas.ReplicaOrders;
 import coref.replication.replicas.ReplicaPlan;
 import coref.replication.replicas.coordinator.RetainedFiles.OfShard;
 import coref.replication.replicas.coordinator.RetainedFiles.ShardSpan;
+import coref.store.snapshot.Segment;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +26,11 @@ import java.util.stream.Stream;
 /** Which files belong on which nodes, in one round of the {@link ReplicaCoordinator}. */
 final class FileAssignment {
   private static final OfShard<BlobFile> NO_FILES = new OfShard<>();
+
+  private static final OfShard<Segment> NO_SEGMENTS = new OfShard<>();
+
+  /** Files that belong to the same shards, and have as many copies. */
+  private record Group(ShardSpan span, int copies) {}
 
   private final ReplicaPlan plan;
   private final RetainedFiles segments;
@@ -67,25 +74,32 @@ final class FileAssignment {
   ReplicaOrders.Verdicts judge(NodeAddress node, List<Long> strays) {
     List<Long> garbage = new LongArrayList();
     List<Long> spared = new LongArrayList();
-    Map<ShardSpan, List<Long>> bySpan =
-        new TreeMap<>(Comparator.comparingInt(ShardSpan::first).thenComparingInt(ShardSpan::last));
+    Map<Group, List<Long>> groups =
+        new TreeMap<>(
+            Comparator.comparingInt((Group it) -> it.span.first())
+                .thenComparingInt(it -> it.span.last())
+                .thenComparingInt(Group::copies));
     for (long id : strays) {
       Optional<ShardSpan> span = spanOf(id);
       if (span.isEmpty()) {
         (registered.contains(id) || segments.mayBeNamedElsewhere(id) ? spared : garbage).add(id);
       } else {
-        bySpan.computeIfAbsent(span.get(), any -> new LongArrayList()).add(id);
+        groups
+            .computeIfAbsent(new Group(span.get(), copiesOf(id)), any -> new LongArrayList())
+            .add(id);
       }
     }
     List<ReplicaOrders.Surplus> surplus = new ArrayList<>();
-    bySpan.forEach(
-        (span, ids) -> {
+    groups.forEach(
+        (group, ids) -> {
           // A span narrows with no change of the plan. If all its owners vouch, so have those that
           // keep the file to the end.
-          List<NodeAddress> owners = ownersOf(span);
+          List<NodeAddress> owners = keepersOf(group.span, group.copies);
           if (!owners.contains(node)) {
-            surplus.add(new ReplicaOrders.Surplus(owners, ids));
-            span.shards()
+            surplus.add(new ReplicaOrders.Surplus(owners, group.copies, ids));
+            group
+                .span
+                .shards()
                 .forEach(
                     it -> otherHolders.computeIfAbsent(it, any -> new ArrayList<>()).add(node));
           }
@@ -107,8 +121,12 @@ final class FileAssignment {
         : segments.spanOf(id);
   }
 
-  private List<NodeAddress> ownersOf(ShardSpan span) {
-    return span.shards().mapToObj(plan.owners()::get).flatMap(List::stream).distinct().toList();
+  private List<NodeAddress> keepersOf(ShardSpan span, int copies) {
+    return span.shards()
+        .mapToObj(shard -> plan.keepers(shard, copies))
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   /** Call it once all nodes have been judged. The lists are left out if the node has them. */
@@ -116,7 +134,8 @@ final class FileAssignment {
     List<Integer> shards = shardsByOwner.getOrDefault(node, List.of());
     long digest = 0;
     for (int shard : shards) {
-      long files = segments.of(shard).digest + blobsOf(shard).digest;
+      long files =
+          segments.recordOf(shard).digest + derivedOn(node, shard).digest + blobsOf(shard).digest;
       digest = Hashes.of(digest, Hashes.of(files, sourcesOf(shard).hashCode()));
     }
     digest |= 1;
@@ -126,20 +145,49 @@ final class FileAssignment {
         digest,
         digest == knownDigest
             ? Optional.empty()
-            : Optional.of(shards.stream().map(this::filesOf).toList()));
+            : Optional.of(shards.stream().map(shard -> filesOn(node, shard)).toList()));
   }
 
-  ReplicaOrders.ShardFiles filesOf(int shard) {
+  private OfShard<Segment> derivedOn(NodeAddress owner, int shard) {
+    return plan.keepers(shard, plan.derived().kept()).contains(owner)
+        ? segments.derivedOf(shard)
+        : NO_SEGMENTS;
+  }
+
+  private ReplicaOrders.ShardFiles filesOn(NodeAddress owner, int shard) {
+    return filesOf(shard, derivedOn(owner, shard));
+  }
+
+  private ReplicaOrders.ShardFiles filesOf(int shard, OfShard<Segment> derived) {
+    OfShard<Segment> record = segments.recordOf(shard);
     return new ReplicaOrders.ShardFiles(
         sourcesOf(shard),
-        concat(Lists.transform(segments.of(shard).current, BlobFile::of), blobsOf(shard).current),
-        concat(Lists.transform(segments.of(shard).older, BlobFile::of), blobsOf(shard).older));
+        concat(filesOf(concat(record.current, derived.current)), blobsOf(shard).current),
+        concat(filesOf(concat(record.older, derived.older)), blobsOf(shard).older));
+  }
+
+  private static List<BlobFile> filesOf(List<Segment> some) {
+    return Lists.transform(some, BlobFile::of);
+  }
+
+  /** The shard's files in the newest snapshot. */
+  List<BlobFile> currentOf(int shard) {
+    return filesOf(shard, segments.derivedOf(shard)).current();
+  }
+
+  /** The owners that should hold this file of the shard. */
+  List<NodeAddress> keepersOf(BlobFile file, int shard) {
+    return plan.keepers(shard, copiesOf(file.id()));
+  }
+
+  private int copiesOf(long id) {
+    return segments.isDerivedSegment(id) ? plan.derived().kept() : REPLICATION_FACTOR;
   }
 
   /** The files of the newest snapshot that the node owns. */
   List<BlobFile> currentOn(NodeAddress node) {
     return shardsByOwner.getOrDefault(node, List.of()).stream()
-        .flatMap(shard -> filesOf(shard).current().stream())
+        .flatMap(shard -> filesOn(node, shard).current().stream())
         .toList();
   }
 
@@ -148,7 +196,9 @@ final class FileAssignment {
   }
 
   private List<NodeAddress> sourcesOf(int shard) {
-    return concat(ownersOf(segments.sharersOf(shard)), otherHolders.getOrDefault(shard, List.of()));
+    return concat(
+        keepersOf(segments.sharersOf(shard), REPLICATION_FACTOR),
+        otherHolders.getOrDefault(shard, List.of()));
   }
 
   private static <T> List<T> concat(List<T> first, List<T> second) {

@@ -5,6 +5,7 @@ import com.google.common.primitives.Longs;
 import coref.config.NodeAddress;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.replicas.BlobFile;
+import coref.replication.replicas.DerivedCopies;
 import coref.replication.replicas.PlanStamp;
 import coref.replication.replicas.ReplicaNetwork;
 import coref.replication.replicas.ReplicaOrders;
@@ -18,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -70,6 +72,12 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
 
     /** Whether that report said that it is not. Neither is known before the first. */
     volatile boolean hasRoom;
+
+    /** The version of the plan that {@link #report} answers. */
+    volatile long planVersion;
+
+    /** The size of its disk, or 0 before its first report on its files. */
+    volatile long diskBytes;
 
     /** Since when the node has failed every exchange. */
     volatile OptionalLong silentSince = OptionalLong.empty();
@@ -217,9 +225,11 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
         report = send(node, ordersAfter.apply(report));
       }
       contact.report = report;
+      contact.planVersion = orders.stamp().version();
       if (report.digest() != 0) {
         contact.whileFull = Optional.of(report).filter(ReplicaReport::full);
         contact.hasRoom = !report.full();
+        contact.diskBytes = report.diskBytes();
       }
       contact.endedAt = network.now();
       contact.pauseNanos =
@@ -305,16 +315,45 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
         .map(files -> id -> files.spanOf(id).isPresent());
   }
 
-  /** The nodes that are full, each with those of its shards that it cannot hold. */
+  /** The nodes that are full, each with those of its shards that it cannot hold and others can. */
   public Map<NodeAddress, Set<Integer>> fullNodes() {
+    return assignment.map(this::fullNodes).orElse(Map.of());
+  }
+
+  private Map<NodeAddress, Set<Integer>> fullNodes(FileAssignment files) {
     Map<NodeAddress, Set<Integer>> full = new HashMap<>();
-    assignment.ifPresent(
-        files ->
-            contacts.forEach(
-                (node, contact) ->
-                    contact.whileFull.ifPresent(
-                        it -> full.put(node, files.shardsOf(it.withoutRoom())))));
-    return full;
+    Map<NodeAddress, Integer> spareShards = new HashMap<>();
+    for (ReplicaPlan.PlannedNode node : files.plan().nodes()) {
+      Contact contact = contacts.get(node.address());
+      if (contact != null) {
+        contact.whileFull.ifPresent(
+            it -> full.put(node.address(), files.shardsOf(it.withoutRoom())));
+        boolean knowsThePlan = contact.planVersion == files.plan().version();
+        int spare = contact.report.spareShards();
+        if (knowsThePlan && node.takesFiles() && spare > 0) {
+          spareShards.put(node.address(), spare);
+        }
+      }
+    }
+    return OverflowRelief.shardsToMove(files.plan(), full, spareShards);
+  }
+
+  /**
+   * What suits the newest snapshot on the plan's disks, or the plan's own while most are unknown.
+   */
+  public DerivedCopies suitableCopies(ReplicaPlan plan) {
+    RetainedFiles segments = retained;
+    long[] disks =
+        plan.nodes().stream()
+            .filter(it -> !it.draining())
+            .map(it -> contacts.get(it.address()))
+            .mapToLong(it -> it == null ? 0 : it.diskBytes)
+            .toArray();
+    long[] known = Arrays.stream(disks).filter(bytes -> bytes > 0).sorted().toArray();
+    // Nodes get equal numbers of shards, so a few large disks are of no use.
+    return segments == null || 2 * known.length <= disks.length
+        ? DerivedCopies.of(plan.derived().kept())
+        : plan.derived().adaptedTo(segments.bytes(), known[(known.length - 1) / 2] * disks.length);
   }
 
   /** Whether the node has told this distributor that it is not full. */
@@ -335,8 +374,8 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
   }
 
   /**
-   * The needed files that may be lost: they are listed as lost, an owner could not get them, or no
-   * owner of their shard answers.
+   * The needed files that may be lost: they are listed as lost, an owner could not get them, or
+   * none of their keepers answers.
    */
   List<BlobFile> suspects(Set<Long> listed) throws IOException {
     Optional<FileAssignment> files = assignment;
@@ -347,15 +386,19 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
     contacts.values().forEach(contact -> reported.addAll(contact.report.unobtainable()));
     List<BlobFile> suspects = new ArrayList<>();
     for (int shard = 0; files.isPresent() && shard < files.get().plan().shards(); shard++) {
-      boolean unattended =
-          files.get().plan().owners().get(shard).stream()
-              .allMatch(it -> isSilent(it, Duration.ZERO));
-      if (unattended || !reported.isEmpty()) {
-        files.get().filesOf(shard).current().stream()
-            .filter(file -> unattended || reported.contains(file.id()))
-            .forEach(suspects::add);
+      ReplicaPlan plan = files.get().plan();
+      if (!reported.isEmpty() || areSilent(plan.keepers(shard, plan.derived().kept()))) {
+        for (BlobFile file : files.get().currentOf(shard)) {
+          if (reported.contains(file.id()) || areSilent(files.get().keepersOf(file, shard))) {
+            suspects.add(file);
+          }
+        }
       }
     }
     return suspects;
+  }
+
+  private boolean areSilent(List<NodeAddress> nodes) {
+    return nodes.stream().allMatch(it -> isSilent(it, Duration.ZERO));
   }
 }

@@ -8,7 +8,10 @@ import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.replicas.BlobFile;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,7 +70,10 @@ final class RetainedFiles {
   private final long epoch;
   private final long unknownThrough;
   private final Set<Long> models;
-  private final List<OfShard<Segment>> shards;
+  private final long bytes;
+  private final List<OfShard<Segment>> records;
+  private final List<OfShard<Segment>> derived;
+  private final LongSet ofRecord = new LongOpenHashSet();
   private final Long2IntOpenHashMap spanById = new Long2IntOpenHashMap();
   private final Map<Integer, ShardSpan> sharers = new HashMap<>();
 
@@ -78,7 +84,9 @@ final class RetainedFiles {
     this.unknownThrough = unknownThrough;
     this.models =
         newest.resolution().modelAddresses().stream().map(Manifest::blobOfModel).collect(toSet());
-    this.shards = Stream.generate(OfShard<Segment>::new).limit(sharding.shards()).toList();
+    this.bytes = Stream.of(TableFamily.values()).mapToLong(newest.stacks()::bytes).sum();
+    this.records = Stream.generate(OfShard<Segment>::new).limit(sharding.shards()).toList();
+    this.derived = Stream.generate(OfShard<Segment>::new).limit(sharding.shards()).toList();
     spanById.defaultReturnValue(ShardSpan.NONE);
     newest.segments().forEach(stack -> stack.forEach(it -> add(it, sharding, true)));
     retained.forEach(it -> add(it, sharding, false));
@@ -92,9 +100,13 @@ final class RetainedFiles {
       span = span.union(ShardSpan.unpack(before));
       spanById.put(segment.blob(), span.packed());
     }
+    boolean isRecord = segment.family() == TableFamily.RECORD;
+    if (isRecord) {
+      ofRecord.add(segment.blob());
+    }
     for (int shard = span.first; shard <= span.last; shard++) {
       if (before == ShardSpan.NONE || !ShardSpan.unpack(before).contains(shard)) {
-        shards.get(shard).add(segment.blob(), segment, isCurrent);
+        (isRecord ? records : derived).get(shard).add(segment.blob(), segment, isCurrent);
       }
       if (span.first < span.last) {
         sharers.merge(shard, span, ShardSpan::union);
@@ -112,11 +124,24 @@ final class RetainedFiles {
   }
 
   int shards() {
-    return shards.size();
+    return records.size();
   }
 
-  OfShard<Segment> of(int shard) {
-    return shards.get(shard);
+  /** What one copy of the newest snapshot takes. */
+  long bytes() {
+    return bytes;
+  }
+
+  OfShard<Segment> recordOf(int shard) {
+    return records.get(shard);
+  }
+
+  OfShard<Segment> derivedOf(int shard) {
+    return derived.get(shard);
+  }
+
+  boolean isDerivedSegment(long id) {
+    return spanById.containsKey(id) && !ofRecord.contains(id);
   }
 
   /** It is absent if no snapshot that has been read names the file as a segment. */

@@ -1,12 +1,16 @@
 package coref.replication.replicas.folder;
 
+import com.google.common.primitives.Ints;
 import coref.replication.replicas.ReplicaNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Decides whether a node is too full to be given more shards. Thread-safe. */
+/**
+ * Decides whether a node is too full to be given more shards: one more has to fit beside those that
+ * it has yet to fetch. Thread-safe.
+ */
 final class FolderCapacity {
   /** A full node needs this much to spare again, or the plan would change with every file. */
   private static final long MARGIN_BYTES = 128 << 20;
@@ -27,6 +31,8 @@ final class FolderCapacity {
   private final ReplicaFolder folder;
   private final ReplicaNetwork network;
   private boolean full;
+  private long toFetch;
+  private long shardBytes;
   private Optional<Overflow> overflow = Optional.empty();
 
   FolderCapacity(ReplicaFolder folder, ReplicaNetwork network) {
@@ -34,12 +40,17 @@ final class FolderCapacity {
     this.network = network;
   }
 
-  /** The node overflows while it lacks a wanted file for want of room. */
-  synchronized boolean isFull(boolean overflows, WantedFiles wanted) {
+  /** How many more shards fit. The node overflows while it lacks a wanted file for want of room. */
+  synchronized int spareShards(boolean overflows, WantedFiles wanted) {
     overflow =
         overflows ? Optional.of(overflowOf(wanted)) : overflow.filter(it -> !hasEnded(it, wanted));
+    toFetch = wanted.bytes(id -> !folder.isVerified(id) && !folder.holds(id));
+    shardBytes = wanted.largestShard();
     full = overflow.isPresent() || lacksBytes() || (full ? isCrowded() : folder.hasTooManyFiles());
-    return full;
+    return full
+        ? 0
+        : Ints.saturatedCast(
+            Math.max(1, (folder.disk().spareBytes() - toFetch) / (shardBytes + 1)));
   }
 
   private Overflow overflowOf(WantedFiles wanted) {
@@ -57,7 +68,7 @@ final class FolderCapacity {
   }
 
   private boolean lacksBytes() {
-    return folder.disk().spareBytes() < (full ? MARGIN_BYTES : 0);
+    return folder.disk().spareBytes() < toFetch + shardBytes + (full ? MARGIN_BYTES : 0);
   }
 
   private boolean isCrowded() {

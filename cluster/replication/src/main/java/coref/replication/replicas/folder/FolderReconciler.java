@@ -1,7 +1,5 @@
 package coref.replication.replicas.folder;
 
-import static coref.config.NodeConfig.REPLICATION_FACTOR;
-
 import coref.config.NodeAddress;
 import coref.replication.replicas.BlobFile;
 import coref.replication.replicas.PlanStamp;
@@ -27,8 +25,9 @@ import org.slf4j.LoggerFactory;
  * <p>It deletes a file only if it is garbage, or if three other nodes have vouched for it under the
  * plan that this node follows. Each of those follows plans in order, and so can give its copy up
  * only under a later plan, for which three have to vouch again. So however stale some nodes' plans
- * are, the three that vouched under the latest still have the file. A damaged copy stays until an
- * intact one takes its place, since a salvage may need it.
+ * are, the three that vouched under the latest still have the file. Where derived tables have two
+ * copies, the same holds for them with two. A damaged copy stays until an intact one takes its
+ * place, since a salvage may need it.
  */
 final class FolderReconciler {
   private static final Logger LOG = LoggerFactory.getLogger(FolderReconciler.class);
@@ -111,7 +110,7 @@ final class FolderReconciler {
       ReplicaOrders.Surplus shard = surplus.get(Math.floorMod(nextSurplus++, surplus.size()));
       List<NodeAddress> others =
           shard.owners().stream().filter(it -> !it.equals(self)).distinct().toList();
-      if (others.size() >= REPLICATION_FACTOR) {
+      if (others.size() >= shard.copies()) {
         for (long id : vouchedByAll(others, stamp, shard.ids())) {
           orders.deleteSurplus(stamp, id);
         }

@@ -242,8 +242,9 @@ public final class LocalReplica implements ReplicaPeer {
         Longs.asList(strays.limit(MAX_REPORTED).toArray()),
         Longs.asList(unobtainable.limit(MAX_REPORTED).toArray()),
         drainWaits || purge.awaitsFileAfter(next.published()),
-        capacity.isFull(withoutRoom.length > 0, wanted),
-        Longs.asList(withoutRoom));
+        capacity.spareShards(withoutRoom.length > 0, wanted),
+        Longs.asList(withoutRoom),
+        folder.disk().totalBytes());
   }
 
   private LongStream unwanted(WantedFiles wanted) throws IOException {

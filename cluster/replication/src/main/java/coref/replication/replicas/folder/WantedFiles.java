@@ -20,7 +20,14 @@ final class WantedFiles {
 
   private final Long2ObjectOpenHashMap<WantedFile> byId = new Long2ObjectOpenHashMap<>();
 
+  private final long largestShard;
+
   WantedFiles(List<ReplicaOrders.ShardFiles> shards) {
+    largestShard =
+        shards.stream()
+            .mapToLong(it -> it.current().stream().mapToLong(BlobFile::bytes).sum())
+            .max()
+            .orElse(0);
     for (ReplicaOrders.ShardFiles shard : shards) {
       // A file that two shards share is current if either needs it now.
       shard
@@ -28,6 +35,11 @@ final class WantedFiles {
           .forEach(it -> byId.putIfAbsent(it.id(), new WantedFile(it, shard.sources(), false)));
       shard.current().forEach(it -> byId.put(it.id(), new WantedFile(it, shard.sources(), true)));
     }
+  }
+
+  /** The most bytes that the newest snapshot has of one shard here. */
+  long largestShard() {
+    return largestShard;
   }
 
   boolean contains(long id) {

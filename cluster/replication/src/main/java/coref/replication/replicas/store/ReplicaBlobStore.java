@@ -12,7 +12,9 @@ import coref.replication.replicas.ReplicaPlan;
 import coref.store.BlobStore;
 import coref.store.SegmentCatalogue;
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,9 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Each blob is a plain file on three nodes. Segments are known from the manifests alone, and the
- * other blobs from the {@link BlobRegistry}. Those that a {@link LedgerMigration} has yet to
- * register are read from their ledgers.
+ * Each blob is a plain file on three nodes, or two if it is derived and the disks are dense.
+ * Segments are known from the manifests alone, and the other blobs from the {@link BlobRegistry}.
+ * Those that a {@link LedgerMigration} has yet to register are read from their ledgers.
  */
 public final class ReplicaBlobStore implements BlobStore {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaBlobStore.class);
@@ -47,6 +49,16 @@ public final class ReplicaBlobStore implements BlobStore {
   @Override
   public int replicationFactor() {
     return REPLICATION_FACTOR;
+  }
+
+  @Override
+  public int copiesOf(TableFamily family) {
+    return store.derivedCopies().keptOf(family);
+  }
+
+  @Override
+  public Closeable writeDerivedOnce(long epoch) throws IOException {
+    return store.leader().orElseThrow().writeDerivedOnce(epoch);
   }
 
   @Override
@@ -72,12 +84,13 @@ public final class ReplicaBlobStore implements BlobStore {
   }
 
   @Override
-  public StoredSegment putSegment(Path file, int checksum, long epoch, int shard, long firstKey)
+  public StoredSegment putSegment(
+      Path file, int checksum, long epoch, int shard, TableFamily family, long firstKey)
       throws IOException {
     ReplicaPlan plan = store.plan();
     BlobFile segment = new BlobFile(store.newId(epoch), Files.size(file), checksum);
     return new StoredSegment(
-        segment.id(), store.client().store(segment, file, plan, plan.shardOf(firstKey)));
+        segment.id(), store.client().store(segment, file, plan, plan.shardOf(firstKey), family));
   }
 
   @Override
@@ -88,7 +101,8 @@ public final class ReplicaBlobStore implements BlobStore {
       id = store.newId(epoch);
     }
     RegisteredBlob blob = RegisteredBlob.of(id, file);
-    var unusedSubstitutes = store.client().store(blob.file(), file, plan, plan.homeOf(id));
+    var unusedSubstitutes =
+        store.client().store(blob.file(), file, plan, plan.homeOf(id), TableFamily.RECORD);
     registry.complete(blob);
     return id;
   }

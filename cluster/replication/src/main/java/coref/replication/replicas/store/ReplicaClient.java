@@ -14,6 +14,7 @@ import coref.replication.replicas.ReplicaPlan;
 import coref.replication.replicas.transfer.ReplicaReader;
 import coref.replication.replicas.transfer.ReplicaWriter;
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,23 +54,25 @@ final class ReplicaClient {
     return network;
   }
 
-  /** Returns the substitutes among the three nodes that have the file. */
-  List<String> store(BlobFile file, Path path, ReplicaPlan plan, int shard) throws IOException {
-    return writer.store(file, path, plan, shard).stream()
-        .filter(node -> !plan.owners().get(shard).contains(node))
+  /** Returns the substitutes among the nodes that have the file. */
+  List<String> store(BlobFile file, Path path, ReplicaPlan plan, int shard, TableFamily family)
+      throws IOException {
+    List<NodeAddress> keepers = plan.keepers(shard, plan.derived().keptOf(family));
+    return writer.store(file, path, plan, shard, family).stream()
+        .filter(node -> !keepers.contains(node))
         .map(NodeAddress::toString)
         .sorted()
         .toList();
   }
 
   void fetchSegment(Segment segment, ReplicaPlan plan, Path target) throws IOException {
-    List<NodeAddress> likely = ownersOf(plan.shardOf(segment.firstKey()), plan);
+    List<NodeAddress> likely = liveFirst(plan.keepersOf(segment), plan);
     segment.replicas().forEach(substitute -> likely.add(NodeAddress.parse(substitute)));
     fetch(BlobFile.of(segment), likely, plan, target);
   }
 
   void fetchBlob(BlobFile file, ReplicaPlan plan, Path target) throws IOException {
-    List<NodeAddress> owners = ownersOf(plan.homeOf(file.id()), plan);
+    List<NodeAddress> owners = liveFirst(plan.owners().get(plan.homeOf(file.id())), plan);
     Optional<NodeAddress> relay = relayFor(file, plan);
     if (relay.isEmpty() || !reader.fetchThrough(relay.get(), file, owners, target)) {
       fetch(file, owners, plan, target);
@@ -153,8 +156,8 @@ final class ReplicaClient {
   }
 
   /** The live ones first, in random order, so that they share the reading. */
-  private List<NodeAddress> ownersOf(int shard, ReplicaPlan plan) {
-    List<NodeAddress> owners = new ArrayList<>(plan.owners().get(shard));
+  private List<NodeAddress> liveFirst(List<NodeAddress> some, ReplicaPlan plan) {
+    List<NodeAddress> owners = new ArrayList<>(some);
     Collections.shuffle(owners);
     List<NodeAddress> down =
         plan.nodes().stream()

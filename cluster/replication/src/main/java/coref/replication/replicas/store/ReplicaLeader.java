@@ -10,12 +10,14 @@ import coref.coordination.placement.FormerLayout;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
+import coref.replication.replicas.DerivedCopies;
 import coref.replication.replicas.ReplicaPlan;
 import coref.replication.replicas.coordinator.ReplicaCoordinator;
 import coref.replication.replicas.coordinator.ReplicaMetadata;
 import coref.replication.replicas.coordinator.TermHistory;
 import coref.replication.replicas.transfer.UnpublishedCopies;
 import coref.store.snapshot.Manifest;
+import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -63,6 +66,11 @@ public final class ReplicaLeader {
   private long version;
 
   private boolean migrated;
+
+  private boolean writesDerivedOnce;
+
+  /** The last epoch for which that was so. One copy of a derived file is enough to publish it. */
+  private volatile long epochWrittenOnce = -1;
 
   /** Stores a first plan, so that tasks can write as soon as it returns. */
   ReplicaLeader(
@@ -119,9 +127,30 @@ public final class ReplicaLeader {
   /** Fails if a new file of the snapshot is lost, so that the epoch is built again. */
   public void beforePublishing(Manifest next) throws IOException {
 
-    new UnpublishedCopies(store.client().network(), store.self(), store.plan())
+    ReplicaPlan plan = store.plan();
+    new UnpublishedCopies(
+            store.client().network(),
+            store.self(),
+            next.epoch() == epochWrittenOnce ? plan.with(plan.derived().writtenOnce()) : plan)
         .complete(
             next.segments(), coordinator.published(), Duration.ofMillis(next.report().millis()));
+  }
+
+  /** See {@link coref.store.BlobStore#writeDerivedOnce}. */
+  Closeable writeDerivedOnce(long epoch) throws IOException {
+    epochWrittenOnce = epoch;
+    try {
+      setWritesDerivedOnce(true);
+    } catch (IOException e) {
+      setWritesDerivedOnce(false);
+      throw e;
+    }
+    return () -> setWritesDerivedOnce(false);
+  }
+
+  private synchronized void setWritesDerivedOnce(boolean once) throws IOException {
+    writesDerivedOnce = once;
+    storeLatest();
   }
 
   void stop() {
@@ -181,25 +210,40 @@ public final class ReplicaLeader {
     return stored.nodes().stream().allMatch(it -> !it.live() || following.contains(it.address()));
   }
 
-  private void replan(Set<NodeAddress> silent, Map<NodeAddress, Set<Integer>> full)
+  private synchronized void replan(Set<NodeAddress> silent, Map<NodeAddress, Set<Integer>> full)
       throws IOException {
     ServingPlan now = serving.get();
-    if (now.equals(plannedFor)
-        && silent.equals(plannedWithout)
-        && full.equals(plannedFull)
-        && migrated != stored.hasLedgers()) {
-      return;
+    if (!now.equals(plannedFor)
+        || !silent.equals(plannedWithout)
+        || !full.equals(plannedFull)
+        || migrated == latest.hasLedgers()) {
+      latest = now.toReplicaPlan(latest, formerOwners, silent, full, !migrated);
+      plannedFor = now;
+      plannedWithout = silent;
+      plannedFull = full;
     }
-    latest = now.toReplicaPlan(latest, formerOwners, silent, full, !migrated);
-    ReplicaPlan next = latest.withVersion(stored.version());
+    OptionalInt fixed = store.fixedDerivedCopies();
+    latest =
+        latest.with(
+            fixed.isPresent()
+                ? DerivedCopies.of(fixed.getAsInt())
+                : coordinator.suitableCopies(latest));
+    storeLatest();
+  }
+
+  private void storeLatest() throws IOException {
+    ReplicaPlan next =
+        latest
+            .withVersion(stored.version())
+            .with(writesDerivedOnce ? latest.derived().writtenOnce() : latest.derived());
     if (!next.equals(stored) || version > stored.version()) {
       next = next.withVersion(++version);
       commit(Op.setData(PlanZnode.PATH, next.toBytes(), -1));
+      if (next.derived().kept() != stored.derived().kept()) {
+        LOG.info("Derived tables now have {} copies", next.derived().kept());
+      }
       stored = next;
     }
-    plannedFor = now;
-    plannedWithout = silent;
-    plannedFull = full;
   }
 
   /** One transaction, which fails unless this distributor still leads. */

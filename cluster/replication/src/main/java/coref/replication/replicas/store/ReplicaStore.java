@@ -8,6 +8,7 @@ import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.replication.bookkeeper.LedgerClient;
 import coref.replication.bookkeeper.LedgerInventory;
 import coref.replication.bookkeeper.ZooKeeperPurgeTracker;
+import coref.replication.replicas.DerivedCopies;
 import coref.replication.replicas.RemoteReplica;
 import coref.replication.replicas.ReplicaPlan;
 import coref.replication.replicas.coordinator.LostFileFinder;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.LongPredicate;
@@ -134,6 +136,15 @@ public final class ReplicaStore implements AutoCloseable {
 
   Duration lostAfter() {
     return node.lostAfter();
+  }
+
+  /** As this process last heard. */
+  public DerivedCopies derivedCopies() {
+    return plans.ifKnown().map(ReplicaPlan::derived).orElse(DerivedCopies.THREE);
+  }
+
+  OptionalInt fixedDerivedCopies() {
+    return node.derivedCopies();
   }
 
   boolean mayHaveLedgers() {

@@ -75,6 +75,7 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
         List.copyOf(nodes.values()),
         owners,
         hasLedgers,
-        Set.copyOf(Sets.intersection(full.keySet(), nodes.keySet())));
+        Set.copyOf(Sets.intersection(full.keySet(), nodes.keySet())),
+        before.derived());
   }
 }

@@ -11,6 +11,7 @@ import coref.replication.replicas.BlobFile;
 import coref.replication.replicas.ReplicaNetwork;
 import coref.replication.replicas.ReplicaPeer;
 import coref.replication.replicas.ReplicaPlan;
+import coref.store.snapshot.TableFamily;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,9 +33,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores a new file on three nodes: its shard's owners, or a <em>substitute</em> for one that fails
- * or stalls. The copies are sent side by side, each a chunk at a time. So a small file takes one
- * round trip, and a large one has one chunk for each copy in memory. Thread-safe.
+ * Stores a new file on three nodes, or fewer if it is derived: its shard's owners, or a
+ * <em>substitute</em> for one that fails or stalls. The copies are sent side by side, each a chunk
+ * at a time. So a small file takes one round trip, and a large one has one chunk for each copy in
+ * memory. Thread-safe.
  */
 public final class ReplicaWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaWriter.class);
@@ -50,6 +52,9 @@ public final class ReplicaWriter {
 
   /** The sync at the end gets more time, as if the disk wrote 4 MB a second. */
   private static final long SYNC_NANOS_PER_BYTE = 250;
+
+  /** The same where the only copy to compare with may be the writer's own, which takes no time. */
+  private static final Duration HEDGE_OF_SECOND = Duration.ofSeconds(1);
 
   private static final int TRIES_PER_NODE = 2;
 
@@ -74,14 +79,26 @@ public final class ReplicaWriter {
   /** Returns the three different nodes that have checked and synced the file. */
   public List<NodeAddress> store(BlobFile file, Path path, ReplicaPlan plan, int shard)
       throws IOException {
-    return store(file, path, plan, shard, List.of());
+    return store(file, path, plan, shard, TableFamily.RECORD);
+  }
+
+  /** The same for a segment, which gets as many copies as the plan has for its family. */
+  public List<NodeAddress> store(
+      BlobFile file, Path path, ReplicaPlan plan, int shard, TableFamily family)
+      throws IOException {
+    return store(file, path, plan, shard, family, List.of());
   }
 
   /** The same for a file that some nodes have already. */
   List<NodeAddress> store(
-      BlobFile file, Path path, ReplicaPlan plan, int shard, List<NodeAddress> holders)
+      BlobFile file,
+      Path path,
+      ReplicaPlan plan,
+      int shard,
+      TableFamily family,
+      List<NodeAddress> holders)
       throws IOException {
-    Upload upload = new Upload(file, path, plan, shard);
+    Upload upload = new Upload(file, path, plan, shard, family);
     upload.stored.addAll(holders);
     try {
       return upload.run();
@@ -95,12 +112,14 @@ public final class ReplicaWriter {
   /** The failure is null if the node has the file. */
   private record CopyResult(NodeAddress node, Exception failure) {}
 
-  /** One file's way to three nodes. */
+  /** One file's way to its nodes. */
   private final class Upload {
     private final BlobFile file;
     private final Path path;
     private final ReplicaPlan plan;
     private final int shard;
+    private final int copies;
+    private final List<NodeAddress> keepers;
     private final List<NodeAddress> stored = new ArrayList<>();
     private final List<NodeAddress> tried = new ArrayList<>();
     private final Map<NodeAddress, Exception> failures = new LinkedHashMap<>();
@@ -111,22 +130,24 @@ public final class ReplicaWriter {
 
     private final long began = network.now();
 
-    /** Null until two nodes have taken the file. */
+    /** Null until only one copy is missing. */
     private Duration hedgeAfter;
 
     private List<NodeAddress> overdue = List.of();
     private volatile boolean ended;
 
-    Upload(BlobFile file, Path path, ReplicaPlan plan, int shard) {
+    Upload(BlobFile file, Path path, ReplicaPlan plan, int shard, TableFamily family) {
       this.file = file;
       this.path = path;
       this.plan = plan;
       this.shard = shard;
+      this.copies = plan.derived().writtenOf(family);
+      this.keepers = plan.keepers(shard, plan.derived().keptOf(family));
     }
 
     List<NodeAddress> run() throws IOException, InterruptedException {
-      while (stored.size() < REPLICATION_FACTOR) {
-        for (long have = stored.size() + countProgressing(); have < REPLICATION_FACTOR; have++) {
+      while (stored.size() < copies) {
+        for (long have = stored.size() + countProgressing(); have < copies; have++) {
           nextNode().ifPresent(this::begin);
         }
         if (sending.isEmpty()) {
@@ -145,8 +166,9 @@ public final class ReplicaWriter {
       sending.remove(result.node);
       if (result.failure == null) {
         stored.add(result.node);
-        if (stored.size() == REPLICATION_FACTOR - 1) {
-          hedgeAfter = Comparators.max(HEDGE, Duration.ofNanos(2L * (network.now() - began)));
+        if (stored.size() == copies - 1) {
+          Duration least = copies == REPLICATION_FACTOR ? HEDGE : HEDGE_OF_SECOND;
+          hedgeAfter = Comparators.max(least, Duration.ofNanos(2L * (network.now() - began)));
         }
         return;
       }
@@ -187,7 +209,9 @@ public final class ReplicaWriter {
               Comparator.comparing((ReplicaPlan.PlannedNode it) -> tried.contains(it.address()))
                   .thenComparing(it -> !it.live())
                   .thenComparing(it -> avoided.contains(it.address()))
+                  .thenComparing(it -> !keepers.contains(it.address()))
                   .thenComparing(it -> !owners.contains(it.address()))
+                  .thenComparing(it -> copies < keepers.size() && !it.address().equals(self))
                   .thenComparing(it -> zonesTaken.contains(it.zone()))
                   .thenComparingLong(it -> Hashes.of(shard, it.address().hashCode())))
           .map(ReplicaPlan.PlannedNode::address);
@@ -256,7 +280,7 @@ public final class ReplicaWriter {
                   full ? "No space left for" : "Could not store",
                   file.id(),
                   stored.size(),
-                  REPLICATION_FACTOR,
+                  copies,
                   failures));
     }
   }

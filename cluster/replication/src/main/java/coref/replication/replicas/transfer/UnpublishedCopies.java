@@ -1,7 +1,5 @@
 package coref.replication.replicas.transfer;
 
-import static coref.config.NodeConfig.REPLICATION_FACTOR;
-
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultimap;
@@ -50,8 +48,8 @@ public final class UnpublishedCopies {
   /** For the nodes that were silent, if no other has some file. */
   private static final Duration LONG_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Further third copies are left to the owners, who fetch them side by side after the publish. */
-  private static final Duration TIME_FOR_THIRD_COPIES = Duration.ofSeconds(10);
+  /** After this a file's last copy is left to its owner, which fetches it after the publish. */
+  private static final Duration TIME_FOR_LAST_COPIES = Duration.ofSeconds(10);
 
   /** A node's new files. One is unverified if it has changed, or the node has restarted. */
   private record Holding(Set<Long> verified, List<BlobFile> unverified) {}
@@ -96,7 +94,7 @@ public final class UnpublishedCopies {
 
     List<Segment> lacking =
         written.stream()
-            .filter(it -> copiesOf(it) < REPLICATION_FACTOR)
+            .filter(it -> copiesOf(it) < wantedOf(it))
             .sorted(Comparator.comparingLong(this::copiesOf))
             .toList();
     if (!lacking.isEmpty()) {
@@ -104,8 +102,8 @@ public final class UnpublishedCopies {
     }
     long start = network.now();
     for (Segment segment : lacking) {
-      int enough = REPLICATION_FACTOR - (network.hasPassed(TIME_FOR_THIRD_COPIES, start) ? 1 : 0);
-      if (copiesOf(segment) < enough) {
+      int enough = wantedOf(segment) - (network.hasPassed(TIME_FOR_LAST_COPIES, start) ? 1 : 0);
+      if (copiesOf(segment) < Math.max(1, enough)) {
         copy(segment);
       }
     }
@@ -115,10 +113,10 @@ public final class UnpublishedCopies {
   private boolean areWhereTheyWereStored(List<Segment> written, Duration timeout)
       throws IOException {
     SetMultimap<NodeAddress, BlobFile> expected = LinkedHashMultimap.create();
-    Set<Long> lacking = new HashSet<>();
+    Map<Long, Integer> lacking = new HashMap<>();
     for (Segment segment : written) {
-      lacking.add(segment.blob());
-      ownersOf(segment).forEach(owner -> expected.put(owner, BlobFile.of(segment)));
+      lacking.put(segment.blob(), wantedOf(segment));
+      plan.keepersOf(segment).forEach(owner -> expected.put(owner, BlobFile.of(segment)));
       segment.replicas().forEach(it -> expected.put(NodeAddress.parse(it), BlobFile.of(segment)));
     }
     Multiset<Long> found = HashMultiset.create();
@@ -130,9 +128,9 @@ public final class UnpublishedCopies {
                 node -> network.at(node).verified(List.copyOf(expected.get(node))),
                 ids -> {
                   found.addAll(ids);
-                  ids.stream()
-                      .filter(id -> found.count(id) >= REPLICATION_FACTOR)
-                      .forEach(lacking::remove);
+                  ids.forEach(
+                      id ->
+                          lacking.computeIfPresent(id, (any, more) -> more > 1 ? more - 1 : null));
                   return lacking.isEmpty();
                 })
             .keySet();
@@ -140,7 +138,7 @@ public final class UnpublishedCopies {
         .allMatch(
             it ->
                 copiesOf(it, found.count(it.blob()), node -> !answered.contains(node))
-                    >= REPLICATION_FACTOR);
+                    >= wantedOf(it));
   }
 
   private List<NodeAddress> liveAmong(Set<NodeAddress> nodes) {
@@ -188,11 +186,11 @@ public final class UnpublishedCopies {
 
   /** Beside a copy that was found, a silent owner counts: the status shows no full margin then. */
   private long copiesOf(Segment segment, int found, Predicate<NodeAddress> isSilent) {
-    return found == 0 ? 0 : found + ownersOf(segment).stream().filter(isSilent).count();
+    return found == 0 ? 0 : found + plan.keepersOf(segment).stream().filter(isSilent).count();
   }
 
-  private List<NodeAddress> ownersOf(Segment segment) {
-    return plan.owners().get(plan.shardOf(segment.firstKey()));
+  private int wantedOf(Segment segment) {
+    return plan.derived().writtenOf(segment.family());
   }
 
   private void copy(Segment segment) throws IOException {
@@ -202,7 +200,8 @@ public final class UnpublishedCopies {
     try {
       reader.fetch(file, sources, copy);
       int shard = plan.shardOf(segment.firstKey());
-      holders.replaceValues(file.id(), writer.store(file, copy, plan, shard, sources));
+      holders.replaceValues(
+          file.id(), writer.store(file, copy, plan, shard, segment.family(), sources));
     } catch (IOException e) {
       throw new BlobStore.UnreadableBlobException(file.id(), e);
     } finally {
