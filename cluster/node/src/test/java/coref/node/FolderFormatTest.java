@@ -26,7 +26,7 @@ class FolderFormatTest {
     Files.write(Files.createDirectories(BlobFiles.folder(node)).resolve("1"), new byte[1000]);
     Path format = Files.writeString(node.path("format"), OLD);
 
-    assertThatThrownBy(() -> FolderFormat.claim(node, 500))
+    assertThatThrownBy(() -> FolderFormat.claim(node, 200))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("more of free disk");
     assertThat(format).hasContent(OLD);

@@ -61,7 +61,10 @@ final class EpochBuilder {
       LongSupplier clock) {
     this.diskBudget =
         new DiskBudget(
-            environment.storage().blobs()::copiesOf, environment.segments().freeBytes(), clock);
+            environment.storage().blobs()::copiesOf,
+            environment.storage().blobs().keepsRebuildReserve(),
+            environment.segments().freeBytes(),
+            clock);
     this.attempts = new AttemptLog(environment.storage().pointer());
     this.clock = clock;
     this.environment = environment;

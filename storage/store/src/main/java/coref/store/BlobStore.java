@@ -100,6 +100,11 @@ public interface BlobStore {
     return 1;
   }
 
+  /** Whether ingest leaves the {@link RebuildReserve} free. */
+  default boolean keepsRebuildReserve() {
+    return true;
+  }
+
   /** On how many a segment of this family is kept at present. */
   default int copiesOf(TableFamily family) {
     return replicationFactor();

@@ -5,6 +5,7 @@ import coref.inference.context.RefitDiskSpace;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.DiskReserve;
+import coref.store.RebuildReserve;
 import coref.store.compaction.Compactor;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.SegmentStacks;
@@ -59,6 +60,12 @@ public final class DiskBudget {
   /** For each mention of a refit's slice: its messages, and the copies of its new rows. */
   private static final long SLICE_BYTES_PER_MENTION = 2 << 10;
 
+  /** An idle epoch's merges leave the room for so large a share of new mentions. */
+  private static final double DAY_SHARE = 0.04;
+
+  /** They may always borrow this share of the rebuild's reserve, or a full disk would stay full. */
+  private static final double BORROWED_SHARE = 0.25;
+
   /** A node that has space for fewer may be refusing every request. */
   private static final long FEW_MENTIONS = 50_000;
 
@@ -69,12 +76,13 @@ public final class DiskBudget {
    * What an epoch may do besides taking its mentions in.
    *
    * @param mergedBytes how much compaction may write for each shard, in one copy
-   * @param freeRatio the space on the disks, as a share of what the snapshot takes; 0 while a refit
-   *     waits for more
+   * @param freeRatio the space on the disks beyond the reserve, as a share of what the snapshot
+   *     takes; 0 while a refit waits for more
    */
   public record Allowance(RefitDiskSpace refit, long mergedBytes, double freeRatio) {}
 
   private final ToIntFunction<TableFamily> copies;
+  private final boolean keepsReserve;
   private final LongSupplier clock;
   private Long noSpaceSince;
   private long builtAt;
@@ -89,10 +97,13 @@ public final class DiskBudget {
 
   /**
    * @param copies on how many disks each family is kept at present
+   * @param keepsReserve whether ingest stops at the {@link RebuildReserve}
    * @param ownRoom that of this node. A cluster that is full sends its new distributor no mentions
    * @param clock monotonic, in nanoseconds
    */
-  public DiskBudget(ToIntFunction<TableFamily> copies, long ownRoom, LongSupplier clock) {
+  public DiskBudget(
+      ToIntFunction<TableFamily> copies, boolean keepsReserve, long ownRoom, LongSupplier clock) {
+    this.keepsReserve = keepsReserve;
     this.copies = copies;
     this.clock = clock;
     needsCompaction = DiskReserve.mentionsThatFit(ownRoom) < FEW_MENTIONS;
@@ -119,12 +130,18 @@ public final class DiskBudget {
     refitFits = wanted <= spare;
     RefitDiskSpace diskSpace = decideRefit(refit, wanted <= room);
     long left = spare - (diskSpace == RefitDiskSpace.ENOUGH ? slice : 0);
+    long reserve = keepsReserve ? RebuildReserve.onEachDisk(base, mostCopies(), shards) : 0;
+    if (mentions == 0 && reserve > 0) {
+      // What merges replace stays for a minute, and a day that came meanwhile would be refused.
+      long day = (long) (DAY_SHARE * base.resolution().mentions()) * BYTES_PER_MENTION / shards;
+      left = Math.max(left - reserve - day, Math.min(left, (long) (BORROWED_SHARE * reserve)));
+    }
     // Garbage that was tolerated while the disks had space must not keep a refit from running.
     boolean refitWaits = diskSpace == RefitDiskSpace.NOT_YET && noSpaceSince != null;
     return new Allowance(
         diskSpace,
         (left >> Math.min(failures, Long.SIZE - 1)) / mostCopies(),
-        refitWaits ? 0 : room / (onDisk(base, family -> true, copies) + 1));
+        refitWaits ? 0 : Math.max(1, room - reserve) / (onDisk(base, family -> true, copies) + 1));
   }
 
   /** A refit that would fit without the epoch's mentions waits for as long as they keep coming. */

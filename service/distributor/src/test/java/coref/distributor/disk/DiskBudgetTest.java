@@ -6,6 +6,7 @@ import coref.inference.context.RefitDiskSpace;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.store.RebuildReserve;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
@@ -40,7 +41,7 @@ class DiskBudgetTest {
     ResolutionState fitting =
         empty.resolution().with(null, new RefitProgress(RefitPhase.FITTING, null, null, 0));
     Manifest base = new Manifest(1, 0, empty.cut(), fitting, empty.segments(), empty.report());
-    DiskBudget budget = new DiskBudget(family -> 1, ROOM, () -> 0);
+    DiskBudget budget = new DiskBudget(family -> 1, true, ROOM, () -> 0);
 
     DiskBudget.Allowance ofRetry = null;
     for (int epoch = 0; epoch < epochs; epoch++) {
@@ -56,7 +57,7 @@ class DiskBudgetTest {
   @Test
   void theMergesThatADayPutsOffAreMadeWhenTheServiceIsIdleUntilNoneIsLeft() {
     AtomicLong now = new AtomicLong();
-    DiskBudget budget = new DiskBudget(family -> 1, ROOM, now::get);
+    DiskBudget budget = new DiskBudget(family -> 1, true, ROOM, now::get);
     Manifest day = written(20 << 20, 0);
     DiskBudget.Allowance ample = budget.allocate(ROOM, day, 0);
 
@@ -75,7 +76,7 @@ class DiskBudgetTest {
 
   @Test
   void daysWithoutAPauseMergeAgainOnceTheyHaveReplacedTheWholeCorpus() {
-    DiskBudget budget = new DiskBudget(family -> 1, ROOM, () -> 0);
+    DiskBudget budget = new DiskBudget(family -> 1, true, ROOM, () -> 0);
     Manifest smallDay = written(1000, 0);
     DiskBudget.Allowance ample = budget.allocate(ROOM, smallDay, 0);
     for (int days = 0; days < 3; days++) {
@@ -92,6 +93,25 @@ class DiskBudgetTest {
     assertThat(budget.mayDeferMerges(100)).isTrue();
   }
 
+  @Test
+  void theReserveForARebuildIsNoRoomForGarbageOrForIdleMerges() {
+    Manifest empty = Manifest.empty(1, 0);
+    Segment derived = new Segment(TableFamily.DIRECTORY, 1, 1000 << 20, 0, 0, Long.MAX_VALUE);
+    Manifest base = empty.withSegments(List.of(List.of(derived)));
+    long reserve = RebuildReserve.onEachDisk(base, 1, 1);
+    DiskBudget budget = new DiskBudget(family -> 1, true, ROOM, () -> 0);
+
+    assertThat(budget.allocate(2 * reserve, base, 0).mergedBytes()).isEqualTo(reserve);
+    DiskBudget.Allowance whileIngestIsRefused = budget.allocate(reserve, base, 0);
+    assertThat(whileIngestIsRefused.freeRatio()).isLessThan(DiskBudget.CRITICAL_SPACE_RATIO);
+    assertThat(whileIngestIsRefused.mergedBytes()).isBetween(reserve / 8, reserve / 2);
+    assertThat(
+            new DiskBudget(family -> 1, false, ROOM, () -> 0)
+                .allocate(reserve, base, 0)
+                .freeRatio())
+        .isGreaterThan(1);
+  }
+
   private static Manifest written(long bytes, long merged) {
     Manifest empty = Manifest.empty(1, 0);
     Map<String, Long> totals = Map.of(WriteSegmentsStage.COMPACTED_BYTES, merged);
@@ -102,7 +122,7 @@ class DiskBudgetTest {
   @Test
   void aNewDistributorTriesOnceForTheMergesThatAnotherPutOff() {
     AtomicLong now = new AtomicLong();
-    DiskBudget budget = new DiskBudget(family -> 1, ROOM, now::get);
+    DiskBudget budget = new DiskBudget(family -> 1, true, ROOM, now::get);
     Manifest small = written(1000, 0);
     Segment old = new Segment(TableFamily.RECORD, 1, 20 << 20, 0, 0, Long.MAX_VALUE);
     Manifest large =

@@ -52,6 +52,11 @@ public final class ReplicaBlobStore implements BlobStore {
   }
 
   @Override
+  public boolean keepsRebuildReserve() {
+    return node.keepsRebuildReserve();
+  }
+
+  @Override
   public int copiesOf(TableFamily family) {
     return store.derivedCopies().keptOf(family);
   }
