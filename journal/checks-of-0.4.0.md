@@ -73,7 +73,7 @@ In the splits, 17 of 1,456 and 23 of 1,321 queries failed on the larger side. Al
 
 This check covers `29847a040` to `e32ed520a`, and was made by somebody who wrote none of that. The machine's load was 60 to 150, so again no speed was judged.
 
-**No acknowledged data was lost, and no answer was found to be wrong. One run broke a promise about slow nodes:** [a hung disk went unnamed](#a-hung-disk-that-was-never-named). That bug is open.
+**No acknowledged data was lost, and no answer was found to be wrong. One run broke a promise about slow nodes:** [a hung disk went unnamed](#a-hung-disk-that-was-never-named). That bug has since been mended.
 
 | commit | seed | what | faults | requests | mentions acknowledged | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -142,6 +142,8 @@ A dump of the supervisor's threads shows the cause. Its session with ZooKeeper h
 A successor was elected after 13 s. It gave the node's worker its shards back, since that still answered, and waited for it in the last stage until 31 s after the freeze.
 
 Logs that never block would remove the cause. That was not built, and **no test forces the bug:** `hung-disk-of-distributor` meets it only at times.
+
+**Mended since:** a thread now waits at most 250 ms for its line, and not at all while an earlier one is overdue (`BoundedWaitAppenderTest`). Log4j's asynchronous appender would have lost the last line before each of a dozen halts.
 
 ### A late request of a killed replacement
 
