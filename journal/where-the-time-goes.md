@@ -155,7 +155,7 @@ The third column is from one client's log, since we ended the clients too early.
 | Nothing | One node was taken for silent at least twice in a load, and was back within a second with its shards |
 
 **`verify` passed** on the second cluster's 113,280,000 mentions, after six days, the feed and the cut. B-cubed precision is .975 and recall .945, and the worst false merge misplaces 716 of 2,184 mentions. The other two clusters were not verified.
-It took three tries. With 32 exports at once, eight and then five gave up with "was silent for 20 s", mostly on the stream `loaded`. The last five passed when they ran again beside fewer others. We did not find the cause.
+It took three tries. With 32 exports at once, eight and then five gave up with "was silent for 20 s", mostly on the stream `loaded`. The last five passed when they ran again beside fewer others. The cause was found later: `loaded` reads all mentions of its slice and may have no line to send, which the client took for silence. A stream now sends blank lines meanwhile, if its reader asks for them.
 
 **A wrong guess.** Our first look after the loss of power missed three quarters of the mentions. It had waited for `waiting` to be 0 in the status, which happens when an epoch takes them up, and not when it is published.
 
