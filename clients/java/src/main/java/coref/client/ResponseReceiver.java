@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coref.client.streams.BlankLineFilter;
 import java.io.ByteArrayOutputStream;
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscribers;
@@ -35,7 +36,8 @@ record ResponseReceiver(BodyHandler<byte[]> handler, LongSupplier progress) {
   ResponseReceiver withoutBlankLines() {
     AtomicLong blankLines = new AtomicLong();
     return new ResponseReceiver(
-        BlankLineFilter.before(handler, blankLines), () -> progress.getAsLong() + blankLines.get());
+        BlankLineFilter.before(handler, ApiConstants.BLANK_LINES_HEADER, blankLines),
+        () -> progress.getAsLong() + blankLines.get());
   }
 
   /** The body of an error is kept in memory. */

@@ -1,4 +1,4 @@
-package coref.client;
+package coref.client.streams;
 
 import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodySubscriber;
@@ -10,7 +10,7 @@ import java.util.concurrent.Flow.Subscription;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Leaves out the blank lines by which a sparse stream shows that it is alive, and counts them. */
-final class BlankLineFilter<T> implements BodySubscriber<T> {
+public final class BlankLineFilter<T> implements BodySubscriber<T> {
   private final BodySubscriber<T> next;
   private final AtomicLong blankLines;
   private boolean atLineStart = true;
@@ -20,10 +20,11 @@ final class BlankLineFilter<T> implements BodySubscriber<T> {
     this.blankLines = blankLines;
   }
 
-  /** Filters only an answer that says that it has such lines. */
-  static <T> BodyHandler<T> before(BodyHandler<T> handler, AtomicLong blankLines) {
+  /** Filters only an answer with this header, which says that it has such lines. */
+  public static <T> BodyHandler<T> before(
+      BodyHandler<T> handler, String header, AtomicLong blankLines) {
     return head ->
-        head.headers().firstValue(ApiConstants.BLANK_LINES_HEADER).isPresent()
+        head.headers().firstValue(header).isPresent()
             ? new BlankLineFilter<>(handler.apply(head), blankLines)
             : handler.apply(head);
   }

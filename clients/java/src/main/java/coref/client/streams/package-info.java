@@ -1,0 +1,2 @@
+/** How the body of a stream is received. */
+package coref.client.streams;
