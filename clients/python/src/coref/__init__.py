@@ -39,6 +39,7 @@ from .records import (
 )
 from .review import Question, Suggestion, Tuning
 from .screening import Match, Screened
+from .watchlists import StoredWatchlist
 
 __all__ = [
     "Alternative",
@@ -78,6 +79,7 @@ __all__ = [
     "Screened",
     "Snapshot",
     "Stay",
+    "StoredWatchlist",
     "Suggestion",
     "Token",
     "Tuning",

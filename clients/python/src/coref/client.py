@@ -35,11 +35,12 @@ from .review import Review
 from .screening import Screening
 from .sources import Sources
 from .transport import Answer, Transport
+from .watchlists import Watchlists
 
 _MAX_REMOVAL_TRIES = 12  # More than a user has rights, since each that is taken away can make a try fail.
 
 
-class Client(Analysis, Backups, Following, Review, Screening, Sources):
+class Client(Analysis, Backups, Following, Review, Screening, Sources, Watchlists):
     """A running service. Threads may share one.
 
     `url` is one node or several, and defaults to COREF_URL or http://127.0.0.1:7700; `token` to COREF_TOKEN.

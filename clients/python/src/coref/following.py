@@ -109,7 +109,7 @@ class Following(Reader):
         except Expired as expiry:
             last, known = expiry, parse(Snapshot, self._get("/v1/snapshots/latest"))
         epoch = known.epoch if up_to is None else up_to
-        query = {"history": known.history, "to": epoch} | _start(after)
+        query = {"history": known.history, "to": epoch} | start_of(after)
         return MentionChanges(epoch, known.history, last, self._changed_mentions(query, streams_for(known.mentions)))
 
     def _changed_mentions(self, query: Json, parts: int) -> Iterator[MentionChange]:
@@ -126,14 +126,9 @@ class Following(Reader):
         for first in range(0, len(ids) or 1, _ENTITIES_A_REQUEST):
             # All parts are of one epoch. A gain after it, and then a loss, would cancel out in the next call.
             end = {"to": answers[0]["epoch"], "history": answers[0]["history"]} if answers else {}
-            body = json.dumps(end | _start(since) | {"entities": ids[first : first + _ENTITIES_A_REQUEST]})
+            body = json.dumps(end | start_of(since) | {"entities": ids[first : first + _ENTITIES_A_REQUEST]})
             answers.append(self._transport.send("POST", "/v1/changes", body=body.encode()).confirm("unknown"))
-        return Watchlist(
-            answers[0]["epoch"],
-            answers[0]["history"],
-            [_watched(entity) for answer in answers for entity in answer["entities"]],
-            [id for answer in answers for id in answer["unknown"]],
-        )
+        return watchlist_of(answers)
 
     def history(self, mention: str) -> History:
         """The entities that the mention has been in, for at least the last 30 days."""
@@ -145,10 +140,19 @@ def moment(given: Moment) -> str:
     return given.isoformat() if isinstance(given, date) else str(given)
 
 
-def _start(given: Moment | Snapshot | Watchlist | MentionChanges) -> Json:
+def start_of(given: Moment | Snapshot | Watchlist | MentionChanges) -> Json:
     if isinstance(given, Snapshot | Watchlist | MentionChanges):
         return {"from": given.epoch, "history": given.history}
     return {"from": moment(given)}
+
+
+def watchlist_of(answers: list[Json]) -> Watchlist:
+    return Watchlist(
+        answers[0]["epoch"],
+        answers[0]["history"],
+        [_watched(entity) for answer in answers for entity in answer["entities"]],
+        [id for answer in answers for id in answer["unknown"]],
+    )
 
 
 def _watched(entity: Json) -> Watched:

@@ -33,6 +33,7 @@ import coref.cli.tools.SearchLossCommand;
 import coref.cli.tuning.QuestionsCommand;
 import coref.cli.tuning.SuggestionsCommand;
 import coref.cli.tuning.TuneCommand;
+import coref.cli.watch.WatchCommand;
 import coref.client.ErrorResponseException;
 import java.util.List;
 import picocli.CommandLine;
@@ -64,6 +65,7 @@ public final class Main {
           IngestCommand.class,
           SearchCommand.class,
           MatchCommand.class,
+          WatchCommand.class,
           SuggestionsCommand.class,
           QuestionsCommand.class,
           TuneCommand.class,

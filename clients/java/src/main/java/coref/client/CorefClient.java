@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -241,9 +242,17 @@ public final class CorefClient {
   }
 
   public JsonNode put(String path, Map<String, ?> body) throws IOException, InterruptedException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder().PUT(BodyPublishers.ofByteArray(ClientJson.write(body)));
-    return call(path, request);
+    return send("PUT", path, body);
+  }
+
+  /** Sends a request that may safely be repeated, with these fields as its body. */
+  public JsonNode send(String method, String path, Map<String, ?> body)
+      throws IOException, InterruptedException {
+    BodyPublisher json =
+        method.equals("DELETE")
+            ? BodyPublishers.noBody()
+            : BodyPublishers.ofByteArray(ClientJson.write(body));
+    return call(path, HttpRequest.newBuilder().method(method, json));
   }
 
   /** A change of users or settings that undoes no later one, however late a try of it arrives. */

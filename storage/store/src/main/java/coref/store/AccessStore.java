@@ -11,13 +11,13 @@ import java.util.Locale;
 import java.util.Optional;
 
 /**
- * Stores the table of users and the audit trail, as bytes that the gateway interprets. Neither is
- * part of a snapshot, so both can be written while epochs are failing. The trail has no operation
- * that changes or removes an entry which can be shown. After an {@link IOException}, a write may or
- * may not be stored.
+ * Stores the table of users, their watchlists and the audit trail, as bytes that the gateway
+ * interprets. None is part of a snapshot, so all can be written while epochs are failing. The trail
+ * has no operation that changes or removes an entry which can be shown. After an {@link
+ * IOException}, a write may or may not be stored.
  */
 public interface AccessStore {
-  /** The table of users. Each change raises the version by one. */
+  /** The table of users, or that of watchlists. Each change raises the version by one. */
   record Versioned(int version, byte[] bytes) {
     public static final Versioned NONE = new Versioned(-1, new byte[0]);
 
@@ -116,6 +116,18 @@ public interface AccessStore {
    * @return false, with nothing stored, if the table is no longer the expected one
    */
   boolean replaceUsers(Versioned expected, byte[] users, byte[] auditRecord) throws IOException;
+
+  /** As {@link #readUsers}. It is no part of those, so that no reader can delay a revocation. */
+  Versioned readWatchlists() throws IOException;
+
+  /** As {@link #readDurableUsers}. */
+  default Versioned readDurableWatchlists() throws IOException {
+    return readWatchlists();
+  }
+
+  /** As {@link #replaceUsers}. */
+  boolean replaceWatchlists(Versioned expected, byte[] watchlists, byte[] auditRecord)
+      throws IOException;
 
   /**
    * Returns once all that can be read is durable. A write that has failed may be in force without

@@ -3,11 +3,13 @@ package coref.replication.storage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import coref.coordination.register.RegisterValue;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.store.AccessStore.Versioned;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,8 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * One version of a document in ZooKeeper that is large, and changes a little at a time. A voter
@@ -32,6 +38,7 @@ import org.apache.zookeeper.Op;
 record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks) {
   private static final String LIST = "chunks\n";
   private static final String STAMP = "stamp-";
+  static final int CHUNKS_PER_REQUEST = 32;
   private static final int MIN_CHUNK_BYTES = 2 << 10;
   private static final int MAX_CHUNK_BYTES = 32 << 10;
 
@@ -104,6 +111,46 @@ record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks)
   /** The name under which a register has the znode's version. */
   static String versionPart(String path) {
     return "version of " + path;
+  }
+
+  /** The version that the session sees, and its znode's stat. It fetches only the new chunks. */
+  ChunkedZnode reread(ZooKeeper session, Stat stat) throws IOException {
+    while (true) {
+      byte[] list =
+          ZooKeeperClients.call(
+              () ->
+                  session.exists(path, false) == null ? null : session.getData(path, false, stat));
+      if (list == null) {
+        return absent(path);
+      }
+      List<String> names = new String(list, US_ASCII).lines().skip(1).toList();
+      if (chunks.containsKey(names.get(0))) {
+        return this; // It has the same stamp.
+      }
+      Map<String, byte[]> next = fetch(session, names);
+      // A change may have deleted a chunk meanwhile.
+      if (next.keySet().containsAll(names)) {
+        byte[] bytes = Bytes.concat(names.stream().map(next::get).toArray(byte[][]::new));
+        return new ChunkedZnode(path, new Versioned(stat.getVersion(), bytes), next);
+      }
+    }
+  }
+
+  private Map<String, byte[]> fetch(ZooKeeper session, List<String> names) throws IOException {
+    Map<String, byte[]> found = new HashMap<>(chunks);
+    found.keySet().retainAll(Set.copyOf(names));
+    List<String> missing = names.stream().filter(name -> !found.containsKey(name)).toList();
+    List<OpResult> results =
+        ZooKeeperClients.readAll(
+            session,
+            missing.stream().map(name -> Op.getData(path + "/" + name)).toList(),
+            CHUNKS_PER_REQUEST);
+    for (int i = 0; i < missing.size(); i++) {
+      if (results.get(i) instanceof OpResult.GetDataResult chunk) {
+        found.put(missing.get(i), chunk.getData());
+      }
+    }
+    return found;
   }
 
   static ChunkedZnode in(RegisterValue value, String path) {

@@ -25,12 +25,13 @@ import org.apache.zookeeper.data.Stat;
 
 /**
  * The table of users is one {@link ChunkedZnode}, which changes in one transaction with its record
- * in the audit trail. The trail consists of the {@link AuditArchives}, followed by the {@link
- * RecentAuditRecords}.
+ * in the audit trail, and the watchlists are another. The trail consists of the {@link
+ * AuditArchives}, followed by the {@link RecentAuditRecords}.
  */
 final class ClusterAccessStore implements AccessStore {
 
   static final String USERS = "/coref/users";
+  private static final String WATCHLISTS = "/coref/watchlists";
 
   /** For so long after an append, the next need not first ask whether three disks take writes. */
   private static final Duration CONFIRMED_FOR = Duration.ofMillis(100);
@@ -42,6 +43,7 @@ final class ClusterAccessStore implements AccessStore {
   private final AtomicLong confirmedUntil = new AtomicLong(System.nanoTime());
   private volatile UsersRead lastRead =
       new UsersRead(RegisterValue.EMPTY, ChunkedZnode.absent(USERS));
+  private volatile ChunkedZnode lastWatchlists = ChunkedZnode.absent(WATCHLISTS);
 
   private record UsersRead(RegisterValue from, ChunkedZnode table) {}
 
@@ -127,7 +129,7 @@ final class ClusterAccessStore implements AccessStore {
       return false;
     }
     try {
-      append(List.of(auditRecord), base.replaceBy(users).toArray(Op[]::new));
+      append(List.of(auditRecord), base.replaceBy(users), /* changesUsers= */ true);
       return true;
     } catch (IOException e) {
       if (ZooKeeperClients.isRefusal(e)) {
@@ -139,13 +141,61 @@ final class ClusterAccessStore implements AccessStore {
   }
 
   @Override
+  public Versioned readWatchlists() throws IOException {
+    recent.catchUp();
+    return rereadWatchlists(new Stat()).document();
+  }
+
+  @Override
+  public Versioned readDurableWatchlists() throws IOException {
+    while (true) {
+      recent.catchUp();
+      Stat stat = new Stat();
+      long mark = recent.mark().zxid();
+      ChunkedZnode read = rereadWatchlists(stat);
+      if (!read.exists() || stat.getMzxid() <= mark) {
+        return read.document();
+      }
+      recent.markDurable();
+    }
+  }
+
+  private ChunkedZnode rereadWatchlists(Stat stat) throws IOException {
+    ChunkedZnode read = lastWatchlists.reread(session(), stat);
+    lastWatchlists = read;
+    return read;
+  }
+
+  @Override
+  public boolean replaceWatchlists(Versioned expected, byte[] watchlists, byte[] auditRecord)
+      throws IOException {
+    ChunkedZnode base = rereadWatchlists(new Stat());
+    if (!base.document().isSameAs(expected)) {
+      return false;
+    }
+    try {
+      appendChecked(List.of(auditRecord), base.replaceBy(watchlists));
+      return true;
+    } catch (IOException e) {
+      if (ZooKeeperClients.isRefusal(e)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  @Override
   public void appendAudit(byte[] auditRecord) throws IOException {
     appendAllToAudit(List.of(auditRecord));
   }
 
-  /** A change of users passes no such check, since a revocation must work whatever else fails. */
   @Override
   public void appendAllToAudit(List<byte[]> auditRecords) throws IOException {
+    appendChecked(auditRecords, List.of());
+  }
+
+  /** A change of users passes no such check, since a revocation must work whatever else fails. */
+  private void appendChecked(List<byte[]> auditRecords, List<Op> together) throws IOException {
     if (callRepeatable(recent::count) >= AuditArchives.MAX_ZNODES) {
       archives.startArchiving();
       throw new IOException(
@@ -156,7 +206,7 @@ final class ClusterAccessStore implements AccessStore {
       callRepeatable(
           () -> latest.disks().await(session())); // Or else each retry would leave another copy.
     }
-    append(auditRecords);
+    append(auditRecords, together, /* changesUsers= */ false);
     confirmedUntil.set(System.nanoTime() + CONFIRMED_FOR.toNanos());
   }
 
@@ -167,10 +217,11 @@ final class ClusterAccessStore implements AccessStore {
     announceUsers();
   }
 
-  private void append(List<byte[]> auditRecords, Op... together) throws IOException {
-    AuditRecordFolders.Appended appended = recent.append(auditRecords, List.of(together));
+  private void append(List<byte[]> auditRecords, List<Op> together, boolean changesUsers)
+      throws IOException {
+    AuditRecordFolders.Appended appended = recent.append(auditRecords, together);
     long last = appended.number() + auditRecords.size() - 1;
-    if (together.length > 0) {
+    if (changesUsers) {
       latest.announce(); // A revocation holds even while it cannot be confirmed.
     }
     archives.afterAppend(last, auditRecords.size());

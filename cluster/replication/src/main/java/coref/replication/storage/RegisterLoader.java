@@ -33,8 +33,6 @@ import org.apache.zookeeper.ZooKeeper;
  * need not. Not thread-safe.
  */
 public final class RegisterLoader {
-  private static final int CHUNKS_PER_REQUEST = 32;
-
   private final NodeConfig node;
   private final ThreeDisks disks;
   private HedgedSessions sessions;
@@ -79,7 +77,7 @@ public final class RegisterLoader {
 
   private boolean fetchInto(Map<String, byte[]> chunks, List<String> wanted) throws IOException {
     List<String> missing = wanted.stream().filter(it -> !chunks.containsKey(it)).toList();
-    for (List<String> some : Lists.partition(missing, CHUNKS_PER_REQUEST)) {
+    for (List<String> some : Lists.partition(missing, ChunkedZnode.CHUNKS_PER_REQUEST)) {
       sessions
           .call(session -> HedgedSessions.readAll(session, some))
           .forEach((chunk, znode) -> chunks.put(chunk, znode.getData()));

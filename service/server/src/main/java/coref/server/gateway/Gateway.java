@@ -29,7 +29,10 @@ import coref.server.gateway.backup.OrdersEndpoint;
 import coref.server.gateway.base.BaseEndpoints;
 import coref.server.gateway.changes.ChangeFeedEndpoint;
 import coref.server.gateway.changes.MentionChangesEndpoint;
+import coref.server.gateway.changes.StoredWatchlists;
 import coref.server.gateway.changes.WatchEndpoint;
+import coref.server.gateway.changes.WatchlistChangesEndpoint;
+import coref.server.gateway.changes.WatchlistEndpoints;
 import coref.server.gateway.decisions.DecisionAdmission;
 import coref.server.gateway.endpoints.AdmissionSnapshots;
 import coref.server.gateway.endpoints.AuditEndpoints;
@@ -81,6 +84,7 @@ public final class Gateway implements AutoCloseable {
   private final SnapshotSelector epochs;
   private final UserCache users;
   private final AuditTrail audit;
+  private final StoredWatchlists storedWatchlists;
   private final HealthMetrics healthMetrics;
   private final IngestEndpoint ingest;
   private final QueryEndpoints queries;
@@ -139,6 +143,9 @@ public final class Gateway implements AutoCloseable {
     TuningEndpoints tuning =
         new TuningEndpoints(
             deployment, epochs, uploads, audit, blocking, scoringExecutor.executor());
+    storedWatchlists = new StoredWatchlists(access);
+    WatchlistEndpoints watchlists =
+        new WatchlistEndpoints(storedWatchlists, users, epochs, uploads);
     StaticPages pages = new StaticPages();
     routes =
         List.of(
@@ -161,6 +168,15 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/tuning", ADMIN, tuning::change),
             Route.get("/v1/changes", READ, new ChangeFeedEndpoint(epochs, queries)::list),
             Route.post("/v1/changes", READ, new WatchEndpoint(epochs, uploads, queries)::post),
+            Route.get("/v1/watchlists", READ, watchlists::list),
+            Route.get("/v1/watchlists/{name}", READ, watchlists::get),
+            Route.ofReader("PUT", "/v1/watchlists/{name}", watchlists::put),
+            Route.ofReader("PATCH", "/v1/watchlists/{name}", watchlists::patch),
+            Route.ofReader("DELETE", "/v1/watchlists/{name}", watchlists::delete),
+            Route.get(
+                "/v1/watchlists/{name}/changes",
+                READ,
+                new WatchlistChangesEndpoint(storedWatchlists, epochs, queries)::list),
             Route.export("/v1/changes/mentions", changes::list),
             Route.get("/v1/mentions/{id}/history", READ, changes::history),
             Route.get(ReconciliationEndpoint.PATH, READ, reconciliation::get),
@@ -237,7 +253,8 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/tickets/users", ADMIN, tickets::drawForUsers),
             Route.get("/v1/users", ADMIN, userEndpoints::list),
             Route.put("/v1/users/{name}", ADMIN, userEndpoints::setRights),
-            Route.delete("/v1/users/{name}", ADMIN, userEndpoints::remove),
+            Route.delete(
+                "/v1/users/{name}", ADMIN, watchlists.deletingAfter(userEndpoints::remove)),
             Route.post("/v1/tokens", ADMIN, userEndpoints::createToken),
             Route.post("/v1/token-confirmations", ADMIN, userEndpoints::confirmTokens),
             Route.delete("/v1/tokens/{id}", ADMIN, userEndpoints::revokeToken),
@@ -357,6 +374,7 @@ public final class Gateway implements AutoCloseable {
     ingest.close();
     epochs.close();
     users.close();
+    storedWatchlists.close();
     audit.close();
     healthMetrics.close();
     blocking.close();

@@ -371,6 +371,17 @@ final class GatewayFixture implements Deployment, AutoCloseable {
       }
 
       @Override
+      public Versioned readWatchlists() throws IOException {
+        return reachable().readWatchlists();
+      }
+
+      @Override
+      public boolean replaceWatchlists(Versioned base, byte[] lists, byte[] entry)
+          throws IOException {
+        return reachable().replaceWatchlists(base, lists, entry);
+      }
+
+      @Override
       public void appendAudit(byte[] entry) throws IOException {
         reachable().appendAudit(entry);
       }

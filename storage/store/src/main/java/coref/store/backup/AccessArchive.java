@@ -1,8 +1,10 @@
 package coref.store.backup;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.store.AccessStore.AuditRecord;
+import coref.store.watchlists.WatchlistTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +43,20 @@ public final class AccessArchive {
    * @param issuer the fingerprint of its secret
    * @param lastTicket no decision or load until then has a higher one
    */
-  public record AccessHead(String issuer, long lastTicket, byte[] users) {}
+  public record AccessHead(String issuer, long lastTicket, byte[] users) {
+    /** They travel as a field of the table of users, up to the restored service's store. */
+    public AccessHead withWatchlists(byte[] watchlists) throws IOException {
+      if (watchlists.length == 0) {
+        return this;
+      }
+      ObjectNode table =
+          users.length == 0
+              ? Backup.JSON.createObjectNode()
+              : Backup.JSON.readValue(users, ObjectNode.class);
+      table.put(WatchlistTable.BACKUP_FIELD, watchlists);
+      return new AccessHead(issuer, lastTicket, Backup.JSON.writeValueAsBytes(table));
+    }
+  }
 
   /** One file. */
   public record AccessFile(AccessHead head, List<AuditRecord> records) {}

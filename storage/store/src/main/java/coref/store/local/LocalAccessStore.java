@@ -8,11 +8,16 @@ import coref.store.log.LogEntry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 
-/** The table of users is one file. The audit trail is a series of log files that are never cut. */
+/**
+ * The table of users is one file, and the watchlists are another. The audit trail is a series of
+ * log files that are never cut.
+ */
 final class LocalAccessStore implements AccessStore {
   private static final String USERS = "users.json";
+  private static final String WATCHLISTS = "watchlists.base64";
   private static final int RECORDS_PER_READ = 256;
 
   private final Path folder;
@@ -26,6 +31,7 @@ final class LocalAccessStore implements AccessStore {
   private LogFile failed;
 
   private volatile Versioned users;
+  private volatile Versioned watchlists;
 
   LocalAccessStore(Path folder) throws IOException {
     this.folder = folder;
@@ -33,6 +39,7 @@ final class LocalAccessStore implements AccessStore {
         MirroredFile.read(folder.resolve(USERS))
             .map(json -> new Versioned(0, json.getBytes(UTF_8)))
             .orElse(Versioned.NONE);
+    watchlists = readWatchlists(folder.resolve(WATCHLISTS));
     for (long number : LogFile.numbers(folder, "audit")) {
       Path file = folder.resolve(number + ".audit");
       try {
@@ -43,6 +50,33 @@ final class LocalAccessStore implements AccessStore {
       }
       nextFileNumber = number + 1;
     }
+  }
+
+  private static Versioned readWatchlists(Path file) throws IOException {
+    try {
+      return MirroredFile.read(file)
+          .map(text -> new Versioned(0, Base64.getDecoder().decode(text)))
+          .orElse(Versioned.NONE);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + " is damaged. Restore it, or move it away.", e);
+    }
+  }
+
+  @Override
+  public Versioned readWatchlists() {
+    return watchlists;
+  }
+
+  @Override
+  public synchronized boolean replaceWatchlists(
+      Versioned expected, byte[] bytes, byte[] auditRecord) throws IOException {
+    if (!watchlists.isSameAs(expected)) {
+      return false;
+    }
+    appendAudit(auditRecord);
+    MirroredFile.write(folder.resolve(WATCHLISTS), Base64.getEncoder().encodeToString(bytes));
+    watchlists = new Versioned(expected.version() + 1, bytes);
+    return true;
   }
 
   @Override

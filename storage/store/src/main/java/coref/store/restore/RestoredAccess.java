@@ -10,6 +10,7 @@ import coref.store.Storage;
 import coref.store.UserTableFormat;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Provenance;
+import coref.store.watchlists.WatchlistTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +97,9 @@ public record RestoredAccess(Storage storage) {
           all,
           withTokensSuspended(UserTableFormat.upgrade(table)),
           AuditRecord.ofRestore(restore.salt(), ""));
+      if (table.has(WatchlistTable.BACKUP_FIELD)) {
+        restoreWatchlists(table.get(WatchlistTable.BACKUP_FIELD).binaryValue(), restore.salt());
+      }
     }
   }
 
@@ -118,6 +122,21 @@ public record RestoredAccess(Storage storage) {
    */
   public void withdraw() throws IOException {
     restrict(null, JSON.missingNode(), AuditRecord.ofRestore(0, ""));
+    restoreWatchlists(new byte[0], 0);
+  }
+
+  /** It is fenced against a deposed distributor as {@link #restrict} is. */
+  private void restoreWatchlists(byte[] saved, long salt) throws IOException {
+    AccessStore access = storage.access();
+    while (true) {
+      AccessStore.Versioned base = access.readWatchlists();
+      requireLead(storage);
+      WatchlistTable table = new WatchlistTable(base.bytes());
+      table.restoreFrom(new WatchlistTable(saved));
+      if (access.replaceWatchlists(base, table.toBytes(), AuditRecord.ofRestore(salt, ""))) {
+        return;
+      }
+    }
   }
 
   /** Adds the rows that the service's own table lacks, and returns their keys. */

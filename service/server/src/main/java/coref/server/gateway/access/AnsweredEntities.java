@@ -21,19 +21,21 @@ final class AnsweredEntities {
   private static final ObjectReader JSON =
       new ObjectMapper(MentionJson.factoryForAnswers()).readerFor(JsonNode.class);
 
+  private static final List<String> OF_CHANGES =
+      List.of(
+          "entities/*/id",
+          "entities/*/now",
+          "entities/*/candidates/*",
+          "entities/*/gained_from/*/entity",
+          "entities/*/lost_to/*/entity",
+          "changes/*/entity",
+          "changes/*/into/*/entity");
+
   /** By route, where its answers have entities' ids. A star stands for each item or field. */
   private static final Map<String, List<String>> PLACES =
       Map.ofEntries(
-          Map.entry(
-              "/v1/changes",
-              List.of(
-                  "entities/*/id",
-                  "entities/*/now",
-                  "entities/*/candidates/*",
-                  "entities/*/gained_from/*/entity",
-                  "entities/*/lost_to/*/entity",
-                  "changes/*/entity",
-                  "changes/*/into/*/entity")),
+          Map.entry("/v1/changes", OF_CHANGES),
+          Map.entry("/v1/watchlists/{name}/changes", OF_CHANGES),
           Map.entry("/v1/decisions", List.of("decisions/*/entities/*")),
           Map.entry("/v1/decisions/{id}", List.of("entities/*")),
           Map.entry("/v1/quarantine", List.of("mentions/*/entity")),

@@ -72,6 +72,9 @@ public final class AuditTrail implements AutoCloseable {
    */
   private static final String DOCUMENT = "/v1/documents/{id}";
 
+  /** A list may be named after the person whom it is about. */
+  private static final String WATCHLISTS = "/v1/watchlists/";
+
   private static final String SUGGESTIONS = "/v1/suggestions";
 
   private static final Pattern DOWNLOADS =
@@ -176,7 +179,7 @@ public final class AuditTrail implements AutoCloseable {
     }
     Map<String, Object> details = new TreeMap<>(Map.of("route", route));
     String id = route.equals(SUGGESTIONS) ? request.parameter("entity") : request.argument();
-    if (id != null && !route.equals(DOCUMENT)) {
+    if (id != null && !route.equals(DOCUMENT) && !route.startsWith(WATCHLISTS)) {
       details.put("id", id);
     }
     if (isDownload(route)) {

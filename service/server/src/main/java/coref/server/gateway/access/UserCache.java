@@ -109,7 +109,7 @@ public final class UserCache implements AutoCloseable {
   }
 
   /** The table as it was last read, if it ever was. No request may be accepted by it alone. */
-  Optional<UserTable> lastSeen() {
+  public Optional<UserTable> lastSeen() {
     return Optional.ofNullable(copy).map(Copy::table);
   }
 

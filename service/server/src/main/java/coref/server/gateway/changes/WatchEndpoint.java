@@ -71,23 +71,27 @@ public record WatchEndpoint(
     if (body.has("history") && !body.get("history").isTextual()) {
       throw new BadInputException("\"history\" has to be the text that an earlier answer gave");
     }
-    JsonNode to = body.get("to");
-    if (to != null
-        && !(to.canConvertToExactIntegral() && to.canConvertToLong() && to.asLong() >= 0)) {
-      throw new BadInputException("\"to\" has to be the epoch that an earlier answer gave");
-    }
+    Long to = body.has("to") ? epoch("to", body.get("to")) : null;
     return new Asked(
         EpochOrTime.parse("from", body.path("from").asText(null)),
-        to == null ? null : to.asLong(),
+        to,
         body.path("history").textValue(),
-        entities.valueStream().map(WatchEndpoint::entity).distinct().toList());
+        entities.valueStream().map(id -> entity("entities", id)).distinct().toList());
   }
 
-  private static long entity(JsonNode id) {
+  static long epoch(String field, JsonNode epoch) {
+    if (!(epoch.canConvertToExactIntegral() && epoch.canConvertToLong() && epoch.asLong() >= 0)) {
+      throw new BadInputException(
+          "\"%s\" has to be the epoch that an earlier answer gave".formatted(field));
+    }
+    return epoch.asLong();
+  }
+
+  static long entity(String field, JsonNode id) {
     long entity = EntityIds.parse(id.asText());
     if (entity == EntityIds.NONE) {
       throw new BadInputException(
-          "\"entities\" has %s; expected ids such as \"e3f09a1c44\"".formatted(id));
+          "\"%s\" has %s; expected ids such as \"e3f09a1c44\"".formatted(field, id));
     }
     return entity;
   }
@@ -117,15 +121,15 @@ public record WatchEndpoint(
                       new Watchlist(reader, range.from())
                           .read(asked.entities)
                           .thenApply(Optional::of),
-                  (result, json) -> {
-                    json.writeStringField("history", snapshot.provenance().historyId());
-                    json.writeNumberField("from", range.from());
-                    write(result, json);
-                  });
+                  (result, json) -> write(snapshot, range, result, json));
             });
   }
 
-  private static void write(Watchlist.Result result, JsonGenerator json) throws IOException {
+  static void write(
+      Manifest snapshot, EpochRange range, Watchlist.Result result, JsonGenerator json)
+      throws IOException {
+    json.writeStringField("history", snapshot.provenance().historyId());
+    json.writeNumberField("from", range.from());
     json.writeArrayFieldStart("entities");
     for (Watchlist.Change change : result.changed()) {
       EntityPreview now = change.now();

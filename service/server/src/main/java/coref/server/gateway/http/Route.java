@@ -46,6 +46,12 @@ public record Route(
     return new Route("DELETE", path, right, endpoint);
   }
 
+  /** A change of what is the caller's own. It needs the right to read, but is no logged read. */
+  public static Route ofReader(String method, String path, Endpoint endpoint) {
+    return new Route(
+        method, path, List.of(path.split("/", -1)), Right.READ, false, false, endpoint);
+  }
+
   /** The same route for callers who have the right to read as well. */
   public Route alsoNeedingRead() {
     return new Route(method, path, segments, right, true, readsEarly, endpoint);

@@ -167,6 +167,10 @@ final class AccessUpdate {
             + storage.pointer().latest().provenance().ticketOffset();
     // A change of users is certain to be seen only once its record has been read.
     AccessHead head = new AccessHead(issuer, lastTicket, access.readUsers().bytes());
+    if (!isFull(records)) {
+      // A restore takes them from the last file. In a full one, a deleted list would stay for ever.
+      head = head.withWatchlists(access.readWatchlists().bytes());
+    }
     bytes += archive.write(range, new AccessFile(head, records));
   }
 }

@@ -1,0 +1,148 @@
+package coref.cli.watch;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.CharMatcher;
+import coref.cli.options.ClientOptions;
+import coref.client.watchlists.WatchlistClient;
+import coref.common.BadInputException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "watch", description = "Keeps your lists of entities, and says what has changed.")
+public final class WatchCommand {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @Spec CommandSpec spec;
+
+  @Command(name = "list", description = "Prints each list's name, size and seen epoch, as TSV.")
+  void list(@Mixin ClientOptions service) throws IOException, InterruptedException {
+    lists(service)
+        .list()
+        .forEach(it -> out().println(it.name() + "\t" + it.size() + "\t" + it.seen()));
+  }
+
+  @Command(name = "show", description = "Prints a list's ids.")
+  void show(@Mixin ClientOptions service, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    out()
+        .print(
+            String.join("", lists(service).entities(name).stream().map(id -> id + "\n").toList()));
+    out().flush();
+  }
+
+  @Command(name = "set", description = "Creates a list, or replaces its entities.")
+  void set(@Mixin ClientOptions service, @Mixin ListedEntities listed)
+      throws IOException, InterruptedException {
+    print(lists(service).set(listed.name, listed.read()));
+  }
+
+  @Command(name = "add", description = "Adds entities to a list, and creates it if need be.")
+  void add(@Mixin ClientOptions service, @Mixin ListedEntities listed)
+      throws IOException, InterruptedException {
+    print(lists(service).add(listed.name, listed.read()));
+  }
+
+  @Command(name = "remove", description = "Takes entities off a list.")
+  void remove(@Mixin ClientOptions service, @Mixin ListedEntities listed)
+      throws IOException, InterruptedException {
+    Set<String> ids = listed.read();
+    print(having(listed.name, service).remove(listed.name, ids));
+  }
+
+  @Command(name = "delete", description = "Deletes a list.")
+  void delete(@Mixin ClientOptions service, @Parameters(paramLabel = "NAME") String name)
+      throws IOException, InterruptedException {
+    having(name, service).delete(name);
+    out().println(name + " is deleted.");
+  }
+
+  @Command(
+      name = "changes",
+      description = "Prints the mentions that a list's entities have gained, lost and had revised.")
+  void changes(
+      @Mixin ClientOptions service,
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--since",
+              paramLabel = "EPOCH",
+              description = "Or a time. By default the epoch that was last marked as seen.")
+          String since,
+      @Option(names = "--mark-seen", description = "The next report begins where this one ends.")
+          boolean marks,
+      @Option(names = "--json", description = "Prints one JSON object for each changed entity.")
+          boolean json)
+      throws IOException, InterruptedException {
+    WatchlistClient lists = lists(service);
+    PrintWriter err = spec.commandLine().getErr();
+    long epoch =
+        lists.changes(
+            name,
+            since,
+            page -> {
+              page.get("entities").forEach(it -> out().println(json ? it : describe(it)));
+              page.get("unknown").forEach(id -> err.println(id.asText() + " leads to no entity."));
+            });
+    if (out().checkError()) {
+      throw new IOException("The report could not be written. Nothing was marked as seen.");
+    }
+    if (marks) {
+      var unused = lists.markSeen(name, epoch);
+    }
+    err.printf("These are the changes up to epoch %d%s.%n", epoch, marks ? ", now seen" : "");
+  }
+
+  private static String describe(JsonNode change) {
+    String id = change.path("id").asText();
+    String now = change.path("now").asText(id);
+    StringBuilder text = new StringBuilder(id);
+    if (change.has("candidates")) {
+      List<String> ids = change.get("candidates").valueStream().map(JsonNode::asText).toList();
+      text.append("  has been split into ").append(String.join(", ", ids));
+    } else if (change.hasNonNull("now")) {
+      text.append("  ").append(printable(change.path("name")));
+      text.append(now.equals(id) ? "" : "  (now " + now + ")");
+    } else {
+      text.append("  has no mentions any more");
+    }
+    for (String kind : List.of("gained", "lost", "revised")) {
+      change.path(kind).forEach(it -> text.append("\n  %-8s%s".formatted(kind, printable(it))));
+    }
+    return text + (change.path("truncated").asBoolean() ? "\n  and more that are not listed" : "");
+  }
+
+  private static String printable(JsonNode text) {
+    return CharMatcher.javaIsoControl().replaceFrom(text.asText(), ' ');
+  }
+
+  /** The API takes a missing list for an empty one, so a mistyped name would go unnoticed. */
+  private static WatchlistClient having(String name, ClientOptions service)
+      throws IOException, InterruptedException {
+    WatchlistClient lists = lists(service);
+    if (lists.list().stream().noneMatch(it -> it.name().equals(name))) {
+      throw new BadInputException(
+          "You have no watchlist \"%s\"; see `coref watch list`.".formatted(name));
+    }
+    return lists;
+  }
+
+  private static WatchlistClient lists(ClientOptions service) throws IOException {
+    return new WatchlistClient(service.client(TIMEOUT));
+  }
+
+  private void print(WatchlistClient.Summary list) {
+    out().printf("%s has %d entities.%n", list.name(), list.size());
+  }
+
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+}

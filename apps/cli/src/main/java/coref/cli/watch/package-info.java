@@ -1,0 +1,2 @@
+/** The command that keeps watchlists, and reports their changes. */
+package coref.cli.watch;

@@ -1,0 +1,148 @@
+package coref.server.gateway.changes;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.inference.schema.EntityIds;
+import coref.server.gateway.access.UserCache;
+import coref.server.gateway.access.UserTable;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiJson;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.Caller;
+import coref.server.gateway.http.ProblemException;
+import coref.server.gateway.http.RequestBodyReceiver;
+import coref.server.gateway.http.Route;
+import coref.store.watchlists.OwnedWatchlists;
+import coref.store.watchlists.OwnedWatchlists.StoredList;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Each reader's own lists of entities. No request reads those of another. */
+public record WatchlistEndpoints(
+    StoredWatchlists lists, UserCache users, SnapshotSelector epochs, RequestBodyReceiver uploads) {
+  /** Room for the most ids, each on an indented line of its own. */
+  private static final int MAX_BODY_BYTES = 4 << 20;
+
+  public CompletableFuture<ApiResponse> list(ApiRequest request) {
+    return lists
+        .ofCaller(request)
+        .thenApply(owned -> ApiResponse.object(json -> writeAll(owned, json)));
+  }
+
+  private static void writeAll(OwnedWatchlists owned, JsonGenerator json) throws IOException {
+    json.writeNumberField("version", owned.version());
+    json.writeArrayFieldStart("watchlists");
+    for (Map.Entry<String, StoredList> list : owned.lists().entrySet()) {
+      json.writeStartObject();
+      writeSummary(list.getKey(), list.getValue(), json);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeNullField("next");
+  }
+
+  private static void writeSummary(String name, StoredList list, JsonGenerator json)
+      throws IOException {
+    json.writeStringField("name", name);
+    json.writeNumberField("size", list.entities().size());
+    json.writeNumberField("seen", list.seen());
+  }
+
+  public CompletableFuture<ApiResponse> get(ApiRequest request) {
+    String name = StoredWatchlists.nameIn(request);
+    return lists.ofCaller(request).thenApply(owned -> withEntities(name, owned));
+  }
+
+  private static ApiResponse withEntities(String name, OwnedWatchlists owned) {
+    StoredList list = StoredWatchlists.require(owned, name);
+    return ApiResponse.object(
+        json -> {
+          json.writeNumberField("version", owned.version());
+          writeSummary(name, list, json);
+          json.writeObjectField(
+              "entities", list.entities().longStream().mapToObj(EntityIds::format).toList());
+        });
+  }
+
+  public CompletableFuture<ApiResponse> put(ApiRequest request) {
+    return edit(request, WatchlistEdit::ofPut);
+  }
+
+  public CompletableFuture<ApiResponse> patch(ApiRequest request) {
+    return edit(request, WatchlistEdit::ofPatch);
+  }
+
+  /** The body is parsed by the writer, since the longest would hold up the event loop. */
+  private CompletableFuture<ApiResponse> edit(
+      ApiRequest request, Function<ObjectNode, WatchlistEdit> parser) {
+    String name = StoredWatchlists.nameIn(request);
+    requireMayChange(request);
+    return uploads
+        .receiveSmall(request, MAX_BODY_BYTES)
+        .thenCompose(
+            body ->
+                epochs
+                    .latest()
+                    .thenCompose(
+                        newest ->
+                            lists.change(
+                                request,
+                                old ->
+                                    parser
+                                        .apply(ApiJson.parseObject(body))
+                                        .applyTo(old, newest.epoch()))))
+        .thenApply(
+            owned ->
+                ApiResponse.object(
+                    json -> {
+                      json.writeNumberField("version", owned.version());
+                      writeSummary(name, owned.lists().get(name), json);
+                    }));
+  }
+
+  /** It is no error if there is none, so that the request can be repeated. */
+  public CompletableFuture<ApiResponse> delete(ApiRequest request) {
+    requireMayChange(request);
+    return lists
+        .change(request, old -> null)
+        .thenApply(
+            owned ->
+                ApiResponse.object(
+                    json -> {
+                      json.writeNumberField("version", owned.version());
+                      json.writeStringField("status", "deleted");
+                    }));
+  }
+
+  /** The removal of a user, followed by the deletion of their lists. */
+  public Route.Endpoint deletingAfter(Route.Endpoint removal) {
+    return request ->
+        removal
+            .answer(request)
+            .thenCompose(
+                reply ->
+                    reply.status() == 200
+                        ? lists.deleteAllOf(request.argument(), request).thenApply(done -> reply)
+                        : CompletableFuture.completedFuture(reply));
+  }
+
+  /** The right to read is enough, so the checks of routes that need more are made here. */
+  private void requireMayChange(ApiRequest request) {
+    Caller caller = request.caller();
+    if (users.lastSeen().map(table -> isReadOnly(caller, table)).orElse(false)) {
+      throw new ProblemException(403, "A read-only token cannot change a watchlist.");
+    }
+    if (caller.proxy() != null && !request.http().headers().contains("X-Requested-With")) {
+      throw new ProblemException(
+          403, "Through a proxy, a change needs the header X-Requested-With.");
+    }
+  }
+
+  private static boolean isReadOnly(Caller caller, UserTable table) {
+    UserTable.Token token = table.tokens().get(caller.token());
+    return token != null && token.readOnly();
+  }
+}

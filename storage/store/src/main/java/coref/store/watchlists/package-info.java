@@ -1,0 +1,2 @@
+/** The users' stored lists of entities, which are kept beside the table of users. */
+package coref.store.watchlists;
