@@ -273,7 +273,10 @@ final class ResidentAttempt implements EpochWorkers {
     if (stage.waitsForStorage()) {
       return; // Its times are those of other nodes' disks.
     }
-    registry.speeds.record(outcome.times, runnerOf);
+    // A shard that moved for these times would find its pages cold, and be slower still.
+    if (!stage.isLight()) {
+      registry.speeds.record(outcome.times, runnerOf);
+    }
     // A task ends a warm-up, so a node that still asks to be spared is stalling.
     List<PeerAddress> stalling = view.nodes.stream().filter(registry::asksToBeSpared).toList();
     stragglers

@@ -20,6 +20,7 @@ import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochInput;
 import coref.store.worker.EpochWorkers;
 import coref.workers.protocol.AttemptState;
+import coref.workers.protocol.EncodedStage;
 import coref.workers.protocol.ExchangeSettings;
 import coref.workers.protocol.ObjectCodec;
 import coref.workers.protocol.StageHistory;
@@ -353,6 +354,11 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   @Override
   public int cores() {
     return registry.usableCores();
+  }
+
+  @Override
+  public int lightTasksPerCore() {
+    return EncodedStage.OVERLAPPED_TASKS_PER_CORE;
   }
 
   /** The wait for workers has timeouts of its own. */

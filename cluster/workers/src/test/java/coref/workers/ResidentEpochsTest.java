@@ -24,6 +24,7 @@ import coref.store.lsm.ShardView;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.worker.EpochWorkers;
+import coref.store.worker.MemoryBoundedWorkers;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.ThreadPoolWorkers;
 import coref.workers.protocol.ExchangeSettings;
@@ -94,6 +95,62 @@ class ResidentEpochsTest {
     assertThat(expected.get(cuts.size() - 1).get("score")).isPositive();
     assertThat(expected.get(cuts.size() - 1)).containsKey(IndexTables.EPOCH_SUMMARIES.name());
     assertThat(cluster.nodes.stream().mapToInt(node -> node.exits).sum()).isGreaterThan(3);
+  }
+
+  /** With a million to a core, every light pass overflows, and is run again as an ordinary one. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 1_000_000})
+  void aSmallEpochsTasksAreLightAndChangeNoRow(int tasksPerCore) throws Exception {
+    List<List<LogEntry>> cuts = cuts(new Random(2));
+    SimulatedCluster cluster = new SimulatedCluster(2, 3, SHARDS, folder);
+    List<Boolean> lightWrites = new ArrayList<>();
+    cluster.beforeTask =
+        (node, task) -> {
+          if (task.shard() == 0 && task.stage().waitsForStorage()) {
+            lightWrites.add(task.stage().isLight());
+          }
+        };
+    ResidentEngine engine = cluster.elect();
+    EpochWorkers.Factory workers =
+        new EpochWorkers.Factory() {
+          @Override
+          public EpochWorkers begin(Manifest base, long mentions) {
+            return engine.begin(base, mentions);
+          }
+
+          @Override
+          public int lightTasksPerCore() {
+            return tasksPerCore;
+          }
+        };
+
+    List<Map<String, Long>> actual =
+        publish(
+            "resident",
+            cuts,
+            environment -> {
+              cluster.environment = environment;
+              return workers;
+            });
+
+    assertThat(actual)
+        .isEqualTo(publish("alone", cuts, environment -> new ThreadPoolWorkers(environment, 1)));
+    assertThat(lightWrites.subList(0, 3))
+        .containsExactly(false, tasksPerCore == 6, tasksPerCore == 6);
+  }
+
+  @Test
+  void aNodesLightTasksRunSideBySide() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 3, SHARDS, folder);
+    Duration task = Duration.ofMillis(200);
+    cluster.nodes.forEach(node -> node.taskNanos = task.toNanos());
+    try (EpochWorkers workers = cluster.begin(cluster.elect())) {
+      workers.run(new CountKeyParts());
+      MemoryBoundedWorkers.light(workers, 1 << 20, 6).run(new CountKeyParts());
+
+      assertThat(workers.reports().get(0).millis()).isGreaterThanOrEqualTo(4 * task.toMillis());
+      assertThat(workers.reports().get(1).millis()).isLessThan(2 * task.toMillis());
+    }
   }
 
   /** A new service of so many shards would spread each name over two keys. */

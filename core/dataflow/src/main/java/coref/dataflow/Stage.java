@@ -32,6 +32,14 @@ public interface Stage extends Serializable {
     return false;
   }
 
+  /**
+   * Whether its tasks are held to a small share of the usual memory. Few keys are then looked up,
+   * each on a cold page, so several tasks share a core and wait for the disk together.
+   */
+  default boolean isLight() {
+    return false;
+  }
+
   /** A stage that only acts on its mail. */
   interface MailDriven extends Stage {
     @Override

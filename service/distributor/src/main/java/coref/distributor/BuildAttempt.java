@@ -5,6 +5,7 @@ import coref.dataflow.Exchange;
 import coref.dataflow.KeyRange;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
+import coref.dataflow.Workers;
 import coref.dataflow.plan.Pipeline;
 import coref.distributor.EpochBuilder.EpochStages;
 import coref.distributor.disk.DiskBudget;
@@ -47,7 +48,9 @@ import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * One attempt to build an epoch. The {@link PassPlanner} divides its work into passes, nearly
@@ -55,6 +58,8 @@ import java.util.function.ToLongFunction;
  * one's snapshot is published.
  */
 final class BuildAttempt implements PassPlanner.PassRunner {
+  /** For each shard. From there on an epoch may be a day's, whose tables are read ahead. */
+  private static final long MAX_LIGHT_MENTIONS = 1000;
 
   /** What all attempts of one distributor share. */
   record Shared(
@@ -90,6 +95,9 @@ final class BuildAttempt implements PassPlanner.PassRunner {
    * down to single items that need it too.
    */
   private long indivisibleBytes;
+
+  /** Whether a light pass has overflowed. */
+  private boolean hasHeavyWork;
 
   private boolean releasesExpansions;
 
@@ -282,14 +290,37 @@ final class BuildAttempt implements PassPlanner.PassRunner {
    */
   private Optional<RecoveryPass> runPass(PassSpec spec, boolean last, boolean limited)
       throws IOException {
+    if (limited && isLight()) {
+      try {
+        int tasks = factory.lightTasksPerCore();
+        return runPass(spec, last, it -> MemoryBoundedWorkers.light(it, search.taskBytes(), tasks));
+      } catch (ShardOverflowException e) {
+        hasHeavyWork = true;
+      }
+    }
     long taskBytes =
         limited ? search.taskBytes() + indivisibleBytes : MemoryBoundedWorkers.NO_LIMIT;
+    LongConsumer peaks = peak -> indivisibleBytes = Math.max(indivisibleBytes, peak);
+    return runPass(spec, last, it -> new MemoryBoundedWorkers(it, taskBytes, peaks, false));
+  }
+
+  /** Whether the epoch is likely to do little but look up the keys of a few mentions. */
+  private boolean isLight() {
+    return factory.lightTasksPerCore() > 1
+        && !hasHeavyWork
+        && !attempts.callsForExamining()
+        && input.mentions() > 0
+        && input.mentions()
+            < Math.min(base.resolution().mentions(), MAX_LIGHT_MENTIONS * base.sharding().shards())
+        && base.resolution().refit() == null
+        && refitRequests == base.refitRequests();
+  }
+
+  private Optional<RecoveryPass> runPass(PassSpec spec, boolean last, UnaryOperator<Workers> bound)
+      throws IOException {
     boolean refit = last && refitRequests > base.refitRequests();
     try (EpochWorkers workers = factory.begin(draft.manifest(), input.mentions())) {
-      Pipeline pipeline =
-          disk.beginPass(
-              new MemoryBoundedWorkers(
-                  workers, taskBytes, peak -> indivisibleBytes = Math.max(indivisibleBytes, peak)));
+      Pipeline pipeline = disk.beginPass(bound.apply(workers));
       PassResult outcome =
           resolve(
               pipeline,

@@ -4,6 +4,7 @@ import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.rpc.Scheduler;
+import coref.workers.protocol.EncodedStage;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
 import coref.workers.protocol.RunOrder;
@@ -45,8 +46,6 @@ final class Lender {
 
   private static final int TIMEOUT_FACTOR = 4;
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
-
-  private static final int OVERLAPPED_TASKS_PER_CORE = 6;
 
   /** Tasks overlap only if together they hold no more of the heap than one for each core may. */
   private static final int OVERLAP_HEAP_DIVISOR = 4;
@@ -148,7 +147,8 @@ final class Lender {
             .mapToLong(shard -> shard.writtenBytes() + MAIL_EXPANSION * shard.mailBytes(stage))
             .sum();
     if (bytes <= machine.heapBytes() / OVERLAP_HEAP_DIVISOR) {
-      int threads = Math.min(shards.size(), OVERLAPPED_TASKS_PER_CORE * machine.coreCount());
+      int threads =
+          Math.min(shards.size(), EncodedStage.OVERLAPPED_TASKS_PER_CORE * machine.coreCount());
       for (int thread = machine.coreCount(); thread < threads; thread++) {
         machine.spareThreads().execute(() -> runNext(machine.spareThreads()));
       }

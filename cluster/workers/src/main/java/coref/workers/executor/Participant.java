@@ -174,6 +174,7 @@ final class Participant {
     state = state.with(order.history());
     shards.values().forEach(shard -> shard.onOrder(number, order.fingerprint()));
     boolean needsMail = order.stage().needsMail();
+    boolean light = order.stage().isLight();
     List<ResidentShard> busy =
         shards.values().stream().filter(shard -> !needsMail || shard.mayHaveMail(number)).toList();
     long began = loop.nanoTime();
@@ -194,17 +195,20 @@ final class Participant {
             machine,
             shard -> {
               Outcome task = run(shard, order, stage, out, cpu);
-              next.forecast(task.taskNanos, busy.size());
+              if (!light) {
+                next.forecast(task.taskNanos, busy.size());
+              }
               return task;
             });
     tasks = lender.run(busy);
     CompletableFuture<Outcome> ran = tasks;
-    if (order.stage().waitsForStorage()) {
+    if (order.stage().waitsForStorage() || light) {
       Lender current = lender;
       machine.mailThread().execute(() -> current.overlap(busy));
       ran = ran.thenApply(own -> countingOverlapsOnce(own, began));
     }
-    if (order.ahead().isEmpty()) {
+    // A light task waits for the disk, and a borrower would have even less of its shard in memory.
+    if (order.ahead().isEmpty() && !light) {
       var unused = ran.thenAccept(own -> next.start(own, cpu.get()));
     }
     OutcomeCollector all = new OutcomeCollector();

@@ -25,6 +25,7 @@ public record RunOrder(int number, StageHistory history, BitSet ahead, EncodedSt
         .bytes(ahead.toByteArray())
         .varint(stage.waitsForStorage() ? 1 : 0)
         .varint(stage.needsMail() ? 1 : 0)
+        .varint(stage.isLight() ? 1 : 0)
         .bytes(stage.code());
   }
 
@@ -33,6 +34,6 @@ public record RunOrder(int number, StageHistory history, BitSet ahead, EncodedSt
         in.count(),
         StageHistory.read(in),
         BitSet.valueOf(in.bytes()),
-        new EncodedStage(in.count() == 1, in.count() == 1, in.bytes()));
+        new EncodedStage(in.count() == 1, in.count() == 1, in.count() == 1, in.bytes()));
   }
 }

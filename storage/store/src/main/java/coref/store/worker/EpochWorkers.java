@@ -40,6 +40,11 @@ public interface EpochWorkers extends Workers, AutoCloseable {
       return 0;
     }
 
+    /** How many tasks of a {@linkplain coref.dataflow.Stage#isLight light} stage share a core. */
+    default int lightTasksPerCore() {
+      return 1;
+    }
+
     /**
      * While a caller waits for other processes: a figure that changes whenever those get anywhere.
      * Empty while the work is this process's own.

@@ -18,9 +18,10 @@ import java.util.function.LongConsumer;
  * {@link #run} throws {@link ShardOverflowException}.
  *
  * @param peaks is told the most that each task has held, if there is {@link #NO_LIMIT}
+ * @param light whether the stages count as {@linkplain Stage#isLight light}
  */
-public record MemoryBoundedWorkers(Workers workers, long taskBytes, LongConsumer peaks)
-    implements Workers {
+public record MemoryBoundedWorkers(
+    Workers workers, long taskBytes, LongConsumer peaks, boolean light) implements Workers {
   public static final long NO_LIMIT = Long.MAX_VALUE;
 
   private static final String PEAK = "peak of shard ";
@@ -28,7 +29,12 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes, LongConsumer
   private static final String EXCESS = "excess for shard ";
 
   public MemoryBoundedWorkers(Workers workers, long taskBytes) {
-    this(workers, taskBytes, peak -> {});
+    this(workers, taskBytes, peak -> {}, false);
+  }
+
+  /** So many tasks at once may hold what one does otherwise. */
+  public static MemoryBoundedWorkers light(Workers workers, long taskBytes, int tasks) {
+    return new MemoryBoundedWorkers(workers, taskBytes / tasks, peak -> {}, true);
   }
 
   @Override
@@ -38,7 +44,7 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes, LongConsumer
 
   @Override
   public Counters run(Stage stage) {
-    Counters counters = workers.run(new MemoryBoundedStage(stage, taskBytes));
+    Counters counters = workers.run(new MemoryBoundedStage(stage, taskBytes, light));
     Counters own = new Counters();
     for (Map.Entry<String, Long> sum : counters.sums().entrySet()) {
       boolean excess = sum.getKey().startsWith(EXCESS);
@@ -57,7 +63,7 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes, LongConsumer
     return own;
   }
 
-  private record MemoryBoundedStage(Stage stage, long taskBytes) implements Stage {
+  private record MemoryBoundedStage(Stage stage, long taskBytes, boolean isLight) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.budget().limit(taskBytes);
