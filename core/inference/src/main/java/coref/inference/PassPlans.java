@@ -57,42 +57,19 @@ final class PassPlans {
 
   /** The ordinary pass. It also takes a first load that is no base, and the work of a refit. */
   private static final Plan<PassState> DAY =
-      named(
+      resolve(
           "day",
-          Admission.READ,
-          Admission.CHOOSE_TO_ATTACH,
           Admission.ALLOW_A_CHEAP_FIT,
-          Admission.admit(
-              Admission.STORE,
-              Admission.COUNT_VALUES,
-              Admission.RELEASE_FROM_QUARANTINE,
-              Admission.RELEASE_EXPANSIONS),
-          STOP_IF_EMPTY,
-          Admission.FIT,
-          Admission.AMEND,
-          Admission.SUMMARIZE,
-          search(Searches::ofDay, Rounds.SEARCH),
-          AFTER_SEARCH,
-          step("take a refit one step on", Refits::afterDay),
-          note(PassState::finish));
+          Admission.RELEASE_EXPANSIONS,
+          search(Searches::ofDay, Rounds.SEARCH));
 
   /** A small epoch's time goes to its barriers, and most of those to rounds that move little. */
   private static final Plan<PassState> FEED =
-      named(
+      resolve(
           "feed",
           note(pass -> pass.totals.add(CounterNames.SHORT_PASSES, 1)),
-          Admission.READ,
-          Admission.CHOOSE_TO_ATTACH,
-          Admission.admit(
-              Admission.STORE, Admission.COUNT_VALUES, Admission.RELEASE_FROM_QUARANTINE),
-          STOP_IF_EMPTY,
-          Admission.FIT,
-          Admission.AMEND,
-          Admission.SUMMARIZE,
-          search(Searches::ofFeed, Rounds.SEARCH_ONE_ROUND),
-          AFTER_SEARCH,
-          step("take a refit one step on", Refits::afterDay),
-          note(PassState::finish));
+          sequence(),
+          search(Searches::ofFeed, Rounds.SEARCH_ONE_ROUND));
 
   private static final Plan<PassState> BASE =
       named(
@@ -167,6 +144,32 @@ final class PassPlans {
       return sequence(LEAVE_CARRIED_SEARCH, DAY);
     }
     return DAY;
+  }
+
+  /** What a day and a feed have in common. */
+  private static Plan<PassState> resolve(
+      String name,
+      Plan<PassState> afterReading,
+      Plan<PassState> whileAdmitting,
+      Plan<PassState> search) {
+    return named(
+        name,
+        Admission.READ,
+        Admission.CHOOSE_TO_ATTACH,
+        afterReading,
+        Admission.admit(
+            Admission.STORE,
+            Admission.COUNT_VALUES,
+            Admission.RELEASE_FROM_QUARANTINE,
+            whileAdmitting),
+        STOP_IF_EMPTY,
+        Admission.FIT,
+        Admission.AMEND,
+        Admission.SUMMARIZE,
+        search,
+        AFTER_SEARCH,
+        step("take a refit one step on", Refits::afterDay),
+        note(PassState::finish));
   }
 
   private static Plan<PassState> search(Function<PassState, Search> begin, Plan<Search> rounds) {

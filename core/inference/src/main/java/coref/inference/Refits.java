@@ -5,6 +5,7 @@ import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.stages.erasure.RemoveErasedMentionsStage;
 import coref.inference.stages.fitting.NewSourceDetector;
 
 /** The last step of a pass: notes what has arrived since the fit, and takes a refit one step on. */
@@ -57,6 +58,8 @@ final class Refits {
           pass.model.with(
               NewSourceDetector.add(pass.model.model(), pass.admitted, added, pass.models));
     }
+    long removed = pass.totals.get(RemoveErasedMentionsStage.REMOVED);
+    pass.model = pass.model.with(pass.model.model().afterRemoving(removed, pass.size().mentions()));
   }
 
   /** A refit's own review can make a row shrink and grow again, which must not call for another. */

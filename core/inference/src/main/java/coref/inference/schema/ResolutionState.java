@@ -83,9 +83,9 @@ public record ResolutionState(
     return withModel(model).withRefit(refit);
   }
 
-  /** How many more mentions the model was fitted to than are stored, as in the load of a base. */
+  /** How many more mentions the model was fitted to than have come, as in the load of a base. */
   public long mentionsAwaited() {
-    return model == null ? 0 : Math.max(0, model.corpusSize() - mentions);
+    return model == null ? 0 : Math.max(0, model.corpusSize() - mentions - model.removed());
   }
 
   /**
@@ -119,6 +119,9 @@ public record ResolutionState(
       String refitGivenUp,
       int timesGivenUp)
       implements Serializable, ResolutionStateModelRefBuilder.With {
+    /** Among the arrivals: those that left a corpus which was then smaller than at the fit. */
+    public static final int REMOVED = -3;
+
     /** The counts are null in a snapshot of an older version. */
     public ModelRef {
       arrived = arrived == null ? new TreeMap<>() : new TreeMap<>(arrived);
@@ -126,6 +129,20 @@ public record ResolutionState(
 
     public ModelRef(String version, String address, long corpusSize, long companies, long madeFor) {
       this(version, address, corpusSize, companies, madeFor, Map.of(), null, 0);
+    }
+
+    private long removed() {
+      return arrived.getOrDefault(REMOVED, 0L);
+    }
+
+    /** So that a corpus which has shrunk does not pass for a base of which more is to come. */
+    public ModelRef afterRemoving(long count, long mentionsLeft) {
+      if (count == 0 || mentionsLeft >= corpusSize) {
+        return this;
+      }
+      Map<Integer, Long> all = new TreeMap<>(arrived);
+      all.merge(REMOVED, count, Long::sum);
+      return withArrived(all);
     }
 
     public ModelRef afterGivingUp(String reason) {

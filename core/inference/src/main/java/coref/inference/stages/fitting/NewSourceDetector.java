@@ -133,7 +133,8 @@ public final class NewSourceDetector {
   /** Whether that is so, or may be, or a lesser source has at least doubled since the fit. */
   public static boolean needsRefit(ModelRef fitted, ModelStore models, long mentions) {
     return fitted.arrived().entrySet().stream()
-        .filter(kind -> kind.getKey() != BESIDE_BASE && isNotable(kind.getValue(), mentions))
+        .filter(kind -> kind.getKey() != BESIDE_BASE && kind.getKey() != ModelRef.REMOVED)
+        .filter(kind -> isNotable(kind.getValue(), mentions))
         .anyMatch(
             kind -> kind.getKey() <= Model.UNFAMILIAR || hasDoubled(fitted, kind.getKey(), models));
   }
