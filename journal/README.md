@@ -121,6 +121,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Pages without a build tool](pages-without-a-build.md)
 - [Named users, and an audit trail beside erasure](named-users.md)
 - [Stored watchlists](stored-watchlists.md)
+- [Ranges of dates](ranges-of-dates.md)
 - [A release: an archive, and a wheel with its own Java](release.md)
 - [A short manual](the-manual.md)
 - [Reading CSV and Parquet](tables-in.md)

@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
+from date_ranges import filing_date
+
 Json = dict[str, Any]
 LISTED_FILINGS, LISTED_RELATIONS = 10, 100
 KINDS = ("owns", "owns", "directs")
@@ -71,7 +73,7 @@ class Graph:
                 self.add_relation(mention, relation, entity_of)
 
     def is_dated_right(self, mention: Json) -> bool:
-        dates, date = (self.wanted.get("date_from"), self.wanted.get("date_to")), mention.get("date")
+        dates, date = (self.wanted.get("date_from"), self.wanted.get("date_to")), filing_date(mention)
         return not any(dates) or (date is not None and overlap(dates, (date, date)))
 
     def add_relation(self, mention: Json, relation: Json, entity_of: Mapping[str, str]) -> None:
@@ -82,7 +84,7 @@ class Graph:
         if not overlap((on, on), (relation.get("start"), relation.get("end"))):
             return
         shown = ends | {key: relation[key] for key in ("kind", *TERMS) if key in relation}
-        shown |= {name: mention[key] for name, key in (("document", "doc"), ("date", "date")) if key in mention}
+        shown |= {name: it for name, it in (("document", mention.get("doc")), ("date", filing_date(mention))) if it}
         for direction, near, far in (("out", source, target), ("in", target, source)):
             if self.wanted.get("direction") in (None, direction):
                 self.ties[near][far].relations.add(json.dumps(shown | {"direction": direction}, sort_keys=True))

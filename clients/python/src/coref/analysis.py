@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from datetime import date
 
 from .reading import Reader, segment, source_filter
 from .records import Entity, Json, Mention, Resolved, Type, parse
@@ -76,7 +77,7 @@ class Analysis(Reader):
     ) -> Hits:
         """The distinct people or companies of this name and these values, the best first, from one snapshot.
 
-        An identifier, a `phone`, an `email` or an `address` needs no name beside it.
+        An identifier, a `phone`, an `email` or an `address` needs no name beside it. A date may be "1970..1980".
         With `similar=False`, similar names are tried only if nobody has the very name, which is quicker.
         With `sources`, each entity has a mention of one of them.
         """
@@ -116,9 +117,13 @@ class Analysis(Reader):
         attrs = {key: _values(values) for key, values in answer["attrs"].items()}
         return parse(Profile, answer | {"names": _values(answer["names"]), "attrs": attrs})
 
-    def timeline(self, entity: str) -> list[Mention]:
+    def timeline(
+        self, entity: str, *, date_from: date | str | None = None, date_to: date | str | None = None
+    ) -> list[Mention]:
         """Its mentions by `date`, the undated last. Of an entity with over 1,000, a sample."""
-        items = self._items(f"/v1/entities/{segment(entity)}", "mentions", order="date")
+        items = self._items(
+            f"/v1/entities/{segment(entity)}", "mentions", order="date", date_from=date_from, date_to=date_to
+        )
         return [parse(Mention, item) for item in items]
 
 

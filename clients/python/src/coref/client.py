@@ -4,7 +4,7 @@ import ssl
 import tempfile
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import nullcontext
-from datetime import timedelta
+from datetime import date, timedelta
 from http import HTTPStatus
 from typing import Literal
 
@@ -108,9 +108,15 @@ class Client(Analysis, Backups, Following, Review, Screening, Sources, Watchlist
         """A retired id gives its successor. Raises `Ambiguous` if the id may stand for several entities."""
         return parse(Entity, self._get(f"/v1/entities/{segment(id)}", limit=1))
 
-    def mentions_of(self, entity: str) -> Iterator[Mention]:
-        """All from one snapshot. Raises `Expired` if that is dropped before the last is read."""
-        return (parse(Mention, item) for item in self._items(f"/v1/entities/{segment(entity)}", "mentions"))
+    def mentions_of(
+        self, entity: str, *, date_from: date | str | None = None, date_to: date | str | None = None
+    ) -> Iterator[Mention]:
+        """All from one snapshot. Raises `Expired` if that is dropped before the last is read.
+
+        With a first or a last date, such as "2019" or "2019-05-31", those without a `date` are left out.
+        """
+        items = self._items(f"/v1/entities/{segment(entity)}", "mentions", date_from=date_from, date_to=date_to)
+        return (parse(Mention, item) for item in items)
 
     def assignments(self, epoch: int | None = None) -> Iterator[tuple[str, str]]:
         """Each mention's id with its entity's, from one snapshot: by default the newest."""

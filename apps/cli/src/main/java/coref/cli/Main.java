@@ -5,6 +5,7 @@ import coref.batch.options.ExitCodes;
 import coref.cli.client.AuditCommand;
 import coref.cli.client.BackupCommand;
 import coref.cli.client.EraseCommand;
+import coref.cli.client.FilingsCommand;
 import coref.cli.client.MatchCommand;
 import coref.cli.client.PurgeCommand;
 import coref.cli.client.QuarantineCommand;
@@ -64,6 +65,7 @@ public final class Main {
           ExtractCommand.class,
           IngestCommand.class,
           SearchCommand.class,
+          FilingsCommand.class,
           MatchCommand.class,
           WatchCommand.class,
           SuggestionsCommand.class,

@@ -52,11 +52,12 @@ record MatchExplainer(ShardClient client, SearchRequest query) {
     int index = 0;
     for (Map.Entry<String, String> attr : query.attrs().entrySet()) {
       String key = attr.getKey();
-      for (Condition wanted :
-          AttributeTerms.required(Map.ofEntries(attr), query.dateLayouts()).conditions()) {
+      for (Condition wanted : query.conditionsOf(attr)) {
+        // A date that may be in either order can be in two periods of a range, so none is counted.
+        long count = SearchRequest.isDateRange(attr) ? 0 : counts[index];
         reasons.add(
-            new Reason(
-                AttributeKeys.canonical(key), valueOf(key, wanted, mentions), counts[index++]));
+            new Reason(AttributeKeys.canonical(key), valueOf(key, wanted, mentions), count));
+        index++;
       }
     }
     return reasons;

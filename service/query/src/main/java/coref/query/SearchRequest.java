@@ -8,6 +8,7 @@ import coref.model.mentions.Mention;
 import coref.query.index.AttributeTerms;
 import coref.query.postings.TermFilter;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,7 +20,8 @@ import java.util.TreeSet;
  * @param name null if an attribute is an identifier, a phone number, an e-mail address or an
  *     address
  * @param type the only type wanted, or null
- * @param attrs for each of these, some mention of the entity has to have that value
+ * @param attrs for each of these, some mention of the entity has to have that value, or a date in
+ *     that range
  * @param similar whether to fill the page with similar names although an entity has the very name
  * @param dateLayouts the {@linkplain coref.model.Model#dateLayouts layouts} of the corpus's dates,
  *     as far as they are known
@@ -36,6 +38,7 @@ public record SearchRequest(
   public static final int MAX_LIMIT = 100;
 
   private static final int MAX_VALUES = 32;
+  private static final int MAX_RANGES = 3;
 
   /** A search that tries similar names only if it finds nobody of the very name. */
   public SearchRequest(String name, Mention.Type type, Map<String, String> attrs, int limit) {
@@ -62,6 +65,9 @@ public record SearchRequest(
       throw new BadInputException(
           "too many attributes; narrow by at most " + MAX_VALUES + " values");
     }
+    if (attrs.entrySet().stream().filter(SearchRequest::isDateRange).count() > MAX_RANGES) {
+      throw new BadInputException("too many ranges of dates; narrow by at most " + MAX_RANGES);
+    }
     if (name == null && !canFindAlone(attrs)) {
       throw new BadInputException(
           "\"name\" is missing; give a name, or else an identifier, phone, email or address that is no placeholder");
@@ -75,14 +81,33 @@ public record SearchRequest(
 
   /** Whether its results depend on the layouts of dates. */
   public boolean hasDate() {
-    return attrs.entrySet().stream()
-        .anyMatch(
-            attr ->
-                AttributeTerms.partsOf(attr.getKey(), attr.getValue()).stream()
-                    .anyMatch(
-                        part ->
-                            new AttributeValue(AttributeKeys.identity(attr.getKey()), part)
-                                .isDate()));
+    return hasDateRange()
+        || attrs.entrySet().stream()
+            .anyMatch(
+                attr ->
+                    AttributeTerms.partsOf(attr.getKey(), attr.getValue()).stream()
+                        .anyMatch(
+                            part ->
+                                new AttributeValue(AttributeKeys.identity(attr.getKey()), part)
+                                    .isDate()));
+  }
+
+  public boolean hasDateRange() {
+    return attrs.entrySet().stream().anyMatch(SearchRequest::isDateRange);
+  }
+
+  static boolean isDateRange(Map.Entry<String, String> attr) {
+    return SoughtDates.of(attr.getKey(), attr.getValue())
+        .filter(it -> it.flaw() == null)
+        .isPresent();
+  }
+
+  /** One for each of the attribute's values, or for its range of dates. */
+  List<TermFilter.Condition> conditionsOf(Map.Entry<String, String> attr) {
+    return isDateRange(attr)
+        ? List.of(
+            SoughtDates.of(attr.getKey(), attr.getValue()).orElseThrow().condition(dateLayouts))
+        : AttributeTerms.required(Map.ofEntries(attr), dateLayouts).conditions();
   }
 
   public SearchRequest withDateLayouts(Set<String> layouts) {
@@ -95,7 +120,9 @@ public record SearchRequest(
 
   /** The attributes' conditions come first, in their order. */
   TermFilter filter() {
-    TermFilter values = AttributeTerms.required(attrs, dateLayouts);
+    TermFilter values =
+        new TermFilter(
+            attrs.entrySet().stream().flatMap(attr -> conditionsOf(attr).stream()).toList());
     return sources.isEmpty()
         ? values
         : values.andAnyOf(sources.stream().mapToLong(AttributeTerms::ofSource).toArray());

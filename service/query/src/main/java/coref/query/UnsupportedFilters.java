@@ -13,6 +13,7 @@ import coref.query.shard.PostingsQuery.HasAttributeKey;
 import coref.query.shard.ShardClient;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
@@ -20,8 +21,9 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * Refuses the filters of a search that ask for more than an attribute's equal value. Taken
- * literally they would find nobody, or the wrong entities, and the answer would look exact.
+ * Refuses the filters of a search that ask for more than an attribute's equal value or a range of
+ * dates. Taken literally they would find nobody, or the wrong entities, and the answer would look
+ * exact.
  */
 public final class UnsupportedFilters {
   /** What "attr.city!=Leeds" and "attr.dob[gte]=1970" leave in the key. */
@@ -62,7 +64,7 @@ public final class UnsupportedFilters {
   private static final Set<String> TYPES = Set.of("person", "company");
 
   private static final String NO_PERIODS =
-      "a date cannot be a range or a comparison; give one year, month or day, such as 1971-04";
+      "give one year, month or day, or a range with both of its ends, as in 1971-04 or 1970..1980-06-30";
 
   /** Each round of {@link #requireKey} asks this many times as many shards as all before it. */
   private static final int SHARDS_GROWTH = 15;
@@ -145,6 +147,10 @@ public final class UnsupportedFilters {
     if (OPERATOR_IN_KEY.matcher(key).find()) {
       return "a filter can only ask for an equal value; write it as in attr.city=Leeds";
     }
+    Optional<SoughtDates> range = SoughtDates.of(key, value);
+    if (range.isPresent()) {
+      return range.get().flaw();
+    }
     return holdsDates(key) && OPEN_PERIOD.matcher(value).find() ? NO_PERIODS : null;
   }
 
@@ -158,6 +164,9 @@ public final class UnsupportedFilters {
         || (identity.equals("type") && TYPES.contains(value.toLowerCase(Locale.ROOT)))) {
       return "that is a field of a mention, and no attribute; use name= or type= in a search, or"
           + " /v1/mentions/{id} or /v1/documents/{id}";
+    }
+    if (SoughtDates.of(key, value).isPresent()) {
+      return null;
     }
     if (holdsDates(key)) {
       for (String item : AttributeTerms.partsOf(key, value)) {
@@ -179,7 +188,7 @@ public final class UnsupportedFilters {
     return (mayBeAmount && TWO_BOUNDS.matcher(value.strip()).matches())
             || RANGE.matcher(value).find()
             || WILDCARD.matcher(value).find()
-        ? "a filter has no ranges or wildcards; give the whole value"
+        ? "a filter has no wildcards, and ranges only of dates, as in 2019-01..2019-12; give the whole value"
         : null;
   }
 

@@ -20,6 +20,17 @@ public record Timeline(EntityListing listing, boolean sampled, long undated) {
 
   /** {@code cursor} is null for the first page. */
   public static Timeline of(EntitySample sample, long epoch, int limit, PageCursor cursor) {
+    return of(sample, sample.isPartial(), epoch, limit, cursor);
+  }
+
+  /** The same of the mentions in a range of dates, as far as one page of those has them. */
+  public static Timeline of(EntityListing dated, long epoch, int limit, PageCursor cursor) {
+    EntitySample some = new EntitySample(dated.entity(), dated.mentions().items());
+    return of(some, dated.mentions().next() != null, epoch, limit, cursor);
+  }
+
+  private static Timeline of(
+      EntitySample sample, boolean sampled, long epoch, int limit, PageCursor cursor) {
     long listing = ~EntityIds.parse(sample.entity().id());
     int size = sample.mentions().size();
     if (cursor != null && (cursor.listing() != listing || cursor.position() >= size)) {
@@ -43,7 +54,7 @@ public record Timeline(EntityListing listing, boolean sampled, long undated) {
     PageCursor next = from + limit < size ? new PageCursor(epoch, listing, from + limit) : null;
     return new Timeline(
         new EntityListing(sample.entity(), new ResultPage<>(page, next)),
-        sample.isPartial(),
+        sampled,
         all.stream().filter(it -> it.date == null).count());
   }
 }

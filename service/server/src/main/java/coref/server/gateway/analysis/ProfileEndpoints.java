@@ -2,9 +2,11 @@ package coref.server.gateway.analysis;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import coref.common.BadInputException;
+import coref.model.text.DateRange;
 import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.EntitySample;
 import coref.query.profile.BestRecord;
+import coref.query.profile.DatedMentions;
 import coref.query.profile.FoldedValues.FoldedValue;
 import coref.query.profile.Timeline;
 import coref.query.results.PageCursor;
@@ -41,17 +43,30 @@ public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
         ProfileEndpoints::writeRecord);
   }
 
-  /** The timeline, or without {@code order} the usual listing. */
+  /** The timeline, or without {@code order} the usual listing. Either may be of some dates only. */
   public CompletableFuture<ApiResponse> entity(ApiRequest request) {
     String order = request.parameter("order");
-    if (order == null) {
+    DateRange range =
+        DateRange.of(
+            "date_from", request.parameter("date_from"), "date_to", request.parameter("date_to"));
+    if (order == null && !range.isBounded()) {
       return queries.entity(request);
     }
-    if (!order.equals("date")) {
+    if (order != null && !order.equals("date")) {
       throw new BadInputException("\"order\" is \"%s\"; expected date".formatted(order));
     }
     int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
     PageCursor cursor = QueryEndpoints.cursor(request);
+    if (!range.isBounded()) {
+      return timeline(request, limit, cursor);
+    }
+    return order == null
+        ? listingWithin(range, request, limit, cursor)
+        : timelineWithin(range, request, limit, cursor);
+  }
+
+  private CompletableFuture<ApiResponse> timeline(
+      ApiRequest request, int limit, PageCursor cursor) {
     return queries.<Timeline>answer(
         request,
         cursor,
@@ -62,11 +77,52 @@ public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
                 reader,
                 BestRecord.MAX_MENTIONS,
                 sample -> Timeline.of(sample, reader.shards().epoch(), limit, cursor)),
-        (timeline, json) -> {
-          json.writeBooleanField("sampled", timeline.sampled());
-          json.writeNumberField("undated", timeline.undated());
-          QueryEndpoints.writeListing(timeline.listing(), json);
+        ProfileEndpoints::writeTimeline);
+  }
+
+  private CompletableFuture<ApiResponse> listingWithin(
+      DateRange range, ApiRequest request, int limit, PageCursor cursor) {
+    return queries.<DatedMentions.Page>answer(
+        request,
+        cursor,
+        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
+        reader -> DatedMentions.read(reader, request.argument(), range, limit, cursor),
+        (page, json) -> {
+          json.writeNumberField("skipped_undated", page.undated());
+          QueryEndpoints.writeListing(page.listing(), json);
         });
+  }
+
+  private record DatedTimeline(Timeline timeline, long skipped) {}
+
+  private CompletableFuture<ApiResponse> timelineWithin(
+      DateRange range, ApiRequest request, int limit, PageCursor cursor) {
+    return queries.<DatedTimeline>answer(
+        request,
+        cursor,
+        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
+        reader -> {
+          long epoch = reader.shards().epoch();
+          return DatedMentions.read(
+                  reader, request.argument(), range, BestRecord.MAX_MENTIONS, null)
+              .thenApply(
+                  found ->
+                      found.map(
+                          it ->
+                              new DatedTimeline(
+                                  Timeline.of(it.listing(), epoch, limit, cursor),
+                                  cursor == null ? it.undated() : 0)));
+        },
+        (dated, json) -> {
+          json.writeNumberField("skipped_undated", dated.skipped);
+          writeTimeline(dated.timeline, json);
+        });
+  }
+
+  private static void writeTimeline(Timeline timeline, JsonGenerator json) throws IOException {
+    json.writeBooleanField("sampled", timeline.sampled());
+    json.writeNumberField("undated", timeline.undated());
+    QueryEndpoints.writeListing(timeline.listing(), json);
   }
 
   private <T> CompletableFuture<Optional<T>> fromSample(

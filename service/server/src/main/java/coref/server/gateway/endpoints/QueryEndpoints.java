@@ -135,7 +135,11 @@ public final class QueryEndpoints {
                                   : CompletableFuture.completedFuture(page))
                       .thenApply(Optional::of);
           return reading(
-                  request, query.limit(), query.similar(), question, QueryEndpoints::writeHits)
+                  request,
+                  query.hasDateRange() ? EXPENSIVE_QUERY_ITEMS : query.limit(),
+                  query.similar(),
+                  question,
+                  QueryEndpoints::writeHits)
               .apply(snapshot);
         };
     return cursor == null

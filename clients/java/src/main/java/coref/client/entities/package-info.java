@@ -1,0 +1,2 @@
+/** Reads what one entity has. */
+package coref.client.entities;
