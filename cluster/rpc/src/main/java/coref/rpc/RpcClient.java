@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLHandshakeException;
 import org.slf4j.Logger;
@@ -43,6 +45,9 @@ public final class RpcClient {
   private final long maxSilentTicks;
   private final RateLimiter warnings = RateLimiter.create(1 / 60.0);
   private final Map<PeerAddress, PeerSession> connections = new HashMap<>();
+
+  /** They share one timer, since one for each would wake the loop again for nearly every call. */
+  private final Set<PeerSession> dueForTick = new LinkedHashSet<>();
 
   /**
    * @param maxSilence how long a peer may leave calls and a ping unanswered
@@ -77,13 +82,25 @@ public final class RpcClient {
     return reply;
   }
 
+  private void scheduleTick(PeerSession session) {
+    if (dueForTick.isEmpty()) {
+      loop.vertx().setTimer(TICK.toMillis(), timer -> tick());
+    }
+    dueForTick.add(session);
+  }
+
+  private void tick() {
+    List<PeerSession> due = List.copyOf(dueForTick);
+    dueForTick.clear();
+    due.forEach(PeerSession::tick);
+  }
+
   /** Used on the event loop only. */
   private final class PeerSession {
     private final PeerAddress peer;
     private final Map<Integer, CompletableFuture<byte[]>> unanswered = new HashMap<>();
     private final List<Frame> unsent = new ArrayList<>();
     private boolean opened;
-    private boolean ticking;
     private NetSocket socket;
     private RpcConnection trusted;
     private int lastId;
@@ -147,7 +164,7 @@ public final class RpcClient {
       Frame frame = new Frame(++lastId, call.code, payload);
       unanswered.put(frame.id(), reply);
       RpcCounts.CALLS.increment();
-      scheduleTick();
+      scheduleTick(this);
       if (trusted == null) {
         unsent.add(frame);
       } else {
@@ -169,15 +186,7 @@ public final class RpcClient {
       }
     }
 
-    private void scheduleTick() {
-      if (!ticking) {
-        ticking = true;
-        loop.vertx().setTimer(TICK.toMillis(), timer -> tick());
-      }
-    }
-
     private void tick() {
-      ticking = false;
       if (unanswered.isEmpty()) {
         return;
       }
@@ -188,7 +197,7 @@ public final class RpcClient {
       if (silence == PING_AT_TICK) {
         call(RpcMethod.PING, new byte[0], new CompletableFuture<>());
       }
-      scheduleTick();
+      scheduleTick(this);
     }
 
     private void fail(String how) {

@@ -35,6 +35,9 @@ public final class RegisterReader {
   /** Enough for an election, without which the registers cannot load. */
   private static final long ANNOUNCE_MILLIS = 4_000;
 
+  /** On busy cores a sound voter often takes half of this, and each further call takes its CPU. */
+  private static final long HEDGE_MILLIS = 20;
+
   private static final long FIRST_RETRY_MILLIS = 5;
   private static final long MAX_RETRY_MILLIS = 200;
 
@@ -224,11 +227,15 @@ public final class RegisterReader {
     /** Each is fetched from one voter, and once that is late, from one more at each retry. */
     private final Set<Version> fetching = new HashSet<>();
 
+    /** For so long only the quickest are asked. */
+    private final long hedgeMillis;
+
     private long oldestVoters;
     private Runnable cancelRetry;
 
     Round(boolean reload) {
       this.reload = reload;
+      hedgeMillis = reload || quickest.isEmpty() ? 0 : HEDGE_MILLIS;
     }
 
     CompletableFuture<RegisterValue> start() {
@@ -244,8 +251,9 @@ public final class RegisterReader {
         result.completeExceptionally(noMajority());
         return;
       }
-      long pause =
-          Math.min(left, Math.min(Math.max(waitedMillis, FIRST_RETRY_MILLIS), MAX_RETRY_MILLIS));
+      boolean asksFew = waitedMillis < hedgeMillis;
+      long retryMillis = Math.max(waitedMillis - hedgeMillis, FIRST_RETRY_MILLIS);
+      long pause = Math.min(left, asksFew ? hedgeMillis : Math.min(retryMillis, MAX_RETRY_MILLIS));
       cancelRetry = transport.schedule(pause, () -> askAll(waitedMillis + pause));
       VoterEnsemble known = knownVoters.get();
       oldestVoters = known.version();
@@ -253,7 +261,6 @@ public final class RegisterReader {
       if (waitedMillis >= FETCH_MILLIS || fetchingFrom.isEmpty()) {
         fetching.clear();
       }
-      boolean asksFew = waitedMillis == 0 && !reload && !quickest.isEmpty();
       (asksFew ? quickest : List.copyOf(voters)).forEach(this::ask);
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.hash.HashCode;
+import coref.common.ThreadPools;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
@@ -24,10 +25,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /** Both ends of the registers' calls, on the voters' status ports. */
 public final class RpcRegisters implements RegisterTransport {
   private static final Duration REREAD_VOTERS = Duration.ofMillis(500);
+
+  /** On one core, Caffeine's own executor would start a thread for each read. */
+  private static final Executor VOTERS_READER =
+      Executors.newSingleThreadExecutor(ThreadPools.daemons("known-voters"));
 
   private final EventLoop loop = StatusClient.loop();
   private final StatusClient client;
@@ -41,7 +48,10 @@ public final class RpcRegisters implements RegisterTransport {
   public static RegisterReader reader(NodeConfig node) throws IOException {
     // The file is read in the background, since a slow disk must not stop queries.
     LoadingCache<NodeConfig, VoterEnsemble> known =
-        Caffeine.newBuilder().refreshAfterWrite(REREAD_VOTERS).build(VoterEnsemble::known);
+        Caffeine.newBuilder()
+            .executor(VOTERS_READER)
+            .refreshAfterWrite(REREAD_VOTERS)
+            .build(VoterEnsemble::known);
     known.put(node, VoterEnsemble.known(node));
     return new RegisterReader(node.address(), new RpcRegisters(node), () -> known.get(node));
   }

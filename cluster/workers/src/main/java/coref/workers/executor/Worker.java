@@ -1,7 +1,6 @@
 package coref.workers.executor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
@@ -59,8 +58,8 @@ public final class Worker implements RpcServer.RpcHandler {
   /** Inboxes and writes may take a quarter of the heap. */
   private static final int LIVE_DIVISOR = 4;
 
-  /** Sent mail is seldom read twice, so little of it stays in the heap. */
-  private static final int SENT_DIVISOR = 64;
+  /** Sent mail is seldom read twice. A day's fits in this share, compressed; a load's spills. */
+  private static final int SENT_DIVISOR = 16;
 
   private final PeerAddress address;
   private final String version;
@@ -87,11 +86,7 @@ public final class Worker implements RpcServer.RpcHandler {
     this.version = version;
     this.loop = loop;
     this.machine = machine;
-    transport =
-        (peer, method, payload) ->
-            peer.equals(address)
-                ? supplyAsync(() -> answer(method, payload), loop).thenCompose(answer -> answer)
-                : network.call(peer, method, payload);
+    transport = new LoopbackTransport(address, this, loop, network);
     connections = new GridConnections(loop, network);
     liveBudget = budget(LIVE_DIVISOR);
     sentBudget = budget(SENT_DIVISOR);

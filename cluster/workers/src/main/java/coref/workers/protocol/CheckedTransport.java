@@ -35,19 +35,20 @@ public final class CheckedTransport implements Transport {
   public CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod method, byte[] payload) {
     Long last = answeredAt.get(peer);
     if (last == null || method == RpcMethod.PING || clock.since(last).compareTo(IDLE) < 0) {
-      return send(peer, method, payload);
+      return callAgain(peer, method, payload);
     }
     long began = clock.nanoTime();
-    return send(peer, RpcMethod.PING, new byte[0])
+    return callAgain(peer, RpcMethod.PING, new byte[0])
         .exceptionallyCompose(
             failure ->
                 clock.since(began).compareTo(REFUSAL) < 0
                     ? completedFuture(null)
                     : CompletableFuture.failedFuture(failure))
-        .thenCompose(checked -> send(peer, method, payload));
+        .thenCompose(checked -> callAgain(peer, method, payload));
   }
 
-  private CompletableFuture<byte[]> send(PeerAddress peer, RpcMethod method, byte[] payload) {
+  @Override
+  public CompletableFuture<byte[]> callAgain(PeerAddress peer, RpcMethod method, byte[] payload) {
     return network
         .call(peer, method, payload)
         .whenComplete(

@@ -32,6 +32,11 @@ public interface Transport {
   /** Completes on the caller's event loop. Thread-safe. */
   CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod method, byte[] payload);
 
+  /** The same for a peer whose restart since its last answer would be a failure in any case. */
+  default CompletableFuture<byte[]> callAgain(PeerAddress peer, RpcMethod method, byte[] payload) {
+    return call(peer, method, payload);
+  }
+
   /** The real one. It keeps idle connections, since making many at once takes seconds. */
   static Transport of(EventLoop loop, NodeConfig node) throws IOException {
     Duration silence =
