@@ -453,6 +453,32 @@ final class ReplicaScenariosTest {
   }
 
   @Test
+  void aCopyWhoseChunksAreDamagedMissingOrRepeatedIsRefused() throws IOException {
+    byte[] bytes = Files.readAllBytes(owners.get(0).pathOf(file.id()));
+    int size = ReplicaPeer.CHUNK_BYTES;
+    byte[][] chunks = {
+      Arrays.copyOf(bytes, size), Arrays.copyOfRange(bytes, size, 2 * size), {bytes[2 * size]}
+    };
+    SimulatedNode node = cluster.nodes.get(5);
+    for (int upload = 1; upload <= 4; upload++) {
+      node.replica.write(file, upload, 0, chunks[0]);
+    }
+    node.replica.write(file, 1, size, chunks[0]);
+    assertThatThrownBy(() -> node.replica.write(file, 1, 2L * size, chunks[2]))
+        .hasMessageContaining("damaged");
+    assertThatThrownBy(() -> node.replica.write(file, 2, 2L * size, chunks[2]))
+        .hasMessageContaining("out of order");
+    assertThatThrownBy(() -> node.replica.write(file, 3, 0, chunks[0]))
+        .hasMessageContaining("out of order");
+    assertThat(node.held()).isEmpty();
+
+    node.replica.write(file, 4, size, chunks[1]);
+    node.replica.write(file, 4, 2L * size, chunks[2]);
+    assertThat(node.pathOf(file.id())).hasBinaryContent(bytes);
+    assertThat(node.files.resolveSibling("incoming")).isEmptyDirectory();
+  }
+
+  @Test
   void fullDisksGetSubstitutesUntilThereAreNone() throws IOException {
     owners.forEach(node -> node.full = true);
     file = BlobFile.of(cluster.writeSegment(cluster.leader, 2, 0, 1));

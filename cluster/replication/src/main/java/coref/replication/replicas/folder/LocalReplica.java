@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -140,15 +139,13 @@ public final class LocalReplica implements ReplicaPeer {
     try {
       requireInService();
       folder.requireRoomForNewFile(file.bytes() - offset);
-      Files.write(
-          partial, chunk, offset == 0 ? StandardOpenOption.CREATE_NEW : StandardOpenOption.APPEND);
-      awaitsMore = offset + chunk.length < file.bytes();
+      awaitsMore = !folder.receiving(partial).append(file, offset, chunk);
       if (!awaitsMore) {
         folder.add(file, partial);
       }
     } finally {
       if (!awaitsMore) {
-        Files.deleteIfExists(partial);
+        folder.delete(partial);
       }
     }
   }
@@ -162,6 +159,9 @@ public final class LocalReplica implements ReplicaPeer {
     }
     Path link = Files.createLink(folder.newIncoming(file.id()), written);
     try {
+      if (!file.isAt(link)) {
+        throw new IOException(written + " is damaged");
+      }
       folder.add(file, link);
     } finally {
       Files.deleteIfExists(link);

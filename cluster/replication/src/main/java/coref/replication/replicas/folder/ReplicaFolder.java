@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -70,6 +71,7 @@ public final class ReplicaFolder {
 
   private final Set<Path> undeletable = ConcurrentHashMap.newKeySet();
 
+  private final Map<Path, IncomingFile> receiving = new ConcurrentHashMap<>();
   private final Object namesLock = new Object();
   private final AtomicLong namesChanged = new AtomicLong(1);
   private long namesSynced;
@@ -138,6 +140,11 @@ public final class ReplicaFolder {
     return incoming.resolve(id + "-" + Long.toHexString(upload));
   }
 
+  /** It is forgotten when the path is {@linkplain #delete(Path) deleted}. */
+  IncomingFile receiving(Path partial) {
+    return receiving.computeIfAbsent(partial, IncomingFile::new);
+  }
+
   static long idOfIncoming(Path file) {
     return Long.parseLong(file.getFileName().toString().split("-", -1)[0]);
   }
@@ -170,13 +177,11 @@ public final class ReplicaFolder {
   }
 
   /**
-   * Checks a new file, and makes it durable. It never takes the place of another. It gets its name
-   * before it is synced, so that one commit of the file system's journal covers both.
+   * Makes a new file durable that has been checked. It never takes the place of another. It gets
+   * its name before it is synced, so that one commit of the file system's journal covers both.
    */
   void add(BlobFile file, Path whole) throws IOException {
-    if (!file.isAt(whole)) {
-      throw new IOException("blob %d has arrived damaged".formatted(file.id()));
-    }
+
     if (!moveUnlessHeld(file.id(), whole)) {
       if (verify(file) != CopyState.INTACT) {
         throw new IOException("it has another file with the id " + file.id());
@@ -288,6 +293,7 @@ public final class ReplicaFolder {
 
   /** A failure is only noted, so that one bad file holds up no other work. */
   void delete(Path file) {
+    receiving.remove(file);
     try {
       Files.deleteIfExists(file);
     } catch (IOException e) {
