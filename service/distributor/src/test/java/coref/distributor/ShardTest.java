@@ -27,7 +27,6 @@ import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.ShardTask;
-import coref.store.worker.StageWrites;
 import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -596,40 +595,6 @@ final class ShardTest {
     try (ShardView view = local.environment.segments().open(manifest, SHARD)) {
       assertThat(view.parse(PACKED, key, ChunkReader::varint)).isNull();
     }
-  }
-
-  @Test
-  void shardsThatFillAlikeMergeInDifferentEpochs() throws IOException {
-    Set<Long> epochsOfFirstMerge = new HashSet<>();
-    for (int shard = 0; shard < 24; shard++) {
-      Sharding sharding = new Sharding(24);
-      List<Segment> stack = List.of();
-      for (long epoch = 1, merged = 0; merged == 0; epoch++) {
-        long first = sharding.firstKey(shard);
-        long step = (sharding.lastKey(shard) - first) / 1000;
-        // Two large layers, whose merge falls due in the third epoch.
-        int rows = epoch <= 2 ? 1000 : 50;
-        Compactor.CompactionLimits limits =
-            new Compactor.CompactionLimits(50_000, 1 << 30, epoch <= 2 ? 9 : 1, 0.9);
-        Stage fill =
-            (own, exchange, counters) ->
-                LongStream.range(0, rows).forEach(i -> own.put(PACKED, first + i * step, row(100)));
-        StageWrites writes =
-            new ShardTask(fill, sharding, shard, stack)
-                .run(local.environment, List.of(), List.of())
-                .writes();
-        Counters counters =
-            new ShardTask(new WriteSegmentsStage(epoch, limits), sharding, shard, stack)
-                .run(local.environment, List.of(writes), List.of())
-                .counters();
-        stack = WriteSegmentsStage.stacks(counters, List.of(stack)).get(0);
-        merged = counters.get(WriteSegmentsStage.COMPACTED_BYTES);
-        if (merged > 0) {
-          epochsOfFirstMerge.add(epoch);
-        }
-      }
-    }
-    assertThat(epochsOfFirstMerge).hasSizeGreaterThan(3);
   }
 
   private long storedBytes() {

@@ -60,10 +60,13 @@ public final class DiskBudget {
   /** For each mention of a refit's slice: its messages, and the copies of its new rows. */
   private static final long SLICE_BYTES_PER_MENTION = 2 << 10;
 
-  /** An idle epoch's merges leave the room for so large a share of new mentions. */
+  /** Merges leave the room for so large a share of new mentions. */
   private static final double DAY_SHARE = 0.04;
 
-  /** They may always borrow this share of the rebuild's reserve, or a full disk would stay full. */
+  /**
+   * They may always borrow this share of the rebuild's reserve, and all of it in an idle epoch
+   * while mentions are refused.
+   */
   private static final double BORROWED_SHARE = 0.25;
 
   /** A node that has space for fewer may be refusing every request. */
@@ -131,8 +134,11 @@ public final class DiskBudget {
     RefitDiskSpace diskSpace = decideRefit(refit, wanted <= room);
     long left = spare - (diskSpace == RefitDiskSpace.ENOUGH ? slice : 0);
     long reserve = keepsReserve ? RebuildReserve.onEachDisk(base, mostCopies(), shards) : 0;
-    if (mentions == 0 && reserve > 0) {
-      // What merges replace stays for a minute, and a day that came meanwhile would be refused.
+    double freeRatio = Math.max(1, room - reserve) / (onDisk(base, family -> true, copies) + 1);
+    boolean digsOut = mentions == 0 && freeRatio < CRITICAL_SPACE_RATIO;
+    if (reserve > 0
+        && !digsOut) { // What merges replace stays for a minute, and a day that came meanwhile
+      // would be refused.
       long day = (long) (DAY_SHARE * base.resolution().mentions()) * BYTES_PER_MENTION / shards;
       left = Math.max(left - reserve - day, Math.min(left, (long) (BORROWED_SHARE * reserve)));
     }
@@ -141,7 +147,7 @@ public final class DiskBudget {
     return new Allowance(
         diskSpace,
         (left >> Math.min(failures, Long.SIZE - 1)) / mostCopies(),
-        refitWaits ? 0 : Math.max(1, room - reserve) / (onDisk(base, family -> true, copies) + 1));
+        refitWaits ? 0 : freeRatio);
   }
 
   /** A refit that would fit without the epoch's mentions waits for as long as they keep coming. */

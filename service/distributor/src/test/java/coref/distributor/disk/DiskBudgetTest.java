@@ -94,7 +94,7 @@ class DiskBudgetTest {
   }
 
   @Test
-  void theReserveForARebuildIsNoRoomForGarbageOrForIdleMerges() {
+  void theReserveForARebuildIsNoRoomForGarbageOrForMerges() {
     Manifest empty = Manifest.empty(1, 0);
     Segment derived = new Segment(TableFamily.DIRECTORY, 1, 1000 << 20, 0, 0, Long.MAX_VALUE);
     Manifest base = empty.withSegments(List.of(List.of(derived)));
@@ -104,7 +104,8 @@ class DiskBudgetTest {
     assertThat(budget.allocate(2 * reserve, base, 0).mergedBytes()).isEqualTo(reserve);
     DiskBudget.Allowance whileIngestIsRefused = budget.allocate(reserve, base, 0);
     assertThat(whileIngestIsRefused.freeRatio()).isLessThan(DiskBudget.CRITICAL_SPACE_RATIO);
-    assertThat(whileIngestIsRefused.mergedBytes()).isBetween(reserve / 8, reserve / 2);
+    assertThat(whileIngestIsRefused.mergedBytes()).isEqualTo(reserve);
+    assertThat(budget.allocate(reserve, base, 1).mergedBytes()).isBetween(reserve / 8, reserve / 2);
     assertThat(
             new DiskBudget(family -> 1, false, ROOM, () -> 0)
                 .allocate(reserve, base, 0)

@@ -41,7 +41,9 @@ import java.util.stream.Stream;
  *   <li>Slices are merged in full at a pace that rises with the garbage. So all shards have about
  *       as much to do in an epoch, and none keeps the others waiting.
  *   <li>A day's epoch {@linkplain CompactionLimits#forDay puts its merges off}.
- *   <li>A small epoch's merges follow from the stack that it finds. So they are {@linkplain
+ *   <li>A small epoch merges old segments by chance, and all shards share that draw. So a few
+ *       epochs merge everywhere, and the others wait for no shard's merge.
+ *   <li>Its merges follow from its size and the stack that it finds. So they are {@linkplain
  *       PreparedMerges made in the background} once the epoch before has written that stack.
  * </ul>
  */
@@ -197,12 +199,6 @@ public final class Compactor {
   private final int shard;
   private final KeySlice whole;
 
-  /**
-   * From 0 to 1, and the same when a task is run again. It is random from shard to shard, and a
-   * low-discrepancy sequence from epoch to epoch, so no shard loses many draws in a row.
-   */
-  private final double seededRandom;
-
   public Compactor(
       SegmentCache folder,
       ExecutorService writers,
@@ -225,8 +221,17 @@ public final class Compactor {
     this.sharding = sharding;
     this.shard = shard;
     this.whole = KeySlice.of(sharding, shard);
-    this.seededRandom =
-        ((Hashes.of(shard, family.ordinal()) + epoch * GOLDEN_RATIO) >>> 11) * 0x1p-53;
+  }
+
+  /**
+   * From 0 to 1, and the same when a task is run again. It is a low-discrepancy sequence from epoch
+   * to epoch, so no shard loses many draws in a row.
+   *
+   * @param shared whether all shards get the same number
+   */
+  private double draw(boolean shared) {
+    return ((Hashes.of(shared ? 0 : shard, family.ordinal()) + epoch * GOLDEN_RATIO) >>> 11)
+        * 0x1p-53;
   }
 
   /**
@@ -268,11 +273,7 @@ public final class Compactor {
     }
     List<Layer> delta = Stream.concat(layers.stream().skip(kept), writes.stream()).toList();
     List<Layer> joining = large ? delta : List.of();
-    // A small epoch goes by the delta before its own, which is known in time to prepare the merges.
-    long deltaBytes =
-        small && old < segments.size()
-            ? segments.get(segments.size() - 1).bytes()
-            : whole.bytesOf(delta);
+    long deltaBytes = small ? writtenBytes : whole.bytesOf(delta);
     long budget = Math.max(limits.minBudget, BUDGET_IN_DELTAS * deltaBytes);
     List<MergePlan> merges =
         plan(segments.subList(0, old), layers.subList(0, old), joining, budget, small);
@@ -288,7 +289,7 @@ public final class Compactor {
     List<KeySlice> slices = whole.splitAlong(segments.subList(0, old), SLICES);
     for (KeySlice slice : files(delta, without(slices, large ? merges : List.of()))) {
       // Only the last file trains a dictionary, since later files reuse that of the newest.
-      boolean trains = seededRandom < NEW_DICTIONARY && slice.last() == whole.last();
+      boolean trains = draw(small) < NEW_DICTIONARY && slice.last() == whole.last();
       List<Layer> lenders = trains ? List.of() : layers;
       files.add(() -> write(slice, contentsOf(stored, slice, beneath, lenders, !large)));
     }
@@ -309,7 +310,7 @@ public final class Compactor {
     stack.addAll(added);
     if (small && limits.minBudget == 0) {
       Compactor next = new Compactor(folder, writers, epoch + 1, limits, family, sharding, shard);
-      folder.preparedMerges().forecast(epoch + 1, () -> next.prepareMerges(stack));
+      folder.preparedMerges().forecast(epoch + 1, () -> next.prepareMerges(stack, budget));
     }
     return new Result(List.copyOf(stack), Segment.bytesOf(added), Segment.bytesOf(merged));
   }
@@ -327,14 +328,14 @@ public final class Compactor {
         && new KeySlice(segment.firstKey(), segment.lastKey()).contains(whole);
   }
 
-  /** Makes the merges that this epoch will make on this stack, if it turns out to be small. */
-  private void prepareMerges(List<Segment> stack) throws IOException {
+  /** Makes the merges that this epoch will make on this stack, if it is as small as the last. */
+  private void prepareMerges(List<Segment> stack, long budget) throws IOException {
     int old = countOld(stack);
     Optional<MergePlan> ofYoung = youngMerge(stack);
     if (ofYoung.isEmpty() && (old == 0 || old == stack.size())) {
       return;
     }
-    long budget = BUDGET_IN_DELTAS * stack.get(stack.size() - 1).bytes();
+
     try (ShardView view = folder.open(ofYoung.isPresent() ? stack : stack.subList(0, old))) {
       List<MergePlan> merges =
           plan(stack.subList(0, old), view.layers().subList(0, old), List.of(), budget, true);
@@ -428,6 +429,7 @@ public final class Compactor {
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget, boolean small) {
     // A small epoch waits until each file is on three disks, even one that was prepared.
     long fileBytes = small ? Math.min(limits.fileBytes, limits.youngBytes) : limits.fileBytes;
+    double draw = draw(small);
     List<KeySlice> slices = whole.splitAlong(segments, SLICES);
     List<MergePlan> full =
         Double.isInfinite(maxGarbage)
@@ -436,14 +438,16 @@ public final class Compactor {
     List<MergePlan> merges =
         new ArrayList<>(
             withinBudget(
-                new MergeQueue(segments).byReclaimedSpace(full), budget, limits.freeBytes));
+                new MergeQueue(segments).byReclaimedSpace(full), budget, limits.freeBytes, draw));
     // The estimate reads from every file, and most small epochs could not afford to act on it.
     if (!merges.isEmpty()) {
       double garbage =
           1 - GarbageEstimator.liveBytes(layers, slices) / (double) Segment.bytesOf(segments);
       double urge = Math.min(1, garbage / maxGarbage - 0.5);
       int count =
-          urge > 0 ? withinBudget(merges, (long) (urge * budget), limits.freeBytes).size() : 0;
+          urge > 0
+              ? withinBudget(merges, (long) (urge * budget), limits.freeBytes, draw).size()
+              : 0;
       merges.subList(count, merges.size()).clear();
     }
     List<MergePlan> due =
@@ -451,7 +455,7 @@ public final class Compactor {
     long room = limits.freeBytes - merges.stream().mapToLong(MergePlan::bytes).sum();
     List<MergePlan> deepestFirst = new MergeQueue(segments).deepestFirst(due);
     if (!due.isEmpty() && canFinish(due)) {
-      merges.addAll(withinBudget(deepestFirst, stagger(deepestFirst.get(0), budget), room));
+      merges.addAll(withinBudget(deepestFirst, stagger(deepestFirst.get(0), budget), room, draw));
     }
     return merges;
   }
@@ -489,14 +493,14 @@ public final class Compactor {
 
   /**
    * The first merges that fit the budget. One that fits in part is drawn with that chance. So small
-   * epochs keep to their budget on average, with no account to carry over, and the shards of a
-   * node, which all fill alike, do not all merge in the same one.
+   * epochs keep to their budget on average, with no account to carry over.
    */
-  private List<MergePlan> withinBudget(List<MergePlan> due, long budget, long room) {
+  private static List<MergePlan> withinBudget(
+      List<MergePlan> due, long budget, long room, double draw) {
     int count = 0;
     for (long spent = 0; count < due.size(); count++) {
       long bytes = due.get(count).bytes();
-      if (Math.min(room, budget) - spent < bytes * seededRandom) {
+      if (Math.min(room, budget) - spent < bytes * draw) {
         break;
       }
       spent += bytes;
