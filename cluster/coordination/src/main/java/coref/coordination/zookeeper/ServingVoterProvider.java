@@ -26,7 +26,9 @@ import org.apache.zookeeper.client.HostProvider;
  * of voters is not older than this node's.
  *
  * <p>ZooKeeper's client would try them in turn, and lose up to three seconds on each that is silent
- * or still voting. This node's own voter is asked first: it is seldom lost while the node is not.
+ * or still voting. This node's own voter is asked first: it is seldom lost while the node is not. A
+ * voter that has not taken the session is asked last, since one whose disk hangs still says that it
+ * serves.
  */
 final class ServingVoterProvider implements HostProvider {
   /** How long to wait for an answer before the next voter is asked as well. */
@@ -46,6 +48,9 @@ final class ServingVoterProvider implements HostProvider {
   private final IntPredicate places;
   private VoterEnsemble ensemble;
   private boolean connectedBefore;
+
+  /** Those that were chosen since the last connection, the latest last. */
+  private final List<NodeAddress> tried = new ArrayList<>();
 
   /** Uses only the voters at these places of their list. */
   ServingVoterProvider(NodeConfig node, IntPredicate places) throws IOException {
@@ -87,6 +92,8 @@ final class ServingVoterProvider implements HostProvider {
                     });
         NodeAddress found = serving.poll(Math.max(HEDGE_DELAY_MILLIS[asked], pause), MILLISECONDS);
         if (found != null) {
+          tried.remove(found);
+          tried.add(found);
           return found.socket(NodePort.VOTER_CLIENT);
         }
       }
@@ -106,7 +113,9 @@ final class ServingVoterProvider implements HostProvider {
     List<NodeAddress> voters =
         new ArrayList<>(IntStream.range(0, all.size()).filter(places).mapToObj(all::get).toList());
     Collections.shuffle(voters);
-    voters.sort(Comparator.comparing(voter -> !voter.equals(node.address())));
+    voters.sort(
+        Comparator.<NodeAddress>comparingInt(tried::indexOf)
+            .thenComparing(voter -> !voter.equals(node.address())));
     return voters;
   }
 
@@ -119,6 +128,7 @@ final class ServingVoterProvider implements HostProvider {
   @Override
   public void onConnected() {
     connectedBefore = true;
+    tried.clear();
   }
 
   @Override
