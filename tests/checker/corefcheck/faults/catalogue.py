@@ -111,6 +111,8 @@ def _successions():
     ]:
         inject = partial(succession.lose_distributor, failure=failure, moment=moment)
         yield name, Kind(inject, "four nodes", "a larger --backlog", *needs)
+    needs = ("six nodes", "a larger --backlog", "namespaces")
+    yield "cut-distributor-and-plain-node-mid-day", Kind(succession.cut_distributor_and_plain_node, *needs)
     inject = partial(succession.lose_distributor, failure=outages.kill_node, moment="mid-day", twice=True)
     yield "kill-two-distributors-mid-day", Kind(inject, "four nodes", "a larger --backlog")
 

@@ -53,6 +53,23 @@ def lose_distributor(injector: Injector, failure: Failure, moment: str, twice: b
     injector.give_up(f"one of {MAX_DAYS} days is under way when its distributor is lost")
 
 
+def cut_distributor_and_plain_node(injector: Injector) -> None:
+    """The two may serve the same shards, which their third owners then have to answer for."""
+    cluster, node = injector.cluster, injector.node_with("distributor")
+    victims = [node, injector.rng.choice(cluster.others(*injector.expect("there are voters", cluster.voters)))]
+    others = cluster.others(*victims)
+    with ThreadPoolExecutor(1) as pool:
+        struck = pool.submit(await_mid_day, injector, node, len(node.log("distributor")), after=3)
+        sent = send_day(injector, others)
+        struck.result()
+    with cluster.network.dropping((victims, others), (others, victims)):
+        with injector.fault(victims, roles=["distributor"], minority=victims, under_three=victims):
+            time.sleep(20)
+            sent()
+            injector.await_progress_without(*victims)
+            injector.expect_answers(others)
+
+
 def send_day(injector: Injector, nodes: list[Node]) -> Callable[[], object]:
     """Begins to send half of what one epoch may take. Call the result to wait until all is acknowledged."""
     cluster, writers = injector.cluster, injector.workload.writers

@@ -16,6 +16,7 @@ import coref.coordination.zookeeper.MembershipCache;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.node.election.DistributorStatus;
 import coref.node.restart.ClusterState;
+import coref.replication.replicas.ReplicaPlan;
 import coref.replication.storage.StorageHealth;
 import coref.rpc.tls.NodeTls;
 import coref.server.gateway.backend.ClusterHealth;
@@ -99,6 +100,24 @@ final class ClusterView {
   /** Whom to ask about a shard of a snapshot that has so many. */
   List<String> servingNodes(int shard, int shards) {
     return placements.current().servingNodes(shard, shards);
+  }
+
+  /**
+   * The owner of the shard's files that does not serve it, if it has all that a read needs.
+   *
+   * @param ofRecord whether the read needs no derived table
+   */
+  Optional<String> standbyNode(int shard, int shards, ReplicaPlan plan, boolean ofRecord) {
+    if (plan.shards() != shards) {
+      return Optional.empty();
+    }
+    List<NodeAddress> owners =
+        plan.keepers(shard, ofRecord ? NodeConfig.REPLICATION_FACTOR : plan.derived().kept());
+    List<String> serving = servingNodes(shard, shards);
+    return members().all().stream()
+        .filter(it -> it.live() && owners.contains(it.address()) && !serving.contains(it.id()))
+        .map(ClusterMember::id)
+        .findFirst();
   }
 
   /** Who fetches a shard whose holders are both down. All gateways choose the same node. */

@@ -339,7 +339,11 @@ public final class NodeServer implements Deployment {
                   ? server.answer(read)
                   : nodeClients.call(holder, RpcMethod.READ, read.toBytes());
       return reads
-          .read(cluster.servingNodes(shard, shards), timeout, attempt)
+          .read(
+              cluster.servingNodes(shard, shards),
+              () -> cluster.standbyNode(shard, shards, storage.knownReplicaPlan(), bulk),
+              timeout,
+              attempt)
           .exceptionallyCompose(
               failure ->
                   failure instanceof HedgedReads.AllReplicasFailedException

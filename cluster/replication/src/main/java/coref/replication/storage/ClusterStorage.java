@@ -113,6 +113,11 @@ public final class ClusterStorage implements Storage {
     return replicas.readPlan();
   }
 
+  /** As this process last heard. It never blocks. */
+  public ReplicaPlan knownReplicaPlan() {
+    return replicas.knownPlan();
+  }
+
   /** Takes charge of the replica store. Call it before the first epoch. */
   public ReplicaLeader leadReplicas(String leaderZnode, Supplier<ServingPlan> serving)
       throws IOException {

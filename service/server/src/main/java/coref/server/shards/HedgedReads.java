@@ -11,9 +11,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Hedged reads (Dean and Barroso, "The Tail at Scale", 2013): reads a shard from whichever of its
@@ -24,6 +26,9 @@ import java.util.function.LongSupplier;
  * one. The suspicion ends if its own answer follows soon: a busy core stalls often, but not for
  * long. Hedges are rate-limited, since in an overload every read is late, and asking twice would
  * double the load.
+ *
+ * <p>A <em>standby</em> has the shard's files but none of it in memory. It is asked only when all
+ * the others are very late, as when both are cut off.
  */
 public final class HedgedReads {
   /**
@@ -49,6 +54,9 @@ public final class HedgedReads {
    * One hedge is allowed for this many reads. A read that gets none waits this many times as long.
    */
   private static final int READS_PER_HEDGE = 10;
+
+  /** The standby is asked after this part of the deadline. */
+  private static final int STANDBY_FRACTION = 8;
 
   /** Enough for the reads that are under way at a node when it is lost. */
   static final int MAX_HEDGE_BURST = 100;
@@ -87,7 +95,16 @@ public final class HedgedReads {
 
   /** Asks the nodes that hold a shard. This node goes first, and then the others in this order. */
   public CompletableFuture<byte[]> read(List<String> nodes, Timeouts timeout, ReplicaRead attempt) {
-    HedgedRead race = new HedgedRead(new ArrayList<>(nodes), timeout, attempt);
+    return read(nodes, Optional::empty, timeout, attempt);
+  }
+
+  /** The same with a standby, which is looked up only if it is needed. */
+  public CompletableFuture<byte[]> read(
+      List<String> nodes,
+      Supplier<Optional<String>> standby,
+      Timeouts timeout,
+      ReplicaRead attempt) {
+    HedgedRead race = new HedgedRead(new ArrayList<>(nodes), standby, timeout, attempt);
     loop.runInlineOrSchedule(race::start);
     return race.result;
   }
@@ -104,8 +121,16 @@ public final class HedgedReads {
     private boolean busy;
     private long timer = -1;
 
-    HedgedRead(List<String> nodes, Timeouts timeout, ReplicaRead attempt) {
+    /** Null once it has been looked up. */
+    private Supplier<Optional<String>> standby;
+
+    HedgedRead(
+        List<String> nodes,
+        Supplier<Optional<String>> standby,
+        Timeouts timeout,
+        ReplicaRead attempt) {
       this.nodes = nodes;
+      this.standby = standby;
       this.timeouts = timeout;
       this.attempt = attempt;
     }
@@ -126,15 +151,38 @@ public final class HedgedReads {
     private void askNext() {
       int index = asked++;
       loop.vertx().cancelTimer(timer);
-      timer =
-          asked < nodes.size()
-              ? loop.vertx().setTimer(timeouts.hedge.toMillis(), late -> hedge())
-              : loop.vertx().setTimer(timeouts.deadline.toMillis(), late -> giveUp("all are late"));
+      if (asked < nodes.size()) {
+        timer = loop.vertx().setTimer(timeouts.hedge.toMillis(), late -> hedge());
+      } else if (standby != null) {
+        long pause = 1 + timeouts.deadline.toMillis() / STANDBY_FRACTION;
+        timer = loop.vertx().setTimer(pause, late -> askStandby(pause));
+      } else {
+        giveUpAfter(timeouts.deadline.toMillis());
+      }
       var unused =
           completedFuture(nodes.get(index))
               .thenCompose(attempt::at)
               .whenCompleteAsync(
                   (reply, failure) -> ended(index, reply, failure), loop::runInlineOrSchedule);
+    }
+
+    private void giveUpAfter(long millis) {
+      timer = loop.vertx().setTimer(millis, late -> giveUp("all are late"));
+    }
+
+    private void askStandby(long waitedMillis) {
+      if (addStandby()) {
+        askNext();
+      } else {
+        giveUpAfter(timeouts.deadline.toMillis() - waitedMillis);
+      }
+    }
+
+    /** Returns whether there is one that has not been asked. */
+    private boolean addStandby() {
+      Optional<String> node = standby == null ? Optional.empty() : standby.get();
+      standby = null;
+      return node.filter(it -> !nodes.contains(it)).map(nodes::add).orElse(false);
     }
 
     private void hedge() {
@@ -160,7 +208,7 @@ public final class HedgedReads {
         loop.vertx().cancelTimer(timer);
         nodes.subList(0, index).forEach(loser -> slowSince.put(loser, clock.getAsLong()));
         result.complete(reply);
-      } else if (++failed == nodes.size()) {
+      } else if (++failed == nodes.size() && (busy || !addStandby())) {
         giveUp(
             (failure instanceof CompletionException ? failure.getCause() : failure).getMessage());
       } else if (asked < nodes.size()) {

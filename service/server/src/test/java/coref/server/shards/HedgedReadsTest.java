@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -95,6 +96,28 @@ class HedgedReadsTest {
     nanos.addAndGet(NEVER.toNanos());
     stalled.complete("stalled".getBytes(UTF_8));
     assertThat(read(new Timeouts(NEVER, NEVER), "stalled", "b")).isEqualTo("stalled");
+  }
+
+  private String readWithStandby(Duration deadline, String... nodes) throws Exception {
+    var answer =
+        reads.read(
+            List.of(nodes), () -> Optional.of("third"), new Timeouts(SOON, deadline), this::ask);
+    return new String(answer.get(1, MINUTES), UTF_8);
+  }
+
+  @Test
+  void theStandbyAnswersForTwoCopiesThatAreSilentOrDead() throws Exception {
+    assertThat(readWithStandby(Duration.ofSeconds(1), "paused", "stalled")).isEqualTo("third");
+    assertThat(readWithStandby(Duration.ofSeconds(1), "dead", "paused")).isEqualTo("third");
+    assertThat(readWithStandby(NEVER, "dead", "dead")).isEqualTo("third");
+  }
+
+  @Test
+  void theStandbyIsSparedWhileACopyAnswersOrIsMerelyBusy() throws Exception {
+    assertThat(readWithStandby(NEVER, "paused", "b")).isEqualTo("b");
+    assertThatThrownBy(() -> readWithStandby(NEVER, "busy", "busy"))
+        .hasCauseInstanceOf(IOException.class);
+    assertThat(asked).doesNotContain("third");
   }
 
   @Test

@@ -138,6 +138,11 @@ public final class ReplicaStore implements AutoCloseable {
     return node.lostAfter();
   }
 
+  /** As this process last heard, or {@link ReplicaPlan#NONE}. */
+  public ReplicaPlan knownPlan() {
+    return plans.ifKnown().orElse(ReplicaPlan.NONE);
+  }
+
   /** As this process last heard. */
   public DerivedCopies derivedCopies() {
     return plans.ifKnown().map(ReplicaPlan::derived).orElse(DerivedCopies.THREE);
