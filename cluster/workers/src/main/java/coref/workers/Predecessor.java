@@ -47,6 +47,11 @@ final class Predecessor {
         .max(AttemptState.OLDEST_FIRST);
   }
 
+  /** Whether {@link #input} has found an attempt that is yet to be taken. */
+  boolean hasAttempt() {
+    return attempt.isPresent();
+  }
+
   /** The attempt whose input was found, for this distributor's first one to continue. */
   Optional<AttemptState> takeAttempt(int shards) {
     Optional<AttemptState> taken = attempt.filter(found -> found.view().shards() == shards);

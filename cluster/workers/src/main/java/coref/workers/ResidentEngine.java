@@ -189,7 +189,9 @@ public final class ResidentEngine implements EpochWorkers.Factory {
         if (!usable.isEmpty()) {
           hasHadWorkers = true;
           Set<PeerAddress> awaited = awaitedHolders(live, usable);
-          if (awaited.isEmpty() || scheduler.since(began).compareTo(HOLDER_WAIT) > 0) {
+          if (awaited.isEmpty()
+              || canContinueWith(usable)
+              || scheduler.since(began).compareTo(HOLDER_WAIT) > 0) {
             overdue.addAll(awaited);
             return withoutFlapping(usable);
           }
@@ -199,6 +201,15 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     } finally {
       withoutWorkersSince = null;
     }
+  }
+
+  /**
+   * Whether there is a predecessor's attempt, and every shard has one of these with its files. The
+   * missing workers were then at work a moment ago, so they are cut off rather than starting.
+   */
+  private boolean canContinueWith(Map<PeerAddress, String> usable) {
+    return predecessor.hasAttempt()
+        && nodesWithFiles(byName(usable), placement.get()).stream().noneMatch(List::isEmpty);
   }
 
   /** The live holders of the shards that have no usable one. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.coordination.placement.ShardPlacement;
 import coref.dataflow.Packet;
+import coref.replication.replicas.ReplicaPlan;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
 import coref.store.snapshot.Manifest;
@@ -47,6 +48,8 @@ final class SimulatedCluster {
   ExchangeSettings settings = ExchangeSettings.STANDARD;
 
   /** Is called before each task. */
+  ReplicaPlan plan = ReplicaPlan.NONE;
+
   BiConsumer<Node, ShardTask> beforeTask = (node, task) -> {};
 
   /** Where tasks find storage; or null for stages that need none. */
@@ -85,6 +88,7 @@ final class SimulatedCluster {
     }
     ShardPlacement placement = new ShardPlacement(copies);
     engine.setPlacement(() -> placement);
+    engine.setReplicaPlan(() -> plan);
     return engine;
   }
 

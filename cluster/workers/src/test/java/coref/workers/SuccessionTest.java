@@ -2,7 +2,9 @@ package coref.workers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.config.NodeAddress;
 import coref.distributor.EpochLoop;
+import coref.replication.replicas.ReplicaPlan;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
 import coref.store.log.IngestLog;
@@ -15,11 +17,13 @@ import coref.workers.SimulatedCluster.DistributorDied;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -148,6 +152,23 @@ class SuccessionTest {
 
     assertThat(publishedRows()).isEqualTo(expected);
     assertThat(tasks).isBetween(all + 1, all + all / NODES);
+  }
+
+  @Test
+  void aShardWhoseTwoHoldersAreCutOffGoesToItsThirdOwnerWithoutAWait() throws Exception {
+    start(true);
+    Map<String, Long> expected = publishedRows();
+    int all = tasks;
+    start(true);
+    dieAfterTasks(all / 2);
+    List<NodeAddress> owners =
+        Stream.of("n0", "n1", "n2").map(it -> new NodeAddress(it, 7000)).toList();
+    cluster.plan = new ReplicaPlan(1, List.of(), Collections.nCopies(SHARDS, owners), false);
+    cluster.nodes.subList(0, 2).forEach(node -> cluster.isolate(node, true));
+    Duration elected = cluster.network.now();
+
+    assertThat(publishedRows()).isEqualTo(expected);
+    assertThat(cluster.network.now().minus(elected)).isLessThan(Duration.ofSeconds(10));
   }
 
   /** The dead one may have listed its blobs for deletion. */
