@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.batch.SnapshotRows;
+import coref.inference.blocking.BlockMembers;
 import coref.inference.blocking.BlockingIndexRow;
 import coref.inference.blocking.ValueHolders;
 import coref.inference.entities.StoredEntity;
@@ -24,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -180,12 +182,11 @@ public final class InvariantChecker {
   private static void checkBlock(
       long key, Set<Long> entities, long mentions, SnapshotRows snapshot) {
     ShardLookup index = snapshot.shardFor(key);
-    BlockingIndexRow block =
-        BlockingIndexRow.of(index.rows().get(index.tables().keys(), key), List.of());
-    assertThat(block.size()).isLessThanOrEqualTo(entities.size());
+    BlockMembers block = BlockMembers.of(key, index);
+    assertThat(block.count()).isLessThanOrEqualTo(entities.size());
     if (mentions <= BlockingIndexRow.MAX_LISTED / 2) {
-      assertThat(block.size()).as("of a block that was never full").isEqualTo(entities.size());
+      assertThat(block.count()).as("of a block that was never full").isEqualTo(entities.size());
     }
-    assertThat(block.listed()).allMatch(update -> entities.contains(update.entity()));
+    assertThat(Arrays.stream(block.listed())).allMatch(entities::contains);
   }
 }

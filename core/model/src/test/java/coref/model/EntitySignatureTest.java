@@ -56,6 +56,23 @@ class EntitySignatureTest {
         .isEqualTo(5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1961-03-02, -4", "1961-08-14, -1", "1967-03-14, 0", "1967-08-14, 3"})
+  void anEqualYearOfBirthLowersTheDoubtAndAnotherMonthRaisesIt(String date, int expected) {
+    assertThat(EntitySignature.doubt(signature(born("1961-03-14")), signature(born(date))))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void onlyTheInitialsThatTheOtherLacksAreDoubted() {
+    int plain = signature(person("Maria Okafor"));
+    int fuller = signature(person("Maria Teresa Okafor"));
+
+    assertThat(EntitySignature.doubt(plain, fuller)).isZero();
+    assertThat(EntitySignature.doubt(fuller, plain)).isOne();
+    assertThat(EntitySignature.doubt(fuller, signature(person("Maria Sofia Okafor")))).isEqualTo(3);
+  }
+
   private static int signature(Mention mention) {
     return MODEL.summarize(mention).signature();
   }

@@ -1,6 +1,7 @@
 package coref.inference.blocking;
 
 import coref.inference.schema.ShardLookup;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,9 +28,9 @@ public record BlockMembers(long count, long[] listed) {
   /** Reads the index at the key's shard. */
   public static BlockMembers of(long key, ShardLookup shard) {
     BlockingIndexRow block =
-        BlockingIndexRow.of(shard.rows().get(shard.tables().keys(), key), List.of());
-    return new BlockMembers(
-        block.size(),
-        block.listed().stream().mapToLong(BlockingKeyUpdates.KeyUpdate::entity).toArray());
+        new BlockingIndexRow().read(shard.rows().get(shard.tables().keys(), key));
+    long[] listed = new long[block.listed()];
+    Arrays.setAll(listed, block::entity);
+    return new BlockMembers(block.holders(), listed);
   }
 }

@@ -26,6 +26,9 @@ import java.util.stream.LongStream;
  */
 public record BlockingKeyUpdates(
     RoundContext context, Exchange exchange, long entity, long center, int signature) {
+  /** The {@link #rank} of 64 mentions. */
+  static final int VERY_LARGE_RANK = rank(64);
+
   /** Stands for all keys of an entity in a list that is stored. No real key is negative. */
   private static final long EVERY_KEY = -1;
 
@@ -71,11 +74,6 @@ public record BlockingKeyUpdates(
             (it, out) -> write(it.entity, it.flags, it.signature, it.centerHash, out),
             KeyUpdate::read);
 
-    /** An entity that the index lists already, and that has not changed. */
-    static KeyUpdate stored(long entity, int rank, int signature) {
-      return new KeyUpdate(entity, rank << FLAGS | Operation.UPSERT.ordinal(), signature, 0);
-    }
-
     private static void write(
         long entity, int flags, int signature, int centerHash, ByteWriter out) {
       out.key(entity).varint(flags);
@@ -110,17 +108,6 @@ public record BlockingKeyUpdates(
 
     public boolean seeksSmaller() {
       return (flags & PROBE_LARGER_ONLY) == 0;
-    }
-
-    /** Whether their signatures differ by more than a typo can cause. */
-    public boolean surelyDiffers(KeyUpdate other) {
-      return EntitySignature.mismatches(signature, other.signature) > 0;
-    }
-
-    public int mismatches(KeyUpdate other, boolean strict) {
-      return strict
-          ? EntitySignature.strictMismatches(signature, other.signature)
-          : EntitySignature.mismatches(signature, other.signature);
     }
 
     public int rank() {

@@ -4,28 +4,27 @@ import coref.dataflow.Channel;
 import coref.dataflow.Exchange;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.model.factors.EntitySignature;
 
 /**
  * Tells an entity of the candidates with which it shares one blocking key.
  *
- * @param mismatches of its {@link EntitySignature} with each candidate's
+ * @param evidence the {@link PairEvidence} against each candidate
  */
-public record CandidatePairs(long key, long blockSize, long[] candidates, byte[] mismatches) {
+public record CandidatePairs(long key, long blockSize, long[] candidates, byte[] evidence) {
   public static final Channel<CandidatePairs> CHANNEL =
       Channel.of(
           "candidate_pairs",
           (it, out) -> it.writeCandidates(out.key(it.key)),
           in -> read(in.key(), in));
 
-  /** With no mismatches. */
+  /** With nothing against them. */
   public CandidatePairs(long key, long holders, long[] candidates) {
     this(key, holders, candidates, new byte[candidates.length]);
   }
 
   /** All but the key. */
   public void writeCandidates(ByteWriter out) {
-    out.varint(blockSize).keys(candidates).raw(mismatches, 0, mismatches.length);
+    out.varint(blockSize).keys(candidates).raw(evidence, 0, evidence.length);
   }
 
   public static CandidatePairs read(long key, ByteReader in) {

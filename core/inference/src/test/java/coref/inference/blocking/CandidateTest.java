@@ -57,6 +57,27 @@ final class CandidateTest {
   }
 
   @Test
+  void eachBitOfDoubtTakesTwiceTheVotes() {
+    byte[] evidence = {PairEvidence.of(0, 5), PairEvidence.of(0, 6), PairEvidence.of(0, 6)};
+    List<CandidatePairs> pairs = new ArrayList<>();
+    for (long key = 0; key < 2; key++) {
+      pairs.add(new CandidatePairs(key, 4, new long[] {1, 2, 3}, evidence));
+    }
+    assertThat(Candidate.best(pairs)).map(Candidate::entity).containsExactly(1L);
+    for (long key = 2; key < 4; key++) {
+      pairs.add(new CandidatePairs(key, 4, new long[] {3}, new byte[] {evidence[2]}));
+    }
+    assertThat(Candidate.best(pairs)).map(Candidate::entity).containsExactly(3L);
+  }
+
+  @Test
+  void theBestCandidateWithoutDoubtIsScoredHoweverCrowdedItsOneKeyIs() {
+    byte[] evidence = {PairEvidence.of(0, 0), PairEvidence.of(0, 1)};
+    CandidatePairs namesakes = new CandidatePairs(0, 500, new long[] {1, 2}, evidence);
+    assertThat(Candidate.best(List.of(namesakes))).map(Candidate::entity).containsExactly(1L);
+  }
+
+  @Test
   void oneRareKeyIsEnoughBesideACandidateThatSharesMany() {
     List<CandidatePairs> pairs = new ArrayList<>();
     for (long key = 0; key < 8; key++) {

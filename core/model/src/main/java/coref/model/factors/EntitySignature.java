@@ -76,9 +76,7 @@ public final class EntitySignature {
    * month, so one month excuses two years.
    */
   public static int mismatches(int one, int other) {
-    int wanted =
-        Math.min(2, Math.min(Integer.bitCount(one & INITIALS), Integer.bitCount(other & INITIALS)));
-    int mismatches = Math.max(0, wanted - Integer.bitCount(one & other & INITIALS));
+    int mismatches = missingInitials(one, other);
     mismatches += differ(one, other, YEAR) && !agree(one, other, MONTH) ? 1 : 0;
     return mismatches + (differ(one, other, IDENTIFIER) ? 1 : 0);
   }
@@ -105,6 +103,27 @@ public final class EntitySignature {
     }
     boolean bornAlike = agree(one, other, YEAR) && agree(one, other, MONTH);
     return ownInitials && !bornAlike ? Math.max(sure, 1) : sure;
+  }
+
+  /**
+   * By how many bits the odds fall that one entity gains by joining another, which is mostly the
+   * larger. It is from -6 to 13, and 0 if only the initials are known and the other has them all.
+   * The weights are a logistic regression's: see journal/offers-that-seldom-gain.md.
+   */
+  public static int doubt(int one, int other) {
+    int doubt = missingInitials(one, other);
+    if ((one & ~other & INITIALS) != 0) {
+      doubt += (other & ~one & INITIALS) != 0 ? 3 : 1;
+    }
+    doubt += (differ(one, other, MONTH) ? 3 : 0) - (agree(one, other, YEAR) ? 4 : 0);
+    return doubt + (differ(one, other, IDENTIFIER) ? 5 : agree(one, other, IDENTIFIER) ? -2 : 0);
+  }
+
+  /** Of two initials that they should share. */
+  private static int missingInitials(int one, int other) {
+    int wanted =
+        Math.min(2, Math.min(Integer.bitCount(one & INITIALS), Integer.bitCount(other & INITIALS)));
+    return Math.max(0, wanted - Integer.bitCount(one & other & INITIALS));
   }
 
   private static boolean agree(int one, int other, int shift) {

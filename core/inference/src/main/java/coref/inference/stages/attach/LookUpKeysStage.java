@@ -8,8 +8,8 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.inference.blocking.BlockingIndexRow;
-import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
 import coref.inference.blocking.CandidatePairs;
+import coref.inference.blocking.PairEvidence;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.model.factors.EntitySignature;
@@ -53,13 +53,14 @@ public record LookUpKeysStage(RoundContext context) implements Stage.MailDriven 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Table index = context.tables().keys();
+    BlockingIndexRow block = new BlockingIndexRow();
     long[] pairs = {0};
     exchange.forEachKey(
         Lookup.CHANNEL,
         (key, lookups) -> {
           byte[] row = shard.get(index, key);
           if (row != null) {
-            pairs[0] += answer(BlockingIndexRow.of(row, List.of()), lookups, exchange);
+            pairs[0] += answer(block.read(row), lookups, exchange);
           }
         });
     counters.add(CounterNames.PAIRS, pairs[0]);
@@ -67,23 +68,21 @@ public record LookUpKeysStage(RoundContext context) implements Stage.MailDriven 
 
   /** Returns how many pairs that made. */
   private static long answer(BlockingIndexRow block, List<Lookup> lookups, Exchange exchange) {
-    List<KeyUpdate> listed = block.listed();
-    int count = block.size() <= MAX_HOLDERS ? listed.size() : block.veryLarge();
+    int count = block.holders() <= MAX_HOLDERS ? block.listed() : block.veryLarge();
     if (count == 0) {
       return 0;
     }
     long[] entities = new long[count];
-    byte[] mismatches = new byte[count];
+    byte[] evidence = new byte[count];
     for (Lookup lookup : lookups) {
       for (int i = 0; i < count; i++) {
-        entities[i] = listed.get(i).entity();
-        mismatches[i] =
-            (byte) EntitySignature.mismatches(lookup.signature, listed.get(i).signature());
+        entities[i] = block.entity(i);
+        evidence[i] = PairEvidence.ofLookup(lookup.signature, block, i);
       }
       exchange.send(
           ANSWERS,
           lookup.ticket,
-          new CandidatePairs(lookup.place, block.size() + 1, entities, mismatches));
+          new CandidatePairs(lookup.place, block.holders() + 1, entities, evidence));
     }
     return (long) count * lookups.size();
   }

@@ -10,12 +10,12 @@ import coref.dataflow.codec.Hashes;
 import coref.inference.blocking.BlockingIndexRow;
 import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
 import coref.inference.blocking.CandidatePairs;
+import coref.inference.blocking.PairEvidence;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.updates.EntityUpdates;
-import java.util.ArrayList;
+import coref.model.factors.EntitySignature;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -57,86 +57,109 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
       EntityUpdates.carryOver(shard, exchange);
     }
     Table keys = context.tables().keys();
-    long[] pairs = {0};
+    BlockingIndexRow block = new BlockingIndexRow();
+    Pairing pairs = new Pairing(context, block, exchange);
     exchange.forEachKey(
         KeyUpdate.CHANNEL,
         (key, updates) -> {
-          byte[] stored = shard.get(keys, key);
-          BlockingIndexRow block = BlockingIndexRow.of(stored, updates);
-          byte[] row = block.toRow();
-          if (row.length == 0 && stored != null) {
+          byte[] row = block.read(shard.get(keys, key)).apply(updates).changedRow();
+          if (row != null && row.length == 0) {
             shard.delete(keys, key);
-          } else if (row.length > 0 && !Arrays.equals(row, stored)) {
+          } else if (row != null) {
             shard.put(keys, key, row);
           }
-          for (int i = 0; pairing && block.listed().size() > 1 && i < block.listed().size(); i++) {
-            if (block.listed().get(i).probes(block.size())) {
-              pairs[0] += pair(key, block, i, exchange);
-            }
+          if (pairing && block.listed() > 1) {
+            pairs.probe(key);
           }
         });
-    counters.add(CounterNames.PAIRS, pairs[0]);
+    counters.add(CounterNames.PAIRS, pairs.made);
   }
 
-  /** Returns how many pairs it made. */
-  private int pair(long key, BlockingIndexRow block, int prober, Exchange exchange) {
-    KeyUpdate ours = block.listed().get(prober);
-    List<KeyUpdate> centers = new ArrayList<>(Math.min(prober + 1, BlockingIndexRow.MAX_LISTED));
-    int satellites = 0;
-    for (int other : others(key, block, ours)) {
-      KeyUpdate theirs = block.listed().get(other);
-      boolean probes = theirs.probes(block.size());
-      if (other == prober
-          || (probes && ours.centerHash() == theirs.centerHash())
-          || (other > prober && !ours.seeksSmaller())) {
-        continue;
-      }
-      if (other < prober || (ours.rank() == theirs.rank() && !probes)) {
-        centers.add(theirs);
-      } else if (!probes || block.size() > BlockingIndexRow.MAX_LISTED) {
-        // In a small block, two entities that both probe are paired once, by the later one.
-        satellites += send(key, block.size(), theirs, List.of(ours), exchange);
-      }
-    }
-    return satellites + send(key, block.size(), ours, centers, exchange);
-  }
+  /** Makes the pairs of the block that was read last. */
+  private static final class Pairing {
+    private final RoundContext context;
+    private final BlockingIndexRow block;
+    private final Exchange exchange;
 
-  /** Sends the satellite its candidate centers. Returns their number. */
-  private int send(
-      long key, long holders, KeyUpdate satellite, List<KeyUpdate> centers, Exchange exchange) {
-    long[] candidates = new long[centers.size()];
-    byte[] mismatches = new byte[centers.size()];
-    boolean strict = context.pairsStrictly();
-    int count = 0;
-    for (KeyUpdate center : centers) {
-      if (holders <= MAX_HOLDERS_IF_MISMATCHED || !satellite.surelyDiffers(center)) {
-        candidates[count] = center.entity();
-        mismatches[count++] = (byte) satellite.mismatches(center, strict);
+    /** The candidates of the next message. */
+    private final long[] centers = new long[BlockingIndexRow.MAX_LISTED];
+
+    private final byte[] evidence = new byte[centers.length];
+    private int count;
+    private long made;
+
+    Pairing(RoundContext context, BlockingIndexRow block, Exchange exchange) {
+      this.context = context;
+      this.block = block;
+      this.exchange = exchange;
+    }
+
+    void probe(long key) {
+      for (int place = 0; place < block.listed(); place++) {
+        if (block.probe(place) != null) {
+          pair(key, place);
+        }
       }
     }
-    if (count > 0) {
-      new CandidatePairs(
-              key, holders, Arrays.copyOf(candidates, count), Arrays.copyOf(mismatches, count))
-          .send(satellite.entity(), exchange);
-    }
-    return count;
-  }
 
-  /** The indexes of the block's members that the probing entity is paired with. */
-  private int[] others(long key, BlockingIndexRow block, KeyUpdate prober) {
-    List<KeyUpdate> listed = block.listed();
-    if (block.size() <= BlockingIndexRow.MAX_LISTED) {
-      return FIRST_PLACES[listed.size()];
+    private void pair(long key, int prober) {
+      KeyUpdate ours = block.probe(prober);
+      for (int other : others(key, ours)) {
+        KeyUpdate theirs = block.probe(other);
+        if (other == prober
+            || (theirs != null && ours.centerHash() == theirs.centerHash())
+            || (other > prober && !ours.seeksSmaller())) {
+          continue;
+        }
+        if (other < prober || (ours.rank() == block.rank(other) && theirs == null)) {
+          add(prober, other);
+        } else if (theirs == null || block.holders() > BlockingIndexRow.MAX_LISTED) {
+          // In a small block, two entities that both probe are paired once, by the later one.
+          int first = count;
+          add(other, prober);
+          send(key, other, first);
+        }
+      }
+      send(key, prober, 0);
     }
-    if (block.size() > HOT_BLOCK_SIZE) {
-      return FIRST_PLACES[block.veryLarge()];
+
+    private void add(int satellite, int center) {
+      if (block.holders() <= MAX_HOLDERS_IF_MISMATCHED
+          || EntitySignature.mismatches(block.signature(satellite), block.signature(center)) == 0) {
+        centers[count] = block.entity(center);
+        evidence[count++] = PairEvidence.of(block, satellite, center, context.pairsStrictly());
+      }
     }
-    int largest = Math.min(BlockingIndexRow.LARGEST_TO_PAIR, listed.size());
-    int[] others = Arrays.copyOf(FIRST_PLACES[largest], largest + OTHERS_TO_PAIR);
-    long seed = context.seed(key ^ prober.entity());
-    for (int draw = 0; draw < OTHERS_TO_PAIR; draw++) {
-      others[largest + draw] = Math.floorMod(Hashes.of(seed, draw), listed.size());
+
+    /** Sends the satellite the candidates from the first on, and forgets those. */
+    private void send(long key, int satellite, int first) {
+      if (count > first) {
+        new CandidatePairs(
+                key,
+                block.holders(),
+                Arrays.copyOfRange(centers, first, count),
+                Arrays.copyOfRange(evidence, first, count))
+            .send(block.entity(satellite), exchange);
+        made += count - first;
+        count = first;
+      }
     }
-    return others;
+
+    /** The places of the block's members that the probing entity is paired with. */
+    private int[] others(long key, KeyUpdate prober) {
+      if (block.holders() <= BlockingIndexRow.MAX_LISTED) {
+        return FIRST_PLACES[block.listed()];
+      }
+      if (block.holders() > HOT_BLOCK_SIZE) {
+        return FIRST_PLACES[block.veryLarge()];
+      }
+      int largest = Math.min(BlockingIndexRow.LARGEST_TO_PAIR, block.listed());
+      int[] others = Arrays.copyOf(FIRST_PLACES[largest], largest + OTHERS_TO_PAIR);
+      long seed = context.seed(key ^ prober.entity());
+      for (int draw = 0; draw < OTHERS_TO_PAIR; draw++) {
+        others[largest + draw] = Math.floorMod(Hashes.of(seed, draw), block.listed());
+      }
+      return others;
+    }
   }
 }

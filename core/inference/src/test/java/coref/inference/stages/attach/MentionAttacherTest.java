@@ -108,10 +108,10 @@ final class MentionAttacherTest {
     for (long hash : MODEL.summarize(corpus.get("old0")).keys()) {
       long key = Sharding.shortKey(hash);
       ShardLookup index = resolver.shardFor(key);
-      assertThat(
-              BlockingIndexRow.of(index.rows().get(index.tables().keys(), key), List.of()).listed())
-          .map(KeyUpdate::rank)
-          .containsExactly(BlockingKeyUpdates.rank(8));
+      BlockingIndexRow block =
+          new BlockingIndexRow().read(index.rows().get(index.tables().keys(), key));
+      assertThat(block.listed()).isOne();
+      assertThat(block.rank(0)).isEqualTo(BlockingKeyUpdates.rank(8));
     }
   }
 
