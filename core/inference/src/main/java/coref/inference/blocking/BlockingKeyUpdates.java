@@ -139,36 +139,40 @@ public record BlockingKeyUpdates(
    */
   public long[] update(
       List<MoveUnit> before, List<MoveUnit> after, LongPredicate insists, ProbeScope probeScope) {
-    long[] had = MoveUnit.keysOf(before);
-    long[] has = after == before ? had : MoveUnit.keysOf(after);
+    int postings = MoveUnit.countKeys(after) + (after == before ? 0 : MoveUnit.countKeys(before));
+    KeyNumbering keys = new KeyNumbering(postings);
+    after.forEach(unit -> keys.addAll(unit.keys()));
+    int has = keys.size();
+    boolean[] had = new boolean[postings];
+    for (MoveUnit unit : before) {
+      for (long key : unit.keys()) {
+        had[keys.add(key)] = true;
+      }
+    }
     int rank = rank(after);
     boolean reranked = rank != rank(before);
     LongArrayList probing = new LongArrayList(0);
-    for (int i = 0, j = 0; i < had.length || j < has.length; ) {
-      int order = i == had.length ? 1 : j == has.length ? -1 : Long.compare(had[i], has[j]);
-      long key = order < 0 ? had[i] : has[j];
+    for (int i = 0; i < has; i++) {
+      long key = keys.key(i);
       int probes =
-          order < 0
-              ? 0
-              : probes(
-                  insists.test(key),
-                  probeScope == ProbeScope.ALL || (order > 0 && probeScope == ProbeScope.NEW));
-      if (order != 0 || probes != 0 || reranked) {
+          probes(
+              insists.test(key),
+              probeScope == ProbeScope.ALL || (!had[i] && probeScope == ProbeScope.NEW));
+      if (!had[i] || probes != 0 || reranked) {
         send(
             key,
-            order < 0 ? Operation.REMOVE : order > 0 ? Operation.ADD : Operation.UPSERT,
+            had[i] ? Operation.UPSERT : Operation.ADD,
             probes != 0 && probeScope == ProbeScope.REVIEW ? probes | PROBE_LARGER_ONLY : probes,
             rank);
       }
       if (probes != 0) {
         probing.add(key);
       }
-      i += order <= 0 ? 1 : 0;
-      j += order >= 0 ? 1 : 0;
     }
-    return probing.size() == has.length && has.length > 1
-        ? new long[] {EVERY_KEY}
-        : probing.toLongArray();
+    for (int i = has; i < keys.size(); i++) {
+      send(keys.key(i), Operation.REMOVE, 0, rank);
+    }
+    return probing.size() == has && has > 1 ? new long[] {EVERY_KEY} : probing.toLongArray();
   }
 
   /** The keys that {@link #update} returned for an entity, with {@link #EVERY_KEY} written out. */
@@ -182,11 +186,9 @@ public record BlockingKeyUpdates(
             .toArray();
   }
 
-  /** Sends the same operation for each key. Only the keys that the caller names are probed. */
-  public void sendAll(Operation operation, long[] keys, int rank, LongPredicate insists) {
-    for (long key : keys) {
-      send(key, operation, probes(insists.test(key), false), rank);
-    }
+  /** Sends one update. The key is probed only if the entity insists. */
+  public void sendOne(Operation operation, long key, int rank, boolean insists) {
+    send(key, operation, probes(insists, false), rank);
   }
 
   private int probes(boolean insists, boolean ifRare) {

@@ -17,7 +17,7 @@ public final class PairEvidence {
   private static final int MOST_DOUBT = 21;
 
   /** A lone mention's signature has all of its typos, and it has few keys by which to be found. */
-  private static final int DOUBT_IF_ALONE = -2;
+  private static final int DOUBT_IF_ALONE = -4;
 
   /** An entity of eight mentions or more has so many keys that it shares some with strangers. */
   private static final int DOUBT_IF_LARGE = 2;

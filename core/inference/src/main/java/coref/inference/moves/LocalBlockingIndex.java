@@ -1,6 +1,6 @@
 package coref.inference.moves;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import coref.inference.blocking.KeyNumbering;
 import java.util.Arrays;
 
 /**
@@ -10,23 +10,21 @@ import java.util.Arrays;
 public final class LocalBlockingIndex {
   private final int[][] blocksOf;
   private final int[][] members;
-  private final Long2IntOpenHashMap blockOfKey;
+  private final KeyNumbering blockOfKey;
 
   public LocalBlockingIndex(OwnedEntities entities) {
     int postings = 0;
     for (int unit = 0; unit < entities.units(); unit++) {
       postings += entities.unit(unit).keys().length;
     }
-    blockOfKey = new Long2IntOpenHashMap(postings);
-    blockOfKey.defaultReturnValue(-1);
+    blockOfKey = new KeyNumbering(postings);
     blocksOf = new int[entities.units()][];
     int[] sizes = new int[postings];
     for (int unit = 0; unit < blocksOf.length; unit++) {
       long[] keys = entities.unit(unit).keys();
       blocksOf[unit] = new int[keys.length];
       for (int i = 0; i < keys.length; i++) {
-        int known = blockOfKey.putIfAbsent(keys[i], blockOfKey.size());
-        blocksOf[unit][i] = known < 0 ? blockOfKey.size() - 1 : known;
+        blocksOf[unit][i] = blockOfKey.add(keys[i]);
         sizes[blocksOf[unit][i]]++;
       }
     }
@@ -61,7 +59,7 @@ public final class LocalBlockingIndex {
 
   /** The key's block, or -1 if fewer than two units hold it. */
   public int blockOf(long key) {
-    int block = blockOfKey.get(key);
+    int block = blockOfKey.find(key);
     return block < 0 || members[block] == null ? -1 : block;
   }
 }

@@ -121,16 +121,55 @@ public final class OwnedEntities {
     return units.get(unit).summary();
   }
 
-  /** The summary of some units, for reading only: that of a single unit is not copied. */
+  /**
+   * The summary of some units of one entity, for reading only: that of a single unit is not copied.
+   */
   Summary sum(IntList some) {
     if (some.size() == 1) {
       return summaryOf(some.getInt(0));
     }
     Summary sum = model.empty();
-    for (int i = 0; i < some.size(); i++) {
-      sum.add(summaryOf(some.getInt(i)));
+    IntList rest = restIfFewer(some);
+    if (rest != null) {
+      sum.add(entityOf[some.getInt(0)].summary);
+      rest.forEach(unit -> sum.remove(summaryOf(unit)));
+    } else {
+      some.forEach(unit -> sum.add(summaryOf(unit)));
     }
     return sum;
+  }
+
+  /** What their entity would lose if these units left it. It is the same if all the others do. */
+  long gainOfSubset(IntList some) {
+    IntList rest = restIfFewer(some);
+    return entityOf[some.getInt(0)].summary.gainOfSubset(sum(rest == null ? some : rest));
+  }
+
+  /** The other units of their entity, if there are any, but fewer. Otherwise null. */
+  private IntList restIfFewer(IntList some) {
+    IntList all = entityOf[some.getInt(0)].units;
+    int count = all.size() - some.size();
+    if (count == 0 || count >= some.size()) {
+      return null;
+    }
+    boolean[] isAmong = new boolean[all.size()];
+    some.forEach(unit -> isAmong[position[unit]] = true);
+    IntList rest = new IntArrayList(count);
+    for (int i = 0; i < isAmong.length; i++) {
+      if (!isAmong[i]) {
+        rest.add(all.getInt(i));
+      }
+    }
+    return rest;
+  }
+
+  /** How many mentions some units have. */
+  long size(IntList some) {
+    long size = 0;
+    for (int i = 0; i < some.size(); i++) {
+      size += units.get(some.getInt(i)).size();
+    }
+    return size;
   }
 
   /** A summary of one unit that may be added to. */

@@ -83,8 +83,12 @@ public record SubEntityMoves(
     if (moving.size() == home.units.size()) {
       return false;
     }
+    work.countProposal(entities.size(moving));
+    if (places.isEmpty() || (places.size() == 1 && places.get(0) == home)) {
+      move.set(Move.Kind.SUB_ENTITY, moving, null, -entities.gainOfSubset(moving), 0);
+      return true;
+    }
     Summary summary = entities.sum(moving);
-    work.countProposal(summary.size());
     OwnedEntity target = null;
     long best = 0;
     for (OwnedEntity place : places) {

@@ -77,12 +77,18 @@ public final class MoveUnit {
     return out.toBytes();
   }
 
+  /** How many keys the units have, with repeats. */
+  public static int countKeys(List<MoveUnit> units) {
+    int count = 0;
+    for (int i = 0; i < units.size(); i++) {
+      count += units.get(i).keys().length;
+    }
+    return count;
+  }
+
   /** The keys of all the units, distinct and ascending. */
   public static long[] keysOf(List<MoveUnit> units) {
-    int count = 0;
-    for (MoveUnit unit : units) {
-      count += unit.keys().length;
-    }
+    int count = countKeys(units);
     long[] keys = new long[count];
     for (MoveUnit unit : units) {
       count -= unit.keys().length;
@@ -139,8 +145,10 @@ public final class MoveUnit {
   public long[] keys() {
     if (keys == null) {
       long[] hashes = summary().keys();
-      keys = new long[hashes.length];
-      Arrays.setAll(keys, i -> Sharding.shortKey(hashes[i]));
+      for (int i = 0; i < hashes.length; i++) {
+        hashes[i] = Sharding.shortKey(hashes[i]);
+      }
+      keys = hashes;
     }
     return keys;
   }

@@ -275,12 +275,15 @@ public final class SuperEntityWorker {
     if (shrank || 2 * after.summary().size() > 3 * before.size()) {
       return ProbeScope.ALL;
     }
-    // New mentions have already looked up their own keys in this epoch, so only those that lead to
-    // their other candidates are probed.
-    boolean attached =
-        after.units().stream()
-            .allMatch(unit -> unit.entity() == before.id() || unit.entity() == EntityIds.NONE);
-    return attached && context.round() == 0 ? ProbeScope.NONE : ProbeScope.NEW;
+    // New mentions have already looked up their own keys in this epoch, and so has a lone mention
+    // that a round brings here. Only the keys that lead to their other candidates are probed.
+    long joined = after.summary().size() - before.size();
+    boolean hasLookedUp =
+        context.round() > 0
+            ? joined == 1
+            : after.units().stream()
+                .allMatch(unit -> unit.entity() == before.id() || unit.entity() == EntityIds.NONE);
+    return hasLookedUp ? ProbeScope.NONE : ProbeScope.NEW;
   }
 
   /** Takes an entity whose id it no longer has out of the blocking index. */

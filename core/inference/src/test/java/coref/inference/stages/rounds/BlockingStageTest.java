@@ -56,9 +56,10 @@ final class BlockingStageTest {
               BlockingKeyUpdates.channels(CONTEXT),
               (shard, exchange, counters) -> {
                 for (int id = 0; id < sizes.length; id++) {
-                  new BlockingKeyUpdates(CONTEXT, exchange, id, id, EntitySignature.UNKNOWN)
-                      .sendAll(
-                          Operation.ADD, shared, BlockingKeyUpdates.rank(sizes[id]), key -> true);
+                  for (long key : shared) {
+                    new BlockingKeyUpdates(CONTEXT, exchange, id, id, EntitySignature.UNKNOWN)
+                        .sendOne(Operation.ADD, key, BlockingKeyUpdates.rank(sizes[id]), true);
+                  }
                 }
               }));
       workers.run(new BlockingStage(CONTEXT, true));
