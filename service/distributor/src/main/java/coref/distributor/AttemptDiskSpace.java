@@ -8,6 +8,7 @@ import coref.distributor.disk.MergeTiming;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RefitDiskSpace;
 import coref.query.index.PassPosition;
+import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
 import coref.store.compaction.Compactor;
 import coref.store.snapshot.Manifest;
@@ -50,7 +51,8 @@ final class AttemptDiskSpace {
 
   private Workers prefetchingIfDue(Workers workers) {
     return isDay() && draft.isAtFirstPass()
-        ? new PrefetchingWorkers(workers, base.epoch() + 1, base.resolution().generation())
+        ? new PrefetchingWorkers(
+            workers, base.epoch() + 1, base.resolution().generation(), QueryIndex::begins)
         : workers;
   }
 

@@ -107,6 +107,11 @@ public final class ByteReader {
     return keys;
   }
 
+  /** What {@link ByteWriter#fixed} wrote in one byte. */
+  public int fixed8() {
+    return buffer[position++] & 0xFF;
+  }
+
   /** What {@link ByteWriter#fixed} wrote in two bytes. */
   public int fixed16() {
     int at = take(2);

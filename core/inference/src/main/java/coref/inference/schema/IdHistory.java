@@ -2,10 +2,10 @@ package coref.inference.schema;
 
 import coref.dataflow.RowReader;
 import coref.dataflow.Shard;
+import coref.dataflow.Sharding;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,6 +18,7 @@ import java.util.TreeMap;
  *
  * <pre>
  * row   = the key 2^63 - 1, changes (varint), then three lists, each with its length
+ *       | the key 2^63 - 2^24, changes and the views, if mentions have only ever arrived
  * view  = its first epoch less that of the view before, and the same for its size (signed)
  * share = first, end + 1 or 0 if it is open, a tag of role and place, the entity (key) unless the
  *         tag says "this id", "nobody" or "tied", and the count
@@ -39,6 +40,9 @@ public final class IdHistory {
 
   /** A larger view lasts until one in so many of its mentions has come or gone. */
   private static final long MENTIONS_PER_CHANGE = 8;
+
+  /** No id is this key, with which a row of an older format could begin. It takes five bytes. */
+  private static final long ONLY_ARRIVALS = Sharding.shortKey(Long.MAX_VALUE);
 
   private static final int MAX_ALIASES = 64;
   private static final int HERE = 0;
@@ -70,11 +74,12 @@ public final class IdHistory {
    * entity, which may be {@link EntityIds#NONE} or {@link #TIED}.
    */
   public record Share(long entity, int first, int end, Role role) {
-    private static final Comparator<Share> ORDER =
-        Comparator.comparingLong(Share::entity)
-            .thenComparingInt(Share::first)
-            .thenComparingInt(Share::end)
-            .thenComparing(Share::role);
+    private static int compare(Share one, Share other) {
+      int order = Long.compare(one.entity, other.entity);
+      order = order != 0 ? order : Integer.compare(one.first, other.first);
+      order = order != 0 ? order : Integer.compare(one.end, other.end);
+      return order != 0 ? order : one.role.compareTo(other.role);
+    }
 
     public boolean countsIn(int view) {
       return first <= view && view < end;
@@ -87,7 +92,7 @@ public final class IdHistory {
 
   private final long id;
   private final List<View> views = new ArrayList<>();
-  private final NavigableMap<Share, Long> shares = new TreeMap<>(Share.ORDER);
+  private final NavigableMap<Share, Long> shares = new TreeMap<>(Share::compare);
   private final Map<Long, Long> aliases = new TreeMap<>();
 
   /** How many mentions have come or gone during the last view. */
@@ -107,7 +112,8 @@ public final class IdHistory {
   public static IdHistory fromRow(long id, byte[] row) {
     IdHistory history = new IdHistory(id);
     ByteReader in = new ByteReader(row);
-    if (in.key() != FormerIds.MARKER) {
+    long form = in.key();
+    if (form != FormerIds.MARKER && form != ONLY_ARRIVALS) {
       return history;
     }
     history.changes = in.varint();
@@ -115,6 +121,12 @@ public final class IdHistory {
     for (int left = in.items(); left > 0; left--) {
       view = new View(view.start + in.signed(), view.size + in.signed());
       history.views.add(view);
+    }
+    if (form == ONLY_ARRIVALS) {
+      for (int i = 0; i < history.views.size(); i++) {
+        history.shares.put(new Share(id, i, OPEN, Role.FIRST), history.growthIn(i));
+      }
+      return history;
     }
     for (int left = in.items(); left > 0; left--) {
       history.shares.put(readShare(id, in), in.varint());
@@ -141,11 +153,16 @@ public final class IdHistory {
 
   @SuppressWarnings("EnumOrdinal") // The order of the roles is part of the format.
   public byte[] toRow() {
-    ByteWriter row = new ByteWriter().key(FormerIds.MARKER).varint(changes).varint(views.size());
+    boolean onlyArrivals = hasOnlyArrivals();
+    ByteWriter row = new ByteWriter().key(onlyArrivals ? ONLY_ARRIVALS : FormerIds.MARKER);
+    row.varint(changes).varint(views.size());
     View before = new View(0, 0);
     for (View view : views) {
       row.signed(view.start - before.start).signed(view.size - before.size);
       before = view;
+    }
+    if (onlyArrivals) {
+      return row.toBytes();
     }
     row.varint(shares.size());
     shares.forEach(
@@ -158,6 +175,25 @@ public final class IdHistory {
     row.varint(aliases.size());
     aliases.forEach((alias, named) -> row.key(alias).varint(named));
     return row.toBytes();
+  }
+
+  /** Whether the shares follow from the views: each view has one, with the mentions that came. */
+  private boolean hasOnlyArrivals() {
+    if (!aliases.isEmpty() || shares.size() != views.size()) {
+      return false;
+    }
+    int view = 0;
+    for (Map.Entry<Share, Long> share : shares.entrySet()) {
+      if (!share.getKey().equals(new Share(id, view, OPEN, Role.FIRST))
+          || share.getValue() != growthIn(view++)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long growthIn(int view) {
+    return views.get(view).size - (view == 0 ? 0 : views.get(view - 1).size);
   }
 
   private int placeOf(long entity) {

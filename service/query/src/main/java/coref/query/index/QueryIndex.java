@@ -212,6 +212,11 @@ public final class QueryIndex {
     return update.behind;
   }
 
+  /** Whether the stage has the first part of an {@link #update}. */
+  public static boolean begins(Stage stage) {
+    return stage.channels().sent().contains(ProfileDelta.CHANNEL.name());
+  }
+
   /** The plan of {@link #update}, as text. */
   public static String describe(PassPosition pass) {
     return planOf(pass).toString();

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,14 +31,21 @@ public final class Prefetcher {
   /** The kernel sends a file there without copying it, so cached pages cost next to nothing. */
   private static final Path SINK = Path.of("/dev/null");
 
-  /** Linux evicts first the pages that were read only once, and these may wait a minute for use. */
-  private static final int READINGS = 2;
+  /**
+   * The requests of all shards for one part of an epoch.
+   *
+   * @param reused whether several stages read its ranges. Linux evicts first the pages that were
+   *     read only once, so these are read twice
+   */
+  public record Wave(long epoch, boolean reused) {}
+
+  private record Request(FileRange range, int readings) {}
 
   private final Executor thread;
-  private final Consumer<FileRange> reader;
+  private final ObjIntConsumer<FileRange> reader;
   private final long maxBytes;
   private final NavigableMap<Integer, Deque<FileRange>> byRank = new TreeMap<>();
-  private long epoch = -1;
+  private Wave wave;
   private long bytesLeft;
 
   /** A node is sized so that its page cache is at least as large as its worker's heap. */
@@ -51,19 +58,19 @@ public final class Prefetcher {
   }
 
   /**
-   * @param maxBytes for one epoch. More would push out of the cache what is needed first
+   * @param maxBytes for one wave. More would push out of the cache what is needed first
    */
-  Prefetcher(Executor thread, Consumer<FileRange> reader, long maxBytes) {
+  Prefetcher(Executor thread, ObjIntConsumer<FileRange> reader, long maxBytes) {
     this.thread = thread;
     this.reader = reader;
     this.maxBytes = maxBytes;
   }
 
-  /** Lower ranks are read first, whichever shard has asked. Another epoch ends the last one's. */
-  public void request(long forEpoch, int rank, Collection<FileRange> ranges) {
+  /** Lower ranks are read first, whichever shard has asked. Another wave ends the last one's. */
+  public void request(Wave of, int rank, Collection<FileRange> ranges) {
     synchronized (this) {
-      if (forEpoch != epoch) {
-        epoch = forEpoch;
+      if (!of.equals(wave)) {
+        wave = of;
         bytesLeft = maxBytes;
         byRank.clear();
       }
@@ -71,13 +78,13 @@ public final class Prefetcher {
     }
     thread.execute(
         () -> {
-          for (FileRange range = next(); range != null; range = next()) {
-            reader.accept(range);
+          for (Request next = next(); next != null; next = next()) {
+            reader.accept(next.range, next.readings);
           }
         });
   }
 
-  private synchronized FileRange next() {
+  private synchronized Request next() {
     byRank.values().removeIf(Deque::isEmpty);
     Map.Entry<Integer, Deque<FileRange>> first = byRank.firstEntry();
     if (first == null || first.getValue().element().bytes() > bytesLeft) {
@@ -85,13 +92,13 @@ public final class Prefetcher {
       return null;
     }
     bytesLeft -= first.getValue().element().bytes();
-    return first.getValue().remove();
+    return new Request(first.getValue().remove(), wave.reused ? 2 : 1);
   }
 
-  private static void load(FileRange range) {
+  private static void load(FileRange range, int readings) {
     try (FileChannel file = FileChannel.open(range.file());
         FileChannel sink = FileChannel.open(SINK, WRITE)) {
-      for (int reading = 0; reading < READINGS; reading++) {
+      for (int reading = 0; reading < readings; reading++) {
         for (long at = range.from(), sent = 1; at < range.end() && sent > 0; at += sent) {
           sent = file.transferTo(at, range.end() - at, sink);
         }

@@ -2,9 +2,6 @@ package coref.store.segment;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -13,94 +10,49 @@ import java.util.Arrays;
  *
  * <pre>
  * patch = step+
- * step  = length-before length-after (new-bytes copy)*
- * copy  = 2 * count + 1 shift | 2 * count
+ * step  = 0 lowest-byte-of-the-old-length growth edit*
+ * edit  = code fresh? shift? count? new-bytes
  * </pre>
  *
- * A copy begins where the last ended, plus the new bytes between them, plus its shift. Each step
- * applies to the outcome of the one before, so patches are merged by joining them.
+ * An edit adds some new bytes and then copies from the old row. The copy begins where the last
+ * ended, plus the new bytes, plus its shift. The usual edits need only their code, as in VCDIFF.
+ * Each step applies to the outcome of the one before, so patches are merged by joining them. See
+ * docs/storage-format.md.
  */
 public final class RowPatch {
-  /** A shorter copy takes as much as its bytes. */
-  private static final int MIN_COPY_BYTES = 4;
+  /** A step from before format 10 begins with the length of a row that is not empty. */
+  static final int MARK = 0;
 
-  /** No better copy is looked for once one is this long. */
-  private static final int LONG_COPY_BYTES = 8;
+  // An edit's code is its kind times this, plus its count or one of the two marks below.
+  static final int COPY_CODES = 28;
+  static final int REST = 0;
+  static final int LONG_COPY = COPY_CODES - 1;
 
-  private static final int MAX_HASH_BITS = 20;
-  private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  // The first kinds imply their numbers of new bytes, and their shifts.
+  static final int[] EDIT_FRESH = {0, 1, 2, 2, 4};
+  static final int[] EDIT_SHIFTS = {0, 0, 0, -1, -4};
+
+  static final int REPLACEMENT = 5;
+  static final int INSERTION = 6;
+
+  /** Both numbers share one byte. */
+  static final int NEAR = 7;
+
+  static final int NEAR_BITS = 4;
+  static final int SHIFTED = 8;
+
+  /**
+   * A row, and how many steps of patches have gone into it.
+   *
+   * @param row it must not be changed
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Patched(byte[] row, int steps) {}
 
   private RowPatch() {}
 
-  /**
-   * Greedy: it goes on in step if it can, and otherwise looks the next four bytes up. Only every
-   * other position is indexed, so a copy is also extended backwards.
-   */
   public static byte[] diff(byte[] before, byte[] after) {
-    int bits =
-        Math.min(MAX_HASH_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(before.length / 2 | 1));
-    int[] places = new int[1 << bits];
-    int last = before.length - MIN_COPY_BYTES;
-    for (int at = last; at >= 0; at -= 2) {
-      places[hash(word(before, at), bits)] = at;
-    }
-    ByteWriter out =
-        new ByteWriter(after.length / 2 + 24).varint(before.length).varint(after.length);
-    int done = 0;
-    int copiedTo = 0;
-    for (int at = 0; at + MIN_COPY_BYTES <= after.length; ) {
-      int wanted = word(after, at);
-      int inStep = copiedTo + at - done;
-      int from = inStep;
-      // A copy in step needs no shift, and so pays from three bytes on.
-      boolean goesOn = inStep <= last && (word(before, inStep) ^ wanted) << Byte.SIZE == 0;
-      int count = goesOn ? common(before, inStep, after, at) : 0;
-      for (int way = 0; way < 2 && count < LONG_COPY_BYTES; way++) {
-        int other = way == 0 ? copiedTo : places[hash(wanted, bits)];
-        boolean matches = other != from && other <= last && word(before, other) == wanted;
-        int otherCount = matches ? common(before, other, after, at) : 0;
-        if (otherCount > count + 1) {
-          from = other;
-          count = otherCount;
-        }
-      }
-      if (count == 0) {
-        at++;
-        continue;
-      }
-      int shift = from - inStep;
-      for (; at > done && from > 0 && before[from - 1] == after[at - 1]; count++) {
-        at--;
-        from--;
-      }
-      out.varint(at - done).raw(after, done, at - done);
-      if (shift == 0) {
-        out.varint(2L * count);
-      } else {
-        out.varint(2L * count + 1).signed(shift);
-      }
-      at += count;
-      done = at;
-      copiedTo = from + count;
-    }
-    if (done < after.length) {
-      out.varint(after.length - done).raw(after, done, after.length - done).varint(0);
-    }
-    return out.toBytes();
-  }
-
-  private static int word(byte[] bytes, int at) {
-    return (int) WORD.get(bytes, at);
-  }
-
-  private static int hash(int word, int bits) {
-    return (word * 0x9E3779B1) >>> (Integer.SIZE - bits);
-  }
-
-  private static int common(byte[] one, int from, byte[] other, int at) {
-    int count = Arrays.mismatch(one, from, one.length, other, at, other.length);
-    return count < 0 ? one.length - from : count;
+    return new PatchWriter(before, after).write();
   }
 
   /** One patch that does what both do. The newer may be null. */
@@ -113,53 +65,93 @@ public final class RowPatch {
     return both;
   }
 
-  /** How many steps it has. It may be null. */
-  public static int steps(byte[] patch) {
-    int steps = 0;
-    for (ByteReader in = new ByteReader(patch == null ? new byte[0] : patch);
-        in.hasMore();
-        steps++) {
-      var unusedLengthBefore = in.count();
-      for (long left = in.count(); left > 0; ) {
-        int fresh = in.count();
-        in.seek(in.position() + fresh);
-        long copy = in.varint();
-        var unusedShift = (copy & 1) == 0 ? 0 : in.signed();
-        left -= fresh + (copy >>> 1);
-      }
-    }
-    return steps;
-  }
-
   /** The patch may be null. */
   public static byte[] apply(byte[] row, byte[] patch) {
+    return patch == null ? row : applyAndCount(row, patch).row;
+  }
+
+  public static Patched applyAndCount(byte[] row, byte[] patch) {
+    int steps = 0;
     if (patch != null) {
-      for (ByteReader in = new ByteReader(patch); in.hasMore(); ) {
-        row = step(row, in, patch);
+      for (ByteReader in = new ByteReader(patch); in.hasMore(); steps++) {
+        int first = in.count();
+        row = first == MARK ? step(row, in, patch) : olderStep(row, first, in, patch);
       }
     }
-    return row;
+    return new Patched(row, steps);
   }
 
   private static byte[] step(byte[] before, ByteReader in, byte[] patch) {
-    if (before == null || in.count() != before.length) {
-      throw new IllegalStateException("a patch does not fit the row beneath it");
+    requireFit(before != null && in.fixed8() == (before.length & 0xFF));
+    byte[] after = new byte[before.length + (int) in.signed()];
+    for (int at = 0, from = 0; at < after.length; ) {
+      int code = in.fixed8();
+      int kind = code / COPY_CODES;
+      int fresh;
+      int shift;
+      if (kind < REPLACEMENT) {
+        fresh = EDIT_FRESH[kind];
+        shift = EDIT_SHIFTS[kind];
+      } else if (kind == NEAR) {
+        int both = (byte) in.fixed8();
+        fresh = both & ((1 << NEAR_BITS) - 1);
+        shift = both >> NEAR_BITS;
+      } else {
+        fresh = in.count();
+        shift = kind == SHIFTED ? (int) in.signed() : kind == INSERTION ? -fresh : 0;
+      }
+      int count = code - kind * COPY_CODES;
+      if (count == LONG_COPY) {
+        count += in.count();
+      } else if (count == REST) {
+        count = after.length - at - fresh;
+      }
+      copy(patch, in.position(), after, at, fresh);
+      in.seek(in.position() + fresh);
+      at += fresh;
+      from += fresh + shift;
+      copy(before, from, after, at, count);
+      at += count;
+      from += count;
     }
+    return after;
+  }
+
+  /** It may write past the range, where the next copy follows. */
+  private static void copy(byte[] source, int from, byte[] target, int at, int count) {
+    if (count <= 2 * Long.BYTES
+        && from + 2 * Long.BYTES <= source.length
+        && at + 2 * Long.BYTES <= target.length) {
+      ByteWriter.LONG.set(target, at, (long) ByteWriter.LONG.get(source, from));
+      ByteWriter.LONG.set(
+          target, at + Long.BYTES, (long) ByteWriter.LONG.get(source, from + Long.BYTES));
+    } else if (count > 0) {
+      System.arraycopy(source, from, target, at, count);
+    }
+  }
+
+  /** Its edits are a length, the new bytes, and {@code 2 * count + 1, shift | 2 * count}. */
+  private static byte[] olderStep(byte[] before, int length, ByteReader in, byte[] patch) {
+    requireFit(before != null && length == before.length);
     byte[] after = new byte[in.count()];
     for (int at = 0, from = 0; at < after.length; ) {
       int fresh = in.count();
-      System.arraycopy(patch, in.position(), after, at, fresh);
+      copy(patch, in.position(), after, at, fresh);
       in.seek(in.position() + fresh);
       long copy = in.varint();
       int count = (int) (copy >>> 1);
       from += fresh + ((copy & 1) == 0 ? 0 : (int) in.signed());
       at += fresh;
-      if (count > 0) {
-        System.arraycopy(before, from, after, at, count);
-      }
+      copy(before, from, after, at, count);
       from += count;
       at += count;
     }
     return after;
+  }
+
+  private static void requireFit(boolean fits) {
+    if (!fits) {
+      throw new IllegalStateException("a patch does not fit the row beneath it");
+    }
   }
 }

@@ -13,19 +13,30 @@ import coref.inference.schema.InferenceTables;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.Prefetcher;
 import coref.store.segment.Layer;
+import coref.store.snapshot.TableFamily;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * Workers whose first stage also has the shard's tables {@linkplain Prefetcher prefetched}. It is
- * for a day, which touches nearly every page of all but the text and the logs of changes.
+ * Workers that have the shards' tables {@linkplain Prefetcher prefetched}. It is for a day, which
+ * touches nearly every page of all but the text and the logs of changes.
+ *
+ * <p>The first stage asks for the tables of the search. Those of the query index would push them
+ * out of a small cache, and be gone again before their turn. So they wait for the index's first
+ * stage, which reads none of them.
  */
 public final class PrefetchingWorkers implements Workers {
   private final Workers workers;
   private final long epoch;
   private final int generation;
-  private boolean requested;
+  private final Predicate<Stage> beginsIndex;
+  private boolean searchRequested;
+  private boolean indexRequested;
 
-  public PrefetchingWorkers(Workers workers, long epoch, int generation) {
+  public PrefetchingWorkers(
+      Workers workers, long epoch, int generation, Predicate<Stage> beginsIndex) {
+    this.beginsIndex = beginsIndex;
     this.workers = workers;
     this.epoch = epoch;
     this.generation = generation;
@@ -38,25 +49,55 @@ public final class PrefetchingWorkers implements Workers {
 
   @Override
   public Counters run(Stage stage) {
-    Stage next = requested ? stage : new PrefetchingStage(stage, epoch, generation);
-    requested = true;
-    return workers.run(next);
+    if (!searchRequested) {
+      searchRequested = true;
+      return workers.run(new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ false));
+    }
+    if (!indexRequested && beginsIndex.test(stage)) {
+      indexRequested = true;
+      return workers.run(new PrefetchingStage(stage, epoch, generation, /* ofIndex= */ true));
+    }
+    return workers.run(stage);
   }
 
-  private record PrefetchingStage(Stage stage, long epoch, int generation) implements Stage {
+  /** Of these tables, those of the search or of the query index, in the order of their use. */
+  static List<Table> wanted(List<Table> stored, int generation, boolean ofIndex) {
+    InferenceTables tables = InferenceTables.of(generation);
+    List<Table> first =
+        ofIndex
+            ? List.of(
+                InferenceTables.FORMER_IDS, IndexTables.PROFILES, InferenceTables.ID_HISTORIES)
+            : List.of(tables.keys(), tables.entities(), tables.assignments());
+    InferenceTables other = InferenceTables.of(1 - generation);
+    List<Table> seldomRead = List.of(tables.holders(), other.assignments());
+    return stored.stream()
+        .filter(table -> table.kind() != Table.Kind.TEXT && !seldomRead.contains(table))
+        .filter(table -> !IndexTables.OF_THE_PAST.contains(table))
+        .filter(table -> isOfIndex(table) == ofIndex)
+        .sorted(
+            Comparator.comparingInt(it -> first.contains(it) ? first.indexOf(it) : first.size()))
+        .toList();
+  }
+
+  private static boolean isOfIndex(Table table) {
+    return TableFamily.of(table.id()) == TableFamily.DIRECTORY
+        || table.equals(InferenceTables.FORMER_IDS)
+        || table.equals(InferenceTables.ID_HISTORIES);
+  }
+
+  private record PrefetchingStage(Stage stage, long epoch, int generation, boolean ofIndex)
+      implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Prefetcher prefetcher = TaskEnvironment.current().segments().prefetcher();
-      InferenceTables tables = InferenceTables.of(generation);
-      List<Table> first = List.of(tables.keys(), tables.entities());
       List<Layer> layers = ((EpochShard) shard).published();
-      for (Table table : new LayerStack(layers).tables()) {
-        if (table.kind() != Table.Kind.TEXT && !IndexTables.OF_THE_PAST.contains(table)) {
-          prefetcher.request(
-              epoch,
-              first.contains(table) ? first.indexOf(table) : first.size(),
-              layers.stream().flatMap(it -> it.rangeOf(table.id()).stream()).distinct().toList());
-        }
+      List<Table> tables = wanted(new LayerStack(layers).tables(), generation, ofIndex);
+      for (int rank = 0; rank < tables.size(); rank++) {
+        int table = tables.get(rank).id();
+        prefetcher.request(
+            new Prefetcher.Wave(epoch, /* reused= */ !ofIndex),
+            rank,
+            layers.stream().flatMap(it -> it.rangeOf(table).stream()).distinct().toList());
       }
       stage.run(shard, exchange, counters);
     }

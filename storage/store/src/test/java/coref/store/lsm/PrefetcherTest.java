@@ -6,13 +6,14 @@ import coref.store.segment.Layer.FileRange;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PrefetcherTest {
   private final List<Runnable> waiting = new ArrayList<>();
   private final List<String> read = new ArrayList<>();
   private final Prefetcher prefetcher =
-      new Prefetcher(waiting::add, range -> read.add(range.file().toString()), 30);
+      new Prefetcher(waiting::add, (range, readings) -> read.add(range.file().toString()), 30);
 
   @Test
   void lowerRanksComeFirstAndWhatDoesNotFitIsLeftOut() {
@@ -36,7 +37,18 @@ class PrefetcherTest {
     assertThat(read).containsExactly("a", "b", "c", "d");
   }
 
+  @Test
+  void theLaterWaveOfAnEpochHasABudgetOfItsOwn() {
+    Stream.of("a", "b", "c").forEach(file -> request(7, 0, file));
+    waiting.forEach(Runnable::run);
+    prefetcher.request(
+        new Prefetcher.Wave(7, false), 0, List.of(new FileRange(Path.of("profiles"), 5, 15)));
+    waiting.forEach(Runnable::run);
+    assertThat(read).containsExactly("a", "b", "c", "profiles");
+  }
+
   private void request(long epoch, int rank, String file) {
-    prefetcher.request(epoch, rank, List.of(new FileRange(Path.of(file), 5, 15)));
+    prefetcher.request(
+        new Prefetcher.Wave(epoch, true), rank, List.of(new FileRange(Path.of(file), 5, 15)));
   }
 }

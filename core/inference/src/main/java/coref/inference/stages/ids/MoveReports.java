@@ -42,7 +42,11 @@ final class MoveReports {
 
   /** How many of the last snapshot's mentions have left the id, or name another party. */
   long departed() {
-    return moves.stream().filter(ShareMove::endsNow).mapToLong(ShareMove::mentions).sum();
+    long departed = 0;
+    for (ShareMove move : moves) {
+      departed += move.endsNow() ? move.mentions() : 0;
+    }
+    return departed;
   }
 
   /** Reports on a shard's mentions, and changes no row. Returns whether there was any to report. */
