@@ -148,7 +148,7 @@ Logs that never block would remove the cause. That was not built, and **no test 
 ### A late request of a killed replacement
 
 A proxy in front of `serve` held back the requests of a `--replace`, which was then killed. They were delivered after another `--replace` had ended. That was done for a table with and without revisions, for NDJSON, and for filings.
-**Late withdrawals changed nothing. A late request of the load added the row that only the killed command had,** in all four. So P310 holds only until such a request arrives, and the next `--replace` should withdraw that row. Nothing is lost, and loading.md says only that what arrives *while it runs* stays.
+**Late withdrawals changed nothing. A late request of the load added the row that only the killed command had,** in all four. So P310 holds only until such a request arrives, and the next `--replace` should withdraw that row. Nothing is lost, and loading.md said only that what arrives *while it runs* stays. [A fence](replacing-a-source.md#a-late-request-of-a-killed-replacement) has since been built.
 
 ### The upgrade, with every epoch streamed
 

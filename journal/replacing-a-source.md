@@ -22,6 +22,17 @@ The client keeps 64-bit hashes of its ids. A collision would keep one mention th
 
 Parts relied on any other run that was alive. A replacement has to know that the others are *done*, so the part with the first share waits for that, and takes over the share of one that dies. Two runs can both hold the first share, and would wait for each other. So a heartbeat now says whether its run has sent all that it has undertaken.
 
+## A late request of a killed replacement
+
+Its rows came after the next replacement had listed the source, and so stayed (`killed-replacement-adds-a-row`). Now a replacement notes its ticket for the source before it lists, and a gateway reads that note for each request of a replacement, between parsing and appending. Parts have tickets of their own, so they are known by the names and sizes of all files.
+
+| option | why not |
+| --- | --- |
+| The epoch drops the rows of a fenced ticket | It is exact, but the fence would have to be in the log, in replays, exports and salvages, and reach every shard |
+| The gateway looks again after the append, and withdraws what it has stored | A late row with a higher revision would take the good row with it |
+
+**What is left:** a gateway that has passed the fence, and stalls before its append until the later command has taken its barrier, still adds its rows. So does a killed replacement in parts whose successor's files have the same names and sizes.
+
 ## Tombstones
 
 A topic used to send no ticket. Then a key that is deleted and inserted again would stay out, and a tombstone that is read again would withdraw a later revision. Now each window of records has a ticket, and withdraws the ids whose last record in it is a tombstone. Any replay ends in the state of each key's last record.

@@ -131,7 +131,7 @@ public final class CorefClient {
         "%s?key=%s&value=%s&replace=%b".formatted(kind, encode(key), encode(value), replaces));
   }
 
-  /** The same without a new one. It may lag. */
+  /** The same without a new one. */
   public Map<String, String> notes(String kind) throws IOException, InterruptedException {
     Map<String, String> notes = new LinkedHashMap<>();
     confirm(post("/v1/notes/" + kind, ""), "notes")

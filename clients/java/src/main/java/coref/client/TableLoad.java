@@ -14,10 +14,13 @@ import java.util.concurrent.FutureTask;
  */
 public final class TableLoad implements AutoCloseable {
   private final FutureTask<Long> number;
+  private final CorefClient client;
   private final boolean sharedIds;
+  private volatile List<String> replacement = List.of();
 
   private TableLoad(CorefClient client, boolean sharedIds) {
     this.number = new FutureTask<>(() -> client.beginLoad(new byte[0]).number());
+    this.client = client;
     this.sharedIds = sharedIds;
   }
 
@@ -32,13 +35,29 @@ public final class TableLoad implements AutoCloseable {
     return load;
   }
 
+  /**
+   * Makes this load a replacement of the source. Once this returns, the service refuses the
+   * requests of earlier ones, so call it before listing what the source has.
+   *
+   * @param id what the parts of one replacement have in common, or null if this is the only one
+   */
+  public void beginReplacing(String source, String id) throws IOException, InterruptedException {
+    replacement =
+        List.of(
+            "replaces=" + CorefClient.encode(source),
+            "replacement=" + (id == null ? number() : id));
+    var unused = client.ingest(new byte[0], parameters(LineKind.MENTIONS));
+  }
+
   /** What a request of such lines has in its query. Only a load can vouch for its ids. */
   List<String> parameters(LineKind kind) throws IOException, InterruptedException {
+    List<String> parameters = new ArrayList<>(replacement);
     if (kind == LineKind.MENTIONS && !sharedIds) {
       // The ticket brings back what was withdrawn before the command began.
-      return List.of("ticket=" + number());
+      parameters.add("ticket=" + number());
+      return parameters;
     }
-    List<String> parameters = new ArrayList<>(List.of("load=" + number()));
+    parameters.add("load=" + number());
     if (sharedIds) {
       parameters.add("shared_ids=true");
     }

@@ -6,6 +6,7 @@ import coref.cli.options.ClientOptions;
 import coref.client.Barrier;
 import coref.client.CorefClient;
 import coref.client.EpochFailureMonitor;
+import coref.client.TableLoad;
 import coref.client.removal.SourceSelection;
 import coref.common.BadInputException;
 import coref.model.mentions.Source;
@@ -60,8 +61,12 @@ public final class SourceCommand {
     CorefClient client = service.client(TIMEOUT);
     EpochFailureMonitor failures = new EpochFailureMonitor(client, FAILURE_TIMEOUT);
     PrintWriter out = spec.commandLine().getOut();
-    long ticket = client.beginLoad(new byte[0]).number();
-    try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
+    try (TableLoad load = TableLoad.begin(client, /* sharedIds= */ false);
+        ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
+      long ticket = load.number();
+      if (confirmed) {
+        load.beginReplacing(name, null);
+      }
       progress.setActivity("listing what the source has");
       try (SourceSelection all = SourceSelection.of(name, id -> true, client, failures)) {
         if (all.size() == 0) {

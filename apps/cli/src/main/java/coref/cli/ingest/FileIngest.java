@@ -260,6 +260,9 @@ final class FileIngest {
         }
         ids.requireNoStrangers(client, command.getErr()::println);
       }
+      if (options.replacement != null) {
+        load.beginReplacing(input.source(), part == null ? null : part.idOfAllFiles());
+      }
       if (plans) {
         planReplacement(progress);
       }

@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import coref.cli.options.OptionChecks;
 import coref.client.CorefClient;
 import coref.common.BadInputException;
+import coref.dataflow.codec.Hashes;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
 import coref.store.base.StagedSurvey;
@@ -109,6 +110,13 @@ final class InputPart implements AutoCloseable {
   /** Those of all parts. */
   List<InputFile> allFiles() {
     return allFiles;
+  }
+
+  /** The same for each part that has listed the same files. */
+  String idOfAllFiles() {
+    long sum =
+        allFiles.stream().mapToLong(it -> Hashes.of(Hashes.of(it.shortName()), it.size())).sum();
+    return "p" + Long.toHexString(sum);
   }
 
   /** Refuses an input that could be this client's own as well as that of all. */

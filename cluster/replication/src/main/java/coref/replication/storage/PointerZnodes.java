@@ -1,6 +1,7 @@
 package coref.replication.storage;
 
 import coref.coordination.zookeeper.ZooKeeperClients;
+import coref.replication.bookkeeper.naming.LedgerZnodes;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,6 +32,11 @@ record PointerZnodes(
             return Optional.empty();
           }
         });
+  }
+
+  /** Makes the next read show all that was written before. */
+  void sync() throws IOException {
+    LedgerZnodes.sync(session());
   }
 
   void writeAsLeader(String znode, byte[] bytes) throws IOException, DeposedException {

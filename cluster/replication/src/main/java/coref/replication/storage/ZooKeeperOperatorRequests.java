@@ -41,6 +41,7 @@ record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest
 
   @Override
   public byte[] notes(String kind) throws IOException {
+    znodes.sync();
     return znodes.read(NOTES_PREFIX + kind).orElse(new byte[0]);
   }
 

@@ -19,7 +19,7 @@ public interface OperatorRequests {
   /** Replaces that durably. Any node may. Returns false if it is no longer the expected one. */
   boolean replaceBackups(byte[] expected, byte[] next) throws IOException;
 
-  /** The document with the notes of this kind, or no bytes. It may lag. */
+  /** The document with the notes of this kind as of this call, or no bytes. */
   byte[] notes(String kind) throws IOException;
 
   /** Replaces that durably. Any node may. Returns false if it is no longer the expected one. */

@@ -18,6 +18,7 @@ import coref.server.gateway.http.Route;
 import coref.server.gateway.ingest.BarrierEndpoint;
 import coref.server.gateway.ingest.NotesEndpoint;
 import coref.server.gateway.ingest.ReceiptEndpoint;
+import coref.server.gateway.ingest.ReplacementFence;
 import coref.store.DiskReserve;
 import coref.store.Orders;
 import coref.store.log.IngestLog;
@@ -65,6 +66,7 @@ public final class IngestEndpoint implements AutoCloseable {
   private final BarrierEndpoint barriers;
   private final ReceiptEndpoint receipts;
   private final NotesEndpoint notes;
+  private final ReplacementFence replacements;
   private final WithdrawalRequests withdrawals;
   private final GatewayLimits limits;
   private final GatewayMetrics metrics;
@@ -97,6 +99,7 @@ public final class IngestEndpoint implements AutoCloseable {
     this.barriers = new BarrierEndpoint(deployment, epochs);
     this.receipts = new ReceiptEndpoint(deployment, epochs, uploads);
     this.notes = new NotesEndpoint(deployment, epochs);
+    this.replacements = new ReplacementFence(deployment);
     this.withdrawals = new WithdrawalRequests(deployment, epochs, uploads, loads);
     this.limits = limits;
     this.metrics = metrics;
@@ -252,7 +255,11 @@ public final class IngestEndpoint implements AutoCloseable {
     if (System.nanoTime() - due > 0) {
       throw overloaded();
     }
-    return asked.parse(upload.read(), epochs.lastSeen(), upload.expansion());
+    ValidatedMentions mentions = asked.parse(upload.read(), epochs.lastSeen(), upload.expansion());
+    if (asked.replacement().isPresent()) {
+      replacements.pass(asked.replacement().get());
+    }
+    return mentions;
   }
 
   /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */

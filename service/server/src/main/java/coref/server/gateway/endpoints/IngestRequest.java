@@ -8,6 +8,7 @@ import coref.model.mentions.Revisions;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.ingest.ReceiptEndpoint;
+import coref.server.gateway.ingest.ReplacementFence;
 import coref.server.gateway.ingest.RequestSource;
 import coref.store.snapshot.Manifest;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -29,6 +30,7 @@ final class IngestRequest {
   private final RequestSource source;
   private final long load;
   private final long ticket;
+  private final ReplacementFence.Claim replacement;
   private final boolean sharedIds;
   private final boolean hasRevisions;
   private final boolean wantsReceipt;
@@ -43,6 +45,7 @@ final class IngestRequest {
     source = RequestSource.of(request);
     load = LoadEndpoint.numberIn(request, "load");
     ticket = load > 0 ? 0 : LoadEndpoint.numberIn(request, "ticket");
+    replacement = ReplacementFence.Claim.of(request, number());
     sharedIds = request.flag("shared_ids");
     hasRevisions = request.flag("has_revisions");
     wantsReceipt = request.flag("receipt");
@@ -56,6 +59,10 @@ final class IngestRequest {
   /** The number of its load, or its ticket, or 0. */
   long number() {
     return Math.max(load, ticket);
+  }
+
+  Optional<ReplacementFence.Claim> replacement() {
+    return Optional.ofNullable(replacement);
   }
 
   ValidatedMentions parse(InputStream body, Manifest newest, LongConsumer memory)

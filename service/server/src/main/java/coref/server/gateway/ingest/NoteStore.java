@@ -10,6 +10,7 @@ import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** Small documents of keys and values beside the epoch pointer. Each drops its oldest notes. */
 record NoteStore(Deployment deployment) {
@@ -20,19 +21,23 @@ record NoteStore(Deployment deployment) {
 
   private static final int MAX_TRIES = 20;
 
-  /** It may lag. */
   Map<String, String> read(String document) throws IOException {
     return parse(store().notes(document));
   }
 
-  /** It writes even an unchanged note, since only a write proves that the reading was current. */
+  /** It writes even an unchanged note, which makes that the newest. */
   Map<String, String> keep(String document, String key, String value, boolean replaces)
+      throws IOException {
+    return update(document, key, earlier -> earlier == null || replaces ? value : earlier);
+  }
+
+  /** The same with any change, which is given the key's value or null. */
+  Map<String, String> update(String document, String key, UnaryOperator<String> change)
       throws IOException {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       byte[] stored = store().notes(document);
       Map<String, String> notes = new LinkedHashMap<>(parse(stored));
-      String earlier = notes.remove(key);
-      notes.put(key, earlier == null || replaces ? value : earlier);
+      notes.put(key, change.apply(notes.remove(key)));
       while (notes.size() > MAX_NOTES || format(notes).length > MAX_BYTES) {
         notes.remove(notes.keySet().iterator().next());
       }

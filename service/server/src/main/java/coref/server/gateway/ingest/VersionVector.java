@@ -27,7 +27,7 @@ final class VersionVector {
   }
 
   boolean includes(Stamp stamp) throws IOException {
-    // A reading may lag, so only a write proves that the stamp is missing.
+    // Only a write is confirmed by three disks, which proves that the stamp is missing.
     return includes(notes.read(DOCUMENT), stamp) || includes(increment(), stamp);
   }
 
