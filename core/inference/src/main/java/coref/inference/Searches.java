@@ -26,7 +26,7 @@ final class Searches {
   static Search ofBase(PassState pass) {
     boolean isWhole =
         pass.size().mentions() >= StoppingRule.WHOLE_BASE * pass.model.model().corpusSize();
-    StoppingRule rule = isWhole ? StoppingRule.END_OF_BASE : StoppingRule.byName(pass.read);
+    StoppingRule rule = isWhole ? StoppingRule.TO_THE_END : StoppingRule.byName(pass.read);
     return withReview(pass, () -> SearchLimits.of(rule));
   }
 
@@ -50,6 +50,9 @@ final class Searches {
     SearchLimits limits;
     if (pass.review != null || !pass.resumes) {
       limits = SearchLimits.unbounded(StoppingRule.THOROUGH, pass.review, pass.resumes);
+    } else if (pass.spec.releasesExpansions() && pass.read + pass.decisionEvents() == 0) {
+      // Nobody waits for it, and the next feed would have to take up the probes that it left.
+      limits = SearchLimits.of(StoppingRule.TO_THE_END);
     } else if (pass.previous.restless() + pass.read + pass.decisionEvents() == 0) {
       // The probes that a settled snapshot carries wait for input, so that upkeep moves no mention.
       limits = new SearchLimits(StoppingRule.THOROUGH, null, true, 0);

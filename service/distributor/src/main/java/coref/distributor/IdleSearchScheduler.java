@@ -46,6 +46,11 @@ final class IdleSearchScheduler {
   /** And for so long in any case. */
   private static final Duration MIN_SLICE_TIME = Duration.ofSeconds(1);
 
+  /**
+   * Even the smallest slice reads all entities, so none is begun with less time than that takes.
+   */
+  private static final long SCAN_NANOS_PER_MENTION = 2000;
+
   /** The next slice is allowed so many times what the last one has taken. */
   private static final int SLICE_TIME_MARGIN = 2;
 
@@ -160,7 +165,12 @@ final class IdleSearchScheduler {
     if (isBurst(base, cut)) {
       oweAfter(0);
     }
-    if (!ordinary || isBurst(base, cut) || !isDue(owedAt, base)) {
+    long allowed =
+        Math.max(MIN_SLICE_TIME.toNanos(), (now() - feedSince) / FEED_TIME_PER_SLICE_TIME);
+    if (!ordinary
+        || isBurst(base, cut)
+        || allowed < leastSliceNanos(base)
+        || !isDue(owedAt, base)) {
       return BuildAttempt.Prelude.NONE;
     }
     if (!progress.hasSlicesLeft()) {
@@ -169,8 +179,6 @@ final class IdleSearchScheduler {
     while (2 * progress.slices() <= slicesFor(base, sliceBytes / FEED_SLICES_PER_SLICE)) {
       progress = progress.halved();
     }
-    long allowed =
-        Math.max(MIN_SLICE_TIME.toNanos(), (now() - feedSince) / FEED_TIME_PER_SLICE_TIME);
     return attempt -> {
       long start = now();
       EpochWorkers.Factory workers =
@@ -211,6 +219,13 @@ final class IdleSearchScheduler {
 
   static boolean isBurst(Manifest base, Cut cut) {
     return cut.mentionsSince(base.cut()) > BURST_SHARE * base.resolution().mentions();
+  }
+
+  private long leastSliceNanos(Manifest base) {
+    int cores = builder.workers().cores();
+    return SCAN_NANOS_PER_MENTION
+        * base.resolution().mentions()
+        / (cores > 0 ? cores : base.sharding().shards());
   }
 
   private boolean isDue(long time, Manifest base) throws IOException {

@@ -82,6 +82,8 @@ final class QueuedExpansionsTest {
     assertThat(next.epoch()).isEqualTo(day + 1);
     assertThat(hasExpanded(next)).isTrue();
     assertThat(next.resolution().queuedExpansions()).isZero();
+    // The epoch that settled it would not yield.
+    assertThat(next.resolution().settled()).isTrue();
   }
 
   @Test

@@ -63,7 +63,12 @@ final class ShortEpochsTest {
           return batch;
         });
 
-    assertThat(shapes()).startsWith("FsssFsssFssF");
+    assertThat(shapes()).startsWith("FsssFs");
+    // A short epoch that happens to settle begins the count again.
+    assertThat(
+            String.join(
+                "", snapshots.stream().map(it -> it.resolution().settled() ? "+" : "-").toList()))
+        .doesNotContain("----");
     assertThat(snapshots)
         .allMatch(snapshot -> isShort(snapshot) || snapshot.resolution().settled())
         .anyMatch(snapshot -> !snapshot.resolution().settled());

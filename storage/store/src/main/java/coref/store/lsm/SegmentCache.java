@@ -58,6 +58,12 @@ public final class SegmentCache implements AutoCloseable {
   /** An executor opens the same files for every task, and should not check them anew each time. */
   private static final int SWEEPS_UNTIL_CLOSED = 3;
 
+  /**
+   * For a blob that is read in place, and so takes no room of its own. Loading its indexes again
+   * would cost the next small epoch seconds.
+   */
+  private static final int SWEEPS_UNTIL_BLOB_CLOSED = 90;
+
   /** Fills a new segment. */
   public interface SegmentContents {
     void writeTo(SegmentWriter writer) throws IOException;
@@ -412,7 +418,7 @@ public final class SegmentCache implements AutoCloseable {
   private synchronized void release(List<CacheEntry> held) {
     held.forEach(use -> use.views--);
     if (closed) {
-      closeIdle(0);
+      closeIdle(0, 0);
     }
   }
 
@@ -443,12 +449,13 @@ public final class SegmentCache implements AutoCloseable {
   }
 
   /** A deleted file keeps its space on the disk for as long as it is open. */
-  private void closeIdle(int sweeps) {
+  private void closeIdle(int sweeps, int sweepsOfBlob) {
     uses.entrySet()
         .removeIf(
             entry -> {
               CacheEntry use = entry.getValue();
-              boolean idle = use.views == 0 && (use.idleSweeps++ >= sweeps || use.copy.isDeleted());
+              int limit = use.copy.readsTheBlob() ? sweepsOfBlob : sweeps;
+              boolean idle = use.views == 0 && (use.idleSweeps++ >= limit || use.copy.isDeleted());
               if (idle) {
                 use.copy.close();
               }
@@ -463,7 +470,7 @@ public final class SegmentCache implements AutoCloseable {
       if (!everOpened) {
         return;
       }
-      closeIdle(SWEEPS_UNTIL_CLOSED);
+      closeIdle(SWEEPS_UNTIL_CLOSED, SWEEPS_UNTIL_BLOB_CLOSED);
       wanted = new HashSet<>(uses.keySet());
       wanted.removeIf(file -> uses.get(file).copy.readsTheBlob());
       wanted.addAll(writing);
@@ -484,6 +491,6 @@ public final class SegmentCache implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     timer.shutdown();
-    closeIdle(0);
+    closeIdle(0, 0);
   }
 }

@@ -229,6 +229,28 @@ final class SegmentCacheTest {
   }
 
   @Test
+  void aBlobThatIsReadInPlaceStaysOpenBetweenEpochsUntilItIsDeleted(@TempDir Path here)
+      throws IOException {
+    blobs.here = here;
+    Path blob = Files.copy(file, here.resolve("1"));
+    LocalSegment first = copyInUse();
+    for (int sweeps = 0; sweeps < 30; sweeps++) {
+      folder.sweep();
+    }
+    assertThat(copyInUse()).isSameAs(first);
+
+    Files.delete(blob);
+    folder.sweep();
+    assertThat(copyInUse()).isNotSameAs(first);
+  }
+
+  private LocalSegment copyInUse() throws IOException {
+    try (ShardView view = folder.open(stack)) {
+      return ((StoredLayer) view.layers().get(0)).copy();
+    }
+  }
+
+  @Test
   void anInterruptedReaderSpoilsNothingForOthers() throws IOException {
     try (ShardView view = folder.open(stack)) {
       Files.delete(file);

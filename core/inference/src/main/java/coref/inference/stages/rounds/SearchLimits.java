@@ -17,6 +17,9 @@ public record SearchLimits(
   /** In all shards together, so that a small service takes up all at once. */
   private static final int MIN_PROBES = 2048;
 
+  /** A probe costs as much as ten new mentions. A day leaves one for about every hundred. */
+  private static final int MENTIONS_PER_PROBE = 8;
+
   /** For a search that reviews nothing, and takes up all that was carried over. */
   public static SearchLimits of(StoppingRule rule) {
     return unbounded(rule, null, true);
@@ -29,7 +32,8 @@ public record SearchLimits(
 
   /** For so many new mentions beside a settled snapshot, whose probes may wait further. */
   public static SearchLimits inProportion(long mentions, int shards) {
-    long probes = Math.max(PROBES_PER_SHARD, MIN_PROBES / shards) + mentions / shards;
+    long probes =
+        Math.max(PROBES_PER_SHARD, MIN_PROBES / shards) + mentions / shards / MENTIONS_PER_PROBE;
     return new SearchLimits(StoppingRule.afterAttaching(mentions), null, true, probes);
   }
 }

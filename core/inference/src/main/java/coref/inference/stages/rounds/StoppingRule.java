@@ -36,8 +36,11 @@ public record StoppingRule(
   /** This share of a base's surveyed size completes it, since that size may be an estimate. */
   public static final double WHOLE_BASE = 0.999;
 
-  /** For the pass that completes a base, so that no epochs without mentions have to follow it. */
-  public static final StoppingRule END_OF_BASE = new StoppingRule(3, 0.002, 0, FEW, true);
+  /**
+   * For the pass that completes a base or does the queued expansions, so that no epochs without
+   * mentions have to follow it.
+   */
+  public static final StoppingRule TO_THE_END = new StoppingRule(3, 0.002, 0, FEW, true);
 
   /** For the few entities that decisions have changed. */
   static final StoppingRule ONE_ROUND =
