@@ -1,5 +1,7 @@
 # Searching while nothing arrives
 
+How it yields, and its share of a feed's time, [have changed since](idle-work-yields.md).
+
 **The problem.** At a billion mentions .088 of recall was lost to pieces that the model would join, nearly all of which shared a
 blocking key. A day cannot afford to look for them: the key index lists 24 holders of a key, and an entity that does not change never
 looks again. But a day takes a minute, and the cluster is then idle. The aim was a loss of .01 after ten idle minutes, at 3 million

@@ -19,7 +19,7 @@ Marking a mention twice costs nothing, so days in a row share one expansion of e
 `ExpansionSchedule` releases the queue after 5 s without work, after 2 minutes of a feed, or after 10 minutes of days in a row. Time only decides which epoch does it, as it decides where the log is cut.
 
 **No mention waits for a large expansion.** At 1.5 billion mentions one such task took 32 s of CPU. Our first version could hold up a day or a feed for that long, if it came just after the queue was released.
-Now the epoch of a lull yields, as a slice of the idle search does, and the sampler and the collapser stop when their task is abandoned. Once it has begun to write its files, it finishes. An epoch with mentions releases only a random part of a large expansion, of about 1,024 mentions at most.
+Now the epoch of a lull yields, as a slice of the idle search does, and the sampler and the collapser stop when their task is abandoned. It [now yields](idle-work-yields.md) while it writes, too. An epoch with mentions releases only a random part of a large expansion, of about 1,024 mentions at most.
 If the epoch of a lull fails, an ordinary one takes the queue, so that the rules for failing epochs apply. That one does not yield. We tested the yielding in one process, and not on a cluster.
 
 **From 64 shards on, every expansion is queued.** A small one is little work, but each level adds three to seven stages, and a stage without work took 0.3 s on 500 nodes. A corpus of that size has some to do every day.
