@@ -160,6 +160,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A search in one step](search-in-one-step.md) *(overtaken)*
 - [A lighter directory, and exact names first](a-lighter-directory.md)
 - [Values, filings and pages on one kind of list](values-filings-and-pages.md)
+- [Links, paths and relations, worked out on request](links-and-relations.md)
 - [Screening: finding aliases without a new table](screening-aliases.md)
 - [Confidence, the review queue, strictness and learning from answers](confidence.md)
 - [Text: more keys, many namesakes, and inflected names](namesakes-and-endings.md)

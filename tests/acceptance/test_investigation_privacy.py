@@ -22,6 +22,9 @@ def test_each_request_needs_the_right_is_logged_and_forgets_what_is_erased(
             "/v1/matches": (lambda client: client.match([witness]), {person}),
             "/v1/documents/{id}": (lambda client: list(client.document(sealed)), {person, firm}),
             "/v1/entities/{id}/links": (lambda client: client.links(person), {person, firm}),
+            "/v1/entities/{id}/network": (lambda client: client.network(person), {person, firm}),
+            "/v1/entities/{id}/owners": (lambda client: client.owners(firm), {firm}),
+            "/v1/paths": (lambda client: client.paths(person, firm), {person, firm}),
             "/v1/entities/{id}/profile": (lambda client: client.profile(person), {person}),
             "/v1/entities/{id}": (lambda client: client.timeline(person), {person}),
         }

@@ -154,6 +154,23 @@ class LinkChecker:
         for entity in self.some_of(graph, entities):
             self.check_owners(graph, entity, on)
 
+    def check_table(self, rows: Iterable[Mapping[str, str]]) -> None:
+        """The rows of `coref export --links`, as CSV."""
+        filed = {id: {k: v for k, v in it.items() if k != "relations"} for id, it in self.mentions.items()}
+        right: list[tuple[str, ...]] = []
+        for near, ties in Graph(filed, self.entity_of).ties.items():
+            for far, tie in ties.items():
+                listed = ";".join(sorted(tie.filings)[:LISTED_FILINGS])
+                right += [(near, far, "named_with", str(len(tie.filings)), listed, "", "", "", "")] * (near < far)
+        for mention in self.mentions.values():
+            for it in map(json.loads, {json.dumps(it, sort_keys=True) for it in mention.get("relations", ())}):
+                ends = [self.entity_of.get(it.get(end, mention["id"]), "") for end in ("from", "to")]
+                terms = [str(it.get(key, "")) for key in TERMS]
+                if all(ends) and ends[0] != ends[1]:
+                    right.append((ends[0], ends[1], it["kind"], "1", mention.get("doc", ""), *terms))
+        got = [tuple(row[key] for key in ("from", "to", "kind", "count", "documents", *TERMS)) for row in rows]
+        self.expect(sorted(got) == sorted(right), "table of links", sorted(set(got) ^ set(right))[:3])
+
     def check_links(self, graph: Graph, entity: str, wanted_type: str | None) -> None:
         links, page = self.pages(f"/v1/entities/{entity}/links", "links", type=wanted_type, **graph.wanted)
         ties = graph.ties[entity]

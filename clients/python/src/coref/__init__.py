@@ -3,7 +3,7 @@
 `coref.frames` turns data frames into mentions, and a service's answers into data frames.
 """
 
-from .analysis import Filings, Hits, Link, Links, Profile, Value
+from .analysis import Hits, Profile, Value
 from .backups import Backup, BackupTarget
 from .batch import resolve
 from .client import Client
@@ -22,6 +22,7 @@ from .errors import (
 )
 from .following import History, MentionChange, MentionChanges, Stay, Watched, Watchlist
 from .inputs import File
+from .links import Edge, Filings, Link, Links, Network, Owners, Path, Paths, Relation
 from .records import (
     Alternative,
     AuditEntry,
@@ -55,6 +56,7 @@ __all__ = [
     "Conflict",
     "CorefError",
     "Decision",
+    "Edge",
     "Entity",
     "Erased",
     "Expired",
@@ -70,11 +72,16 @@ __all__ = [
     "Mention",
     "MentionChange",
     "MentionChanges",
+    "Network",
     "NotFound",
+    "Owners",
+    "Path",
+    "Paths",
     "Profile",
     "Question",
     "Reason",
     "Refused",
+    "Relation",
     "Resolved",
     "Screened",
     "Snapshot",

@@ -1,4 +1,4 @@
-"""The calls of `Client` that search, follow filings and links, and put an entity's facts together."""
+"""The calls of `Client` that search, read filings, and put an entity's facts together."""
 
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
@@ -15,33 +15,6 @@ class Hits(list[Entity]):
 
     total: int = 0
     total_is_exact: bool = True
-
-
-@dataclass(frozen=True)
-class Filings:
-    """How many filings name two entities, and the ids of up to ten."""
-
-    count: int
-    documents: list[str]
-
-
-@dataclass(frozen=True)
-class Link(Filings):
-    """`shared_with` has the filings that name it with the second entity, if one was given."""
-
-    entity: Entity
-    shared_with: Filings | None
-
-
-@dataclass(frozen=True)
-class Links:
-    """If `sampled`, links may be missing and counts too low. `shared_with` has the filings that name both entities."""
-
-    epoch: int
-    sampled: bool
-    total: int
-    links: list[Link]
-    shared_with: Filings | None
 
 
 @dataclass(frozen=True)
@@ -96,21 +69,6 @@ class Analysis(Reader):
         for page in self._pages(f"/v1/documents/{segment(id)}"):
             yield from (parse(Resolved, {"epoch": page["epoch"], **named}) for named in page["mentions"])
 
-    def links(
-        self, entity: str, *, type: Type | None = None, shared_with: str | None = None, limit: int = 100
-    ) -> Links:
-        """Those who are named in the same filings, the most often first; with `shared_with`, those linked to both."""
-        path, query = f"/v1/entities/{segment(entity)}/links", {"type": type, "shared_with": shared_with}
-        links: list[Link] = []
-        cursor = None
-        while True:
-            page = self._get(path, limit=limit - len(links), cursor=cursor, **query)
-            for link in page["links"]:
-                linked = parse(Entity, {"epoch": page["epoch"], **link["entity"]})
-                links.append(Link(link["count"], link["documents"], linked, _shared(link)))
-            if not (cursor := page["next"]) or len(links) >= limit:
-                return Links(page["epoch"], page["sampled"], page["total"], links, _shared(page))
-
     def profile(self, entity: str) -> Profile:
         """Its names and values, the commonest first, with the spellings of each counted together."""
         answer = self._get(f"/v1/entities/{segment(entity)}/profile")
@@ -125,10 +83,6 @@ class Analysis(Reader):
             f"/v1/entities/{segment(entity)}", "mentions", order="date", date_from=date_from, date_to=date_to
         )
         return [parse(Mention, item) for item in items]
-
-
-def _shared(answer: Json) -> Filings | None:
-    return parse(Filings, answer["shared_with"]) if "shared_with" in answer else None
 
 
 def _values(values: Iterable[Json]) -> list[Value]:

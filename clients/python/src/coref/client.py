@@ -15,6 +15,7 @@ from .feed import Feed
 from .following import Following, Moment, moment
 from .inputs import FILES, Input, Rows, Source, Table, lines_of
 from .reading import segment, streams_for
+from .links import Linking
 from .records import (
     AuditEntry,
     Caller,
@@ -40,7 +41,7 @@ from .watchlists import Watchlists
 _MAX_REMOVAL_TRIES = 12  # More than a user has rights, since each that is taken away can make a try fail.
 
 
-class Client(Analysis, Backups, Following, Review, Screening, Sources, Watchlists):
+class Client(Analysis, Backups, Following, Linking, Review, Screening, Sources, Watchlists):
     """A running service. Threads may share one.
 
     `url` is one node or several, and defaults to COREF_URL or http://127.0.0.1:7700; `token` to COREF_TOKEN.

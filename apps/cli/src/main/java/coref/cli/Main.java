@@ -21,6 +21,10 @@ import coref.cli.demo.DemoCommand;
 import coref.cli.export.ExportCommand;
 import coref.cli.ingest.ExtractCommand;
 import coref.cli.ingest.IngestCommand;
+import coref.cli.links.LinksCommand;
+import coref.cli.links.NetworkCommand;
+import coref.cli.links.OwnersCommand;
+import coref.cli.links.PathsCommand;
 import coref.cli.service.ClusterCommand;
 import coref.cli.service.NodeCommand;
 import coref.cli.service.ServeCommand;
@@ -66,6 +70,10 @@ public final class Main {
           IngestCommand.class,
           SearchCommand.class,
           FilingsCommand.class,
+          LinksCommand.class,
+          PathsCommand.class,
+          NetworkCommand.class,
+          OwnersCommand.class,
           MatchCommand.class,
           WatchCommand.class,
           SuggestionsCommand.class,

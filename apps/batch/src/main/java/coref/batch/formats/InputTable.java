@@ -70,7 +70,7 @@ public interface InputTable extends Closeable {
   }
 
   /** For the user: which parts of the file are not read as rows. */
-  default List<String> omissions() {
+  default List<String> omissions() throws IOException {
     return List.of();
   }
 }

@@ -12,6 +12,7 @@ import coref.model.mentions.LineReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.Charset;
+import org.apache.commons.io.function.IOConsumer;
 
 /** Finds the JSON objects of a file: one after another, or in an array. */
 final class JsonObjects implements Closeable {
@@ -32,6 +33,17 @@ final class JsonObjects implements Closeable {
   JsonObjects(InputFile file, Charset encoding) throws IOException {
     this.encoding = encoding;
     this.json = JSON.createParser(TextFile.open(file, encoding).text());
+  }
+
+  /** Has the reader go through the objects, and closes them. */
+  static void scan(JsonObjects objects, IOConsumer<JsonObjects> reader) throws IOException {
+    try {
+      reader.accept(objects);
+    } catch (IOException e) {
+      throw objects.explained(e);
+    } finally {
+      objects.close();
+    }
   }
 
   JsonParser parser() {

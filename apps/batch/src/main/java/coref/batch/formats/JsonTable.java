@@ -6,6 +6,7 @@ import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.JsonValues;
 import coref.model.mentions.LineReader;
+import coref.model.mentions.RelationJson;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
@@ -15,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.apache.commons.io.function.IOConsumer;
 
 /**
  * JSON objects as rows: one after another, or in an array. Writers leave out the fields that are
@@ -27,24 +27,14 @@ final class JsonTable implements InputTable {
   private final JsonObjects objects;
 
   JsonTable(InputFile file, Charset encoding, Predicate<List<String>> isHeader) throws IOException {
-    scan(
+    JsonObjects.scan(
         new JsonObjects(file, encoding),
         first -> JsonShape.requireRows(first, file.shortName(), isHeader));
-    scan(new JsonObjects(file, encoding), this::findColumns);
+    JsonObjects.scan(new JsonObjects(file, encoding), this::findColumns);
     if (columns.isEmpty()) {
       throw new BadInputException("the file is empty; expected one mention on each line");
     }
     objects = new JsonObjects(file, encoding);
-  }
-
-  private static void scan(JsonObjects objects, IOConsumer<JsonObjects> reader) throws IOException {
-    try {
-      reader.accept(objects);
-    } catch (IOException e) {
-      throw objects.explained(e);
-    } finally {
-      objects.close();
-    }
   }
 
   private void findColumns(JsonObjects objects) throws IOException {
@@ -93,6 +83,9 @@ final class JsonTable implements InputTable {
         Map<String, String> entries = JsonValues.entries(json);
         pairs.put(column, new NestedCell(true, () -> entries));
         cells[column] = String.join(" ", entries.values());
+      } else if (json.isExpectedStartArrayToken() && key.equals(RelationJson.FIELD)) {
+        String list = JsonValues.copy(json);
+        cells[column] = list.startsWith("[{") ? list : JsonValues.text(list);
       } else {
         lists.set(column, json.isExpectedStartArrayToken());
         cells[column] = JsonValues.text(json);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
+import coref.model.mentions.RelationJson;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -181,10 +182,16 @@ final class ParquetTable implements InputTable {
             columns.size(),
             column ->
                 column < schema.getFieldCount()
-                    ? convert(column, reading, text -> text.of(values, column))
+                    ? convert(column, reading, text -> cell(text, values, column))
                     : Long.toString(
                         index.path("start").asLong() + position * index.path("step").asLong()));
     return new InputRow(cells, pairs, other -> row(values, other));
+  }
+
+  private String cell(ParquetText text, Group values, int column) {
+    return columns.get(column).equals(RelationJson.FIELD)
+        ? text.keepingObjects(values, column)
+        : text.of(values, column);
   }
 
   private <T> T convert(int column, Reading reading, Function<ParquetText, T> conversion) {

@@ -4,6 +4,9 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.batch.formats.InputTable.Reading;
 import coref.common.BadInputException;
 import java.math.BigDecimal;
@@ -75,6 +78,39 @@ record ParquetText(Map<Type, ZoneId> zones, Reading reading) {
       }
     }
     return items.toString();
+  }
+
+  /**
+   * A list of structs with several fields as a list of JSON objects, and any other value as text.
+   */
+  String keepingObjects(Group parent, int field) {
+    Type type = parent.getType().getType(field);
+    if (type.isPrimitive() || holdsPairs(type)) {
+      return of(parent, field);
+    }
+    ArrayNode objects = JsonNodeFactory.instance.arrayNode();
+    addObjects(parent, field, objects);
+    return objects.isEmpty() ? of(parent, field) : objects.toString();
+  }
+
+  /** Writers wrap a list's items in one or two groups of a single field. */
+  private void addObjects(Group parent, int field, ArrayNode objects) {
+    if (parent.getType().getType(field).isPrimitive()) {
+      return;
+    }
+    for (int i = 0; i < parent.getFieldRepetitionCount(field); i++) {
+      Group group = parent.getGroup(field, i);
+      if (group.getType().getFieldCount() == 1) {
+        addObjects(group, 0, objects);
+        continue;
+      }
+      ObjectNode object = objects.addObject();
+      for (int entry = 0; entry < group.getType().getFieldCount(); entry++) {
+        if (!of(group, entry).isEmpty()) {
+          object.put(group.getType().getFieldName(entry), of(group, entry));
+        }
+      }
+    }
   }
 
   static boolean isStruct(Type type) {

@@ -102,7 +102,7 @@ public final class PartitionedTable implements InputTable {
   }
 
   @Override
-  public List<String> omissions() {
+  public List<String> omissions() throws IOException {
     return file.omissions();
   }
 

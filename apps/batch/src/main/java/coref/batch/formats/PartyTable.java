@@ -1,45 +1,49 @@
 package coref.batch.formats;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.batch.registers.Party;
+import coref.batch.registers.RegisterFile;
+import coref.inference.batch.InputFile;
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Another program's JSON records of people and companies, as rows under the well-known keys. */
 final class PartyTable implements InputTable {
   private static final ObjectMapper TREES =
       new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
+  private final InputFile file;
+  private final Charset encoding;
+  private final RegisterFile register;
   private final JsonObjects objects;
-  private final Function<JsonNode, Party> reader;
   private Party party;
 
-  PartyTable(JsonObjects objects, Function<JsonNode, Party> reader) {
-    this.objects = objects;
-    this.reader = reader;
+  /** Null until the file has been surveyed, which its columns alone do not need. */
+  private List<String> findings;
+
+  PartyTable(InputFile file, Charset encoding, RegisterFile register) throws IOException {
+    this.file = file;
+    this.encoding = encoding;
+    this.register = register;
+    this.objects = new JsonObjects(file, encoding);
   }
 
-  /** Reads lines that each have a column, and then the other program's names for it. */
-  static Map<String, String> columnsByName(String lines) {
-    Map<String, String> columns = new LinkedHashMap<>();
-    lines
-        .lines()
-        .map(line -> List.of(line.split(" ", -1)))
-        .forEach(words -> words.stream().skip(1).forEach(name -> columns.put(name, words.get(0))));
-    return columns;
-  }
-
-  /** Those of the parts that are not blank, with spaces between them. */
-  static String joined(Stream<String> parts) {
-    return parts.map(String::strip).filter(part -> !part.isEmpty()).collect(joining(" "));
+  private List<String> survey() throws IOException {
+    if (findings == null) {
+      JsonObjects.scan(
+          new JsonObjects(file, encoding),
+          all -> {
+            while (all.next()) {
+              register.survey(TREES.readTree(all.parser()));
+            }
+          });
+      findings = register.endSurvey();
+    }
+    return findings;
   }
 
   @Override
@@ -49,12 +53,15 @@ final class PartyTable implements InputTable {
 
   @Override
   public InputRow next() throws IOException {
+    survey();
     try {
-      if (!objects.next()) {
-        return null;
+      while (objects.next()) {
+        party = register.read(TREES.readTree(objects.parser())).orElse(null);
+        if (party != null) {
+          return new InputRow(party.cells());
+        }
       }
-      party = reader.apply(TREES.readTree(objects.parser()));
-      return new InputRow(party.cells());
+      return null;
     } catch (IOException e) {
       throw objects.explained(e);
     }
@@ -89,9 +96,12 @@ final class PartyTable implements InputTable {
   }
 
   @Override
-  public List<String> omissions() {
-    return List.of(
-        "only people and companies are read, with the properties that help to identify them");
+  public List<String> omissions() throws IOException {
+    List<String> notes = new ArrayList<>(survey());
+    notes.add(
+        0,
+        "only people and companies are read, with their relations and the properties that help to identify them");
+    return notes;
   }
 
   @Override

@@ -28,6 +28,8 @@ public enum TableFormat {
   FTM,
   /** Senzing's records. */
   SENZING,
+  /** Statements of the Beneficial Ownership Data Standard. */
+  BODS,
   /** An archive that holds one table. */
   ZIP;
 
@@ -60,6 +62,11 @@ public enum TableFormat {
           "a 7z archive; unpack it",
           "Rar!\u001a",
           "a RAR archive; unpack it");
+
+  /** Whether it is another program's records of parties and their relations. */
+  public boolean isRegister() {
+    return this == FTM || this == SENZING || this == BODS;
+  }
 
   /** What the file's name says it is, if that is a table. */
   public static Optional<TableFormat> of(String fileName) {

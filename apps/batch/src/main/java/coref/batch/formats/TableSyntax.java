@@ -3,6 +3,9 @@ package coref.batch.formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.batch.csv.CsvQuotes;
+import coref.batch.registers.BodsRegister;
+import coref.batch.registers.FollowTheMoneyRegister;
+import coref.batch.registers.SenzingRegister;
 import coref.inference.batch.InputFile;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -21,7 +24,7 @@ public record TableSyntax(TableFormat format, Charset encoding, CsvQuotes quotes
 
   /** Whether a pipe has to be copied to a file first. */
   public boolean readsTwice() {
-    return format == TableFormat.JSON || format == TableFormat.ZIP;
+    return format == TableFormat.JSON || format == TableFormat.ZIP || format.isRegister();
   }
 
   /** The test tells the header from a title above it. */
@@ -31,8 +34,9 @@ public record TableSyntax(TableFormat format, Charset encoding, CsvQuotes quotes
       case PARQUET -> new ParquetTable(file, isHeader);
       case XLSX -> new WorkbookTable(file, sheet, isHeader);
       case JSON -> new JsonTable(file, encoding, isHeader);
-      case FTM -> new PartyTable(new JsonObjects(file, encoding), FollowTheMoney::read);
-      case SENZING -> new PartyTable(new JsonObjects(file, encoding), SenzingRecords::read);
+      case FTM -> new PartyTable(file, encoding, new FollowTheMoneyRegister());
+      case SENZING -> new PartyTable(file, encoding, new SenzingRegister());
+      case BODS -> new PartyTable(file, encoding, new BodsRegister());
       case ZIP -> {
         ZipMember member = ZipMember.of(file, sheet);
         String inner = member.shortName().equals(sheet) ? null : sheet;

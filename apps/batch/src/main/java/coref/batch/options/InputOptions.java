@@ -129,9 +129,9 @@ public final class InputOptions implements Serializable {
 
   @Option(
       names = "--format",
-      paramLabel = "csv|parquet|xlsx|json|zip|ftm|senzing",
+      paramLabel = "csv|parquet|xlsx|json|zip|ftm|senzing|bods",
       description =
-          "For a table that comes through a pipe, and for the JSON of FollowTheMoney and Senzing.")
+          "For a table that comes through a pipe, and for the JSON of FollowTheMoney, Senzing and BODS.")
   TableFormat format;
 
   // What check has found out about the files, by their paths.
@@ -170,7 +170,8 @@ public final class InputOptions implements Serializable {
             TableFormat.JSON,
             TableFormat.ZIP,
             TableFormat.FTM,
-            TableFormat.SENZING)) {
+            TableFormat.SENZING,
+            TableFormat.BODS)) {
       throw new BadInputException(
           "--encoding is for CSV and JSON, and %s is neither.".formatted(files.get(0)));
     }

@@ -8,6 +8,7 @@ import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.model.mentions.PartyId;
+import coref.model.mentions.RelationJson;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -134,6 +135,7 @@ public final class InputProfile {
       Predicate<String> isAttribute = MentionAttributes.flatFields(mention);
       mention.extra().keySet().stream()
           .filter(field -> !field.equals(PartyId.MARK))
+          .filter(field -> !field.equals(RelationJson.FIELD) || !RelationJson.isStatedBy(mention))
           .filter(isAttribute.negate().and(field -> !Mention.isDateField(field)))
           .limit(MAX_COLUMNS)
           .map(field -> mention.attrs().isEmpty() ? field : field + " (outside attrs)")

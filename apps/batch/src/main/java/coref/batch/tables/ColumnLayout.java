@@ -12,6 +12,7 @@ import coref.model.features.MentionAttributes;
 import coref.model.mentions.JsonValues;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.RelationJson;
 import coref.model.mentions.Source;
 import coref.model.mentions.TypeWords;
 import java.util.ArrayList;
@@ -231,7 +232,7 @@ final class ColumnLayout {
     String doc = values.remove("doc");
     String context = values.remove("context");
     long revision = revision(values.remove("revision"));
-    String date = values.remove(Mention.DATE);
+    Map<String, String> extra = takeFurtherFields(values);
     for (int column = 0; column < header.size(); column++) {
       if (isSpread(row, column) && !ignored.contains(column)) {
         InputTable.NestedCell cell = row.pairs().get(column);
@@ -239,17 +240,24 @@ final class ColumnLayout {
             keyOfColumn(column), cell.isStruct(), cell.entries().get(), values);
       }
     }
-    Mention mention =
-        new Mention(
-            id,
-            doc,
-            type,
-            name,
-            values,
-            context,
-            revision,
-            date == null ? Map.of() : Map.of(Mention.DATE, JsonValues.quoted(date)));
+    Mention mention = new Mention(id, doc, type, name, values, context, revision, extra);
     return mapping.numbered() || mapping.prefixed() ? source.qualify(mention) : mention;
+  }
+
+  /** The filing's date and the relations, which are no attributes. */
+  private static Map<String, String> takeFurtherFields(Map<String, String> values) {
+    Map<String, String> extra = new HashMap<>();
+    if (values.containsKey(Mention.DATE)) {
+      extra.put(Mention.DATE, JsonValues.quoted(values.remove(Mention.DATE)));
+    }
+    String relations = RelationJson.inCell(values.getOrDefault(RelationJson.FIELD, ""));
+    if (relations != null || "[]".equals(values.get(RelationJson.FIELD))) {
+      values.remove(RelationJson.FIELD);
+    }
+    if (relations != null) {
+      extra.put(RelationJson.FIELD, relations);
+    }
+    return extra;
   }
 
   private String valueOf(String key, InputTable.InputRow row, List<Integer> columns) {

@@ -3,6 +3,7 @@ package coref.batch.tables;
 import coref.model.mentions.Mention;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What the user has said about a table's columns. The others are taken by their own names.
@@ -34,6 +35,12 @@ public record ColumnMapping(
       boolean numbered,
       boolean prefixed) {
     this(columns, type, typeWords, ignored, numbered, prefixed, /* untyped= */ null);
+  }
+
+  /** The same, but it leaves out that column too. */
+  public ColumnMapping ignoring(String column) {
+    List<String> more = Stream.concat(ignored.stream(), Stream.of(column)).distinct().toList();
+    return new ColumnMapping(columns, type, typeWords, more, numbered, prefixed, untyped);
   }
 
   /** The same, but the type is only that of the rows which give none. */

@@ -4,13 +4,14 @@ import coref.batch.formats.TableFormat;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.JsonValues;
 import coref.model.mentions.Mention;
-import java.io.Closeable;
+import coref.model.mentions.Relation;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.SimpleGroup;
@@ -23,7 +24,7 @@ import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 
 /** Writes mentions with their entities as Parquet. Several threads may add rows. */
-public final class ParquetOutput implements Closeable {
+public final class ParquetOutput implements LinkOutput {
   /** The library holds a whole row group in memory. */
   private static final long ROW_GROUP_BYTES = 32 << 20;
 
@@ -59,6 +60,21 @@ public final class ParquetOutput implements Closeable {
         repeated group key_value { required binary key (STRING); required binary value (STRING); }
       }
       required boolean sampled;
+      """;
+
+  private static final String LINK =
+      """
+      required binary from (STRING);
+      required binary to (STRING);
+      required binary kind (STRING);
+      required int64 count;
+      required group documents (LIST) { repeated group list { required binary element (STRING); } }
+      optional double share;
+      optional double share_min;
+      optional double share_max;
+      optional binary start (STRING);
+      optional binary end (STRING);
+      optional binary role (STRING);
       """;
 
   /** An entity's best record. Its first name is the one that is used most. */
@@ -114,6 +130,31 @@ public final class ParquetOutput implements Closeable {
   public static ParquetOutput ofEntities(OutputStream out, Map<String, String> metadata)
       throws IOException {
     return new ParquetOutput(out, ENTITY, metadata);
+  }
+
+  public static LinkOutput ofLinks(OutputStream out, Map<String, String> metadata)
+      throws IOException {
+    return new ParquetOutput(out, LINK, metadata);
+  }
+
+  @Override
+  public void add(LinkOutput.Row link) {
+    Group row =
+        new SimpleGroup(schema)
+            .append("from", link.from())
+            .append("to", link.to())
+            .append("kind", link.kind())
+            .append("count", link.count());
+    Group documents = row.addGroup("documents");
+    link.documents().forEach(doc -> documents.addGroup(0).append("element", doc));
+    Relation.Terms terms = link.terms();
+    Optional.ofNullable(terms.share()).ifPresent(it -> row.add("share", it));
+    Optional.ofNullable(terms.minShare()).ifPresent(it -> row.add("share_min", it));
+    Optional.ofNullable(terms.maxShare()).ifPresent(it -> row.add("share_max", it));
+    Optional.ofNullable(terms.start()).ifPresent(it -> row.add("start", it));
+    Optional.ofNullable(terms.end()).ifPresent(it -> row.add("end", it));
+    Optional.ofNullable(terms.role()).ifPresent(it -> row.add("role", it));
+    write(row);
   }
 
   /** The entities and the mention may be null. */

@@ -9,6 +9,7 @@ import coref.inference.batch.InputFile;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.RelationJson;
 import coref.model.mentions.Source;
 import java.io.Closeable;
 import java.io.IOException;
@@ -57,11 +58,11 @@ public final class TableMentionReader implements Closeable {
     table = source.open();
     try {
       layout = source.layout(table.columns());
-    } catch (BadInputException e) {
+      table.omissions().forEach(omission -> notes.accept(file + ": " + omission));
+    } catch (BadInputException | IOException e) {
       table.close();
       throw e;
     }
-    table.omissions().forEach(omission -> notes.accept(file + ": " + omission));
   }
 
   /**
@@ -156,7 +157,7 @@ public final class TableMentionReader implements Closeable {
       if (line.length > LineReader.MAX_LINE_BYTES) {
         throw new BadInputException("the row is over 1 MiB; shorten it, or --ignore a column");
       }
-      mention = MentionJson.parse(line, 0, line.length);
+      mention = RelationJson.check(MentionJson.parse(line, 0, line.length));
       if (profile != null) {
         profile.add(mention);
       }

@@ -6,6 +6,7 @@ import coref.batch.formats.TableFormat;
 import coref.batch.formats.TableSyntax;
 import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
+import coref.model.mentions.RelationJson;
 import coref.model.mentions.Source;
 import java.io.IOException;
 import java.util.List;
@@ -50,6 +51,9 @@ public record TableSource(
   ColumnLayout layout(List<String> columns) {
     ColumnNames header = new ColumnNames(columns);
     ColumnMapping given = mapping.apply(header);
+    if (syntax.format().isRegister() && (given.numbered() || given.columns().containsKey("id"))) {
+      given = given.ignoring(RelationJson.FIELD); // They name the records' own ids.
+    }
     boolean hasOwnTypes =
         syntax.format() == TableFormat.SENZING && !given.ignored().contains("type");
     return new ColumnLayout(header, hasOwnTypes ? given.withTypeAsDefault() : given);

@@ -165,6 +165,109 @@ class RegisterFormatsTest {
     assertThat(notes).anyMatch(note -> note.contains("left out") && note.contains("gone"));
   }
 
+  @Test
+  void anOwnershipGoesOnItsOwnerWhereverItLiesAndCountsOnceIfNested() throws IOException {
+    String ownership =
+        """
+        {"id":"o","schema":"Ownership","properties":{"owner":["a"],"asset":["b"],"percentage":["60%"],"startDate":["2019-03-04T00:00:00"]}}""";
+    String entities =
+        """
+        OWNERSHIP
+        {"id":"a","schema":"Person","properties":{"name":["Ann Quill"],"ownershipOwner":[OWNERSHIP]}}
+        {"id":"b","schema":"Company","properties":{"name":["Nib Ltd"]}}
+        {"id":"d","schema":"Directorship","properties":{"director":[{"id":"x","schema":"Person"}],"organization":["b"],"role":["chair"],"endDate":["spring"]}}
+        {"id":"p","schema":"Ownership","properties":{"owner":["b"],"asset":["ship"],"percentage":["25-50%"],"startDate":["2021"],"endDate":["2020"]}}
+        {"id":"f","schema":"Family","properties":{"person":["x"],"relative":["y"]}}
+        """
+            .replace("OWNERSHIP", ownership);
+
+    assertThat(relations(read(entities, "ftm", "--source", "s")))
+        .containsExactly(
+            "s:a [{'to':'s:b','kind':'owns','share':60,'start':'2019-03-04'}]",
+            "s:b [{'to':'s:ship','kind':'owns','share_min':25,'share_max':50,'end':'2020','role':'from 2021'},"
+                + "{'from':'s:x','kind':'directs','role':'chair, until spring'}]");
+    assertThat(notes)
+        .anyMatch(note -> note.endsWith("relations read: 3"))
+        .anyMatch(note -> note.matches(".*relations with one end.*: 2"))
+        .anyMatch(note -> note.matches(".*relations left out.*: 1"));
+    assertThat(read(entities, "ftm", "--ignore", "id", "--number-rows"))
+        .allMatch(it -> it.extra().isEmpty());
+  }
+
+  @Test
+  void aSenzingPointerLeadsToItsAnchor() throws IOException {
+    String records =
+        """
+        {"DATA_SOURCE":"REF","RECORD_ID":"1","NAME_LAST":"Quill","REL_POINTER_DOMAIN":"CO","REL_POINTER_KEY":77,"REL_POINTER_ROLE":"Owns 60%"}
+        {"DATA_SOURCE":"REF","RECORD_ID":"2","FEATURES":[{"NAME_ORG":"Nib Ltd"},{"REL_ANCHOR_DOMAIN":"CO","REL_ANCHOR_KEY":"77"},{"REL_POINTER_DOMAIN":"LEI","REL_POINTER_KEY":"9","REL_POINTER_ROLE":"SUBSIDIARY_OF","REL_POINTER_FROM_DATE":"2020-01-31"},{"REL_POINTER_DOMAIN":"CO","REL_POINTER_KEY":"78"}]}
+        {"DATA_SOURCE":"REF","RECORD_ID":"3","NAME_LAST":"Ink","RELATIONSHIPS":[{"REL_POINTER_DOMAIN":"CO","REL_POINTER_KEY":"77","REL_POINTER_ROLE":"Employed by"}]}
+        """;
+
+    assertThat(relations(read(records, "senzing")))
+        .containsExactly(
+            "REF:1 [{'to':'REF:2','kind':'owns','share':60,'role':'Owns 60%'}]",
+            "REF:2 [{'from':'LEI:9','kind':'owns','start':'2020-01-31','role':'SUBSIDIARY_OF'}]",
+            "REF:3 [{'to':'REF:2','kind':'employed_by','role':'Employed by'}]");
+    assertThat(notes).anyMatch(note -> note.endsWith("lacks their anchors: 1"));
+  }
+
+  @Test
+  void theVersionsOfABodsRelationshipFollowEachOther() throws IOException {
+    String statements =
+        """
+        [{"recordId":"c","recordType":"entity","statementDate":"2022-01-01","recordDetails":{"name":"Nib Ltd","jurisdiction":{"code":"US-DE"},"identifiers":[{"scheme":"GB-COH","id":"012"}]}},
+         {"recordId":"c","recordType":"entity","statementDate":"2019-01-01","recordDetails":{"name":"Old Nib Ltd"}},
+         {"recordId":"p","recordType":"person","recordDetails":{"names":[{"type":"former","fullName":"Ann Ink"},{"type":"legal","givenName":"Ann","familyName":"Quill"}],"birthDate":"1970-02"}},
+         {"recordId":"u","recordType":"person","recordDetails":{"personType":"anonymousPerson"}},
+         {"recordId":"r","recordType":"relationship","statementDate":"2021-10-05","recordStatus":"updated","recordDetails":{"subject":"c","interestedParty":"p","interests":[{"type":"shareholding","share":{"exclusiveMinimum":25,"maximum":50},"startDate":"2021-10-01"}]}},
+         {"recordId":"r","recordType":"relationship","statementDate":"2019-01-01","recordStatus":"new","recordDetails":{"subject":"c","interestedParty":"p","interests":[{"type":"shareholding","share":{"exact":100},"startDate":"2018-05-01"},{"type":"boardChair"}]}},
+         {"recordId":"r","recordType":"relationship","statementDate":"2023-03-03","recordStatus":"closed","recordDetails":{"subject":"c","interestedParty":"p","interests":[{"type":"shareholding","share":{"exclusiveMinimum":25,"maximum":50},"startDate":"2021-10-01"}]}},
+         {"recordId":"q","recordType":"relationship","recordDetails":{"subject":"c","interestedParty":{"reason":"unknown"}}}]
+        """;
+
+    List<Mention> read = read(statements, "bods");
+
+    assertThat(read)
+        .extracting(it -> it.name() + " " + it.attrs())
+        .containsExactly(
+            "Nib Ltd {country=US, registration_number=012 [GB/COH]}",
+            "Ann Quill {alias=Ann Ink, birth_date=1970-02}");
+    assertThat(relations(read))
+        .containsExactly(
+            "c [{'from':'p','kind':'directs','end':'2021-10-05','role':'boardChair'},"
+                + "{'from':'p','kind':'owns','share':100,'start':'2018-05-01','end':'2021-09-30','role':'shareholding'},"
+                + "{'from':'p','kind':'owns','share_min':25,'share_max':50,'start':'2021-10-01','end':'2023-03-03','role':'shareholding'}]");
+    assertThat(notes)
+        .anyMatch(note -> note.endsWith("is not disclosed: 1"))
+        .anyMatch(note -> note.endsWith("unnamed 1"));
+  }
+
+  @Test
+  void anOlderBodsStatementEndsWhenItIsReplaced() throws IOException {
+    String statements =
+        """
+        {"statementID":"c","statementType":"entityStatement","name":"Nib Ltd"}
+        {"statementID":"p","statementType":"personStatement","names":[{"fullName":"Ann Quill"}]}
+        {"statementID":"h","statementType":"entityStatement","name":"Ink AB"}
+        {"statementID":"1","statementType":"ownershipOrControlStatement","subject":{"describedByEntityStatement":"c"},"interestedParty":{"describedByPersonStatement":"p"},"interests":[{"type":"shareholding","interestLevel":"indirect"}]}
+        {"statementID":"2","statementType":"ownershipOrControlStatement","statementDate":"2020-06-01","replacesStatements":["1"],"subject":{"describedByEntityStatement":"c"},"interestedParty":{"describedByEntityStatement":"h"},"interests":[{"type":"voting-rights","share":{"minimum":75,"maximum":100,"exclusiveMinimum":true}}]}
+        """;
+
+    assertThat(relations(read(statements, "bods")))
+        .containsExactly(
+            "c [{'from':'h','kind':'controls','share_min':75,'share_max':100,'role':'voting-rights'},"
+                + "{'from':'p','kind':'owns','end':'2020-06-01','role':'shareholding, indirect'}]");
+    assertThatThrownBy(() -> read("{\"statements\":[]}", "bods"))
+        .hasMessageContaining("give a list of statements");
+  }
+
+  private static List<String> relations(List<Mention> mentions) {
+    return mentions.stream()
+        .filter(it -> it.extra().containsKey("relations"))
+        .map(it -> it.id() + " " + it.extra().get("relations").replace('"', '\''))
+        .toList();
+  }
+
   private List<Mention> read(String content, String format, String... others) throws IOException {
     List<InputFile> files =
         List.of(LocalFile.of(Files.writeString(folder.resolve("in.json"), content)));

@@ -189,7 +189,7 @@ public record SearchResultPrinter(
   }
 
   /** Anyone can file a record, and must not get to steer the analyst's terminal. */
-  private static String escapeControls(String text) {
+  public static String escapeControls(String text) {
     return text.replaceAll("\\p{Cc}", " ");
   }
 }

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.apache.commons.io.function.IOConsumer;
 
 /**
  * Fetches the changes of mentions up to a snapshot, in streams that are short enough to be fetched
@@ -79,21 +80,38 @@ record ChangeDownload(
       for (int stream = first; stream < first + count; stream++) {
         int part = stream;
         streams.start(
-            () -> fetch(path + "&part=" + part, scratch.resolve("changes-" + part), consumer));
+            () ->
+                fetch(
+                    path + "&part=" + part,
+                    scratch.resolve("changes-" + part),
+                    line -> consumer.accept(Change.parse(line))));
       }
       streams.awaitAll();
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IOException("The export was interrupted.", e);
+      throw interrupted(e);
     }
   }
 
-  private void fetch(String path, Path file, Consumer<Change> consumer)
+  /** The lines of any other stream. */
+  void forEachLine(String path, IOConsumer<String> consumer) throws IOException {
+    try {
+      fetch(path, scratch.resolve("lines"), consumer);
+    } catch (InterruptedException e) {
+      throw interrupted(e);
+    }
+  }
+
+  private static IOException interrupted(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return new IOException("The export was interrupted.", cause);
+  }
+
+  private void fetch(String path, Path file, IOConsumer<String> consumer)
       throws IOException, InterruptedException {
     client.download(path, file);
     try (BufferedReader lines = Files.newBufferedReader(file)) {
       for (String line; (line = lines.readLine()) != null; ) {
-        consumer.accept(Change.parse(line));
+        consumer.accept(line);
       }
     }
     Files.delete(file);

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "export",
     description =
-        "Copies one snapshot into a folder, for `coref verify`; or its mentions, entities or changes into a table.")
+        "Copies one snapshot into a folder, for `coref verify`; or its mentions, entities, links or changes into a table.")
 public final class ExportCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -54,6 +54,18 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Option(names = "--entities", description = "Writes a table with the best record of each entity.")
   boolean entities;
+
+  @Option(
+      names = "--links",
+      description = "Writes a table of all links between entities, as Parquet, .csv or .tsv.")
+  boolean links;
+
+  @Option(
+      names = "--max-parties",
+      paramLabel = "N",
+      description =
+          "With --links: leaves out the filings that name more entities. Without it, one with over 1000 is an error.")
+  Integer maxParties;
 
   @Option(names = "--epoch", paramLabel = "E", description = "By default the newest.")
   Long epoch;
@@ -86,6 +98,16 @@ public final class ExportCommand implements Callable<Integer> {
       throw new BadInputException(
           "--from and --entities write different tables; give one of them.");
     }
+    if (links && (from != null || entities || parts != null)) {
+      throw new BadInputException(
+          "--links writes one table of a whole snapshot; leave out --from, --entities and --parts.");
+    }
+    if (maxParties != null && !links) {
+      throw new BadInputException("--max-parties is for --links; give that too.");
+    }
+    if (maxParties != null) {
+      OptionChecks.check("--max-parties", maxParties, 1, LinkTable.MOST_PARTIES);
+    }
     if (history != null && from == null) {
       throw new BadInputException("--history is that of the epoch in --from; give that too.");
     }
@@ -97,12 +119,12 @@ public final class ExportCommand implements Callable<Integer> {
     var unused = HandleRange.of(part, parts);
     CorefClient client = service.client(TIMEOUT);
     String which = epoch == null ? "latest" : epoch.toString();
-    boolean isTable = from != null || entities || TableExport.isAskedFor(out);
+    boolean isTable = from != null || entities || links || TableExport.isAskedFor(out);
     JsonNode snapshot = isTable ? exportTable(client, which) : exportFolder(client, which);
     spec.commandLine()
         .getOut()
         .println(StatusCommand.describe(snapshot) + " " + what + " to " + out);
-    if (isTable && !entities) {
+    if (isTable && !entities && !links) {
       spec.commandLine()
           .getErr()
           .printf(
@@ -128,6 +150,13 @@ public final class ExportCommand implements Callable<Integer> {
       TableExport table = new TableExport(client, snapshot, part, parts, out);
       if (entities) {
         table.writeEntities();
+      } else if (links) {
+        long leftOut = table.writeLinks(maxParties);
+        if (leftOut > 0) {
+          spec.commandLine()
+              .getErr()
+              .printf("Filings left out for naming over %d entities: %d%n", maxParties, leftOut);
+        }
       } else if (from != null) {
         table.writeChanges(firstEpoch(client), history == null ? table.history() : history);
       } else {

@@ -1,6 +1,8 @@
 package coref.cli.export;
 
 import coref.batch.output.Destination;
+import coref.batch.output.LinkCsv;
+import coref.batch.tables.LinkOutput;
 import coref.batch.tables.ParquetOutput;
 import coref.client.CorefClient;
 import coref.client.HeldSnapshot;
@@ -8,17 +10,19 @@ import coref.common.BadInputException;
 import coref.common.DurableFiles;
 import coref.common.ScratchPath;
 import coref.inference.batch.InputFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Writes one slice of a snapshot as Parquet.
+ * Writes one slice of a snapshot as a table.
  *
  * @param out a file if it ends in .parquet, and otherwise a folder that all slices may share
  */
@@ -26,12 +30,12 @@ record TableExport(
     CorefClient client, HeldSnapshot snapshot, int part, int parts, Destination out) {
   private static final Pattern PARQUET = Pattern.compile("(?is).*\\.parquet(/*)");
 
-  private interface Opener {
-    ParquetOutput open(OutputStream stream, Map<String, String> metadata) throws IOException;
+  private interface Opener<T extends Closeable> {
+    T open(OutputStream stream, Map<String, String> metadata) throws IOException;
   }
 
-  private interface Filler {
-    void fill(ChangeDownload changes, ParquetOutput table) throws IOException;
+  private interface Filler<T> {
+    void fill(ChangeDownload changes, T table) throws IOException;
   }
 
   static boolean isAskedFor(Destination out) {
@@ -75,9 +79,30 @@ record TableExport(
                 it -> table.addChange(it.id(), it.kind(), it.entity(), it.was(), it.mention())));
   }
 
-  private void write(String kind, long from, String historyOfFrom, Opener opener, Filler filler)
+  /** Returns how many filings it has left out for having over {@code maxParties}, if not null. */
+  long writeLinks(Integer maxParties) throws IOException {
+    String name = out.toString().toLowerCase(Locale.ROOT);
+    String separator = name.endsWith(".csv") ? "," : name.endsWith(".tsv") ? "\t" : null;
+    long[] leftOut = {0};
+    Filler<LinkOutput> filler =
+        (changes, table) -> leftOut[0] = new LinkTable(changes, maxParties).write(table);
+    if (separator == null) {
+      write("links", 0, history(), ParquetOutput::ofLinks, filler);
+    } else {
+      write(out, 0, history(), (stream, metadata) -> new LinkCsv(stream, separator), filler);
+    }
+    return leftOut[0];
+  }
+
+  private <T extends Closeable> void write(
+      String kind, long from, String historyOfFrom, Opener<T> opener, Filler<T> filler)
       throws IOException {
-    Destination file = file(kind + "-" + snapshot.epoch());
+    write(file(kind + "-" + snapshot.epoch()), from, historyOfFrom, opener, filler);
+  }
+
+  private <T extends Closeable> void write(
+      Destination file, long from, String historyOfFrom, Opener<T> opener, Filler<T> filler)
+      throws IOException {
     Destination.check(List.of(file), List.of());
     Map<String, String> metadata =
         Map.of(
@@ -90,7 +115,7 @@ record TableExport(
     try (ScratchPath scratch = file.scratchFolder()) {
       DurableFiles.Content content =
           stream -> {
-            try (ParquetOutput table = opener.open(stream, metadata)) {
+            try (T table = opener.open(stream, metadata)) {
               filler.fill(
                   new ChangeDownload(client, from, historyOfFrom, snapshot, scratch.path()), table);
             }

@@ -172,6 +172,19 @@ public final class FilingJson {
             .equals(JsonValues.entries(extra.get(OTHER_FIELDS)).getOrDefault(field, ""));
   }
 
+  /** The JSON of one of the other fields of the mention's filing, or "". */
+  static String otherField(Mention mention, String name) {
+    String others = mention.extra().getOrDefault(OTHER_FIELDS, "");
+    if (!others.startsWith("{") || !others.contains(quoted(name))) {
+      return "";
+    }
+    try (JsonParser json = MentionJson.parserAtStartOf(others)) {
+      return fields(json).getOrDefault(name, "");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static Mention parseMention(byte[] line, boolean hasGrownTooMuch) {
     if (hasGrownTooMuch || line.length > LineReader.MAX_LINE_BYTES) {
       throw new BadInputException(

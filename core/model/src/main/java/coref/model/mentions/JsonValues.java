@@ -81,6 +81,11 @@ public final class JsonValues {
         : number;
   }
 
+  /** Reads the value at which the parser stands, as JSON text without spaces. */
+  public static String copy(JsonParser json) throws IOException {
+    return MentionJson.copy(json);
+  }
+
   /** The text as a JSON string. */
   public static String quoted(String text) {
     return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';

@@ -9,6 +9,7 @@ package coref.model.mentions;
  */
 public record Relation(String other, boolean outgoing, String kind, Terms terms) {
   public static final String OWNS = "owns";
+  public static final String DIRECTS = "directs";
 
   /**
    * Each is null unless it is stated.

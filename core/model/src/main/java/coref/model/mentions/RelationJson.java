@@ -32,6 +32,7 @@ public final class RelationJson {
   public static final int MAX_ROLE_LENGTH = 256;
 
   private static final JsonFactory JSON = new JsonFactory();
+  private static final Pattern LIST_OF_OBJECTS = Pattern.compile("\\[\\s*\\{");
   private static final Pattern PERCENT = Pattern.compile("\\d{1,3}(\\.\\d{1,30})?([eE]-?\\d\\d?)?");
 
   private RelationJson() {}
@@ -50,11 +51,9 @@ public final class RelationJson {
     if (mention.extra().isEmpty()) {
       return mention;
     }
-    String filing = mention.extra().getOrDefault(FilingJson.OTHER_FIELDS, "");
-    if (filing.contains("\"relations\":[{\"to\":")
-        || filing.contains("\"relations\":[{\"from\":")) {
+    if (FilingJson.otherField(mention, FIELD).startsWith("[{")) {
       throw new BadInputException(
-          "\"relations\" is a field of the filing; put each relation on one of its two mentions");
+          "\"relations\" is a field of the filing; put each relation on one of its two mentions, or name the field \"_relations\"");
     }
     if (!isStatedBy(mention)) {
       return mention;
@@ -165,6 +164,29 @@ public final class RelationJson {
           }
           json.writeEndArray();
         });
+  }
+
+  /**
+   * The field's value for a table's cell that has a list of objects as JSON. Null for any other.
+   */
+  public static String inCell(String cell) {
+    if (!LIST_OF_OBJECTS.matcher(cell).lookingAt()) {
+      return null;
+    }
+    try (JsonParser json = MentionJson.parserAtStartOf(cell)) {
+      String list = MentionJson.copy(json);
+      if (json.nextToken() == null) {
+        return list;
+      }
+    } catch (IOException broken) {
+      throw notJson();
+    }
+    throw notJson();
+  }
+
+  private static BadInputException notJson() {
+    return new BadInputException(
+        "\"relations\" is no valid JSON; write it as [{\"to\":\"ID\",\"kind\":\"owns\"}], with double quotes");
   }
 
   /** The reverse of {@link #format}. */

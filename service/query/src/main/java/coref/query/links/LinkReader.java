@@ -13,7 +13,6 @@ import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
 import coref.query.shard.TieQueries.TypeAndSize;
 import coref.query.shard.TieQueries.TypeAndSizeOf;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,13 +24,15 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /**
- * Lists an entity's links, the strongest first. Each page works them out anew from a bounded
- * <i>part</i> of its mentions and filings. Nearly every entity has only one part. The pages of a
- * larger one go through its parts in turn, so that a link may come again with other filings.
+ * Lists an entity's links, the strongest first. A page works them out from a bounded <i>part</i> of
+ * its mentions and filings. Nearly every entity has only one part. The pages of a larger one go
+ * through its parts in turn, so that a link may come again with other filings.
  *
  * @param executor works on the links, if they are many
+ * @param parts a cache for the parts that have further pages. It may drop any of them
  */
-public record LinkReader(SnapshotReader reader, Executor executor) {
+public record LinkReader(
+    SnapshotReader reader, Executor executor, Map<LinkPart.Key, LinkPart> parts) {
   /** The entity's own mentions in one part. */
   public static final int MAX_OWN_MENTIONS = 10_000;
 
@@ -83,38 +84,6 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
       int total,
       ResultPage<Link> links) {}
 
-  /**
-   * Where a page begins.
-   *
-   * @param window counts the stretches of {@link #MAX_OWN_MENTIONS}
-   * @param slice the position in the long lists of those mentions
-   * @param offset how many links of that part came before
-   */
-  private record Place(long window, long slice, int offset) {
-    static final Place START = new Place(0, 0, 0);
-
-    private static final int OFFSET_BITS = 24;
-
-    static Place of(long position) {
-      long part = position >>> OFFSET_BITS;
-      return new Place(
-          part >>> ListPlace.POSITION_BITS,
-          part % ListPlace.POSITIONS,
-          (int) (position % (1 << OFFSET_BITS)));
-    }
-
-    long position() {
-      return (window * ListPlace.POSITIONS + slice) << OFFSET_BITS | offset;
-    }
-  }
-
-  /** {@code next} is null after the last part. */
-  private record Part(long entity, Long2ObjectMap<Tie> ties, boolean isAll, Place next) {
-    Tie tieWith(long other) {
-      return ties.containsKey(other) ? ties.get(other) : new Tie();
-    }
-  }
-
   /** {@code size} is 0 until it has been read. */
   private record Candidate(long entity, int strength, long size) {
     /** A very large entity is linked to nearly everybody, so among equals it comes last. */
@@ -129,11 +98,12 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
     if (request.cursor != null && request.cursor.listing() != request.fingerprint()) {
       throw PageCursor.refused();
     }
-    Place place = request.cursor == null ? Place.START : Place.of(request.cursor.position());
+    LinkPlace place =
+        request.cursor == null ? LinkPlace.START : LinkPlace.of(request.cursor.position());
     var second =
         request.sharedWith == null
-            ? completedFuture(Optional.<Part>empty())
-            : part(request.sharedWith, request, Place.START);
+            ? completedFuture(Optional.<LinkPart>empty())
+            : part(request.sharedWith, request, LinkPlace.START);
     return part(request.entity, request, place)
         .thenCombine(
             second,
@@ -146,35 +116,51 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
         .thenCompose(page -> page);
   }
 
-  private CompletableFuture<Optional<Part>> part(String id, LinkRequest request, Place place) {
+  private CompletableFuture<Optional<LinkPart>> part(
+      String id, LinkRequest request, LinkPlace place) {
+    LinkPart.Key key =
+        new LinkPart.Key(
+            reader.shards().epoch(), id, request.filter, place.window(), place.slice());
+    LinkPart known = request.sample > 0 ? null : parts.get(key);
+    if (known != null) {
+      return completedFuture(Optional.of(known));
+    }
     var found =
         request.sample > 0
             ? reader.sampledHandles(id, request.sample)
-            : reader.handles(id, place.window * MAX_OWN_MENTIONS, MAX_OWN_MENTIONS);
+            : reader.handles(id, place.window() * MAX_OWN_MENTIONS, MAX_OWN_MENTIONS);
     return found.thenCompose(
         own ->
             own.isEmpty()
                 ? completedFuture(Optional.empty())
-                : part(own.get(), request, place).thenApply(Optional::of));
+                : part(own.get(), request, place)
+                    .thenApply(
+                        part -> {
+                          if (request.sample == 0 && part.ties().size() > request.limit) {
+                            parts.put(key, part);
+                          }
+                          return Optional.of(part);
+                        }));
   }
 
-  private CompletableFuture<Part> part(EntityHandles own, LinkRequest request, Place place) {
+  private CompletableFuture<LinkPart> part(
+      EntityHandles own, LinkRequest request, LinkPlace place) {
     long entity = EntityIds.parse(own.entity().id());
     int budget =
         request.sample > 0
             ? Math.min(MAX_OTHER_MENTIONS, request.sample * SAMPLED_OTHERS_PER_MENTION)
             : MAX_OTHER_MENTIONS;
     TieReader ties = new TieReader(reader.shards(), executor, request.filter);
-    return ties.read(Map.of(entity, own.handles()), budget, place.slice)
+    return ties.read(Map.of(entity, own.handles()), budget, place.slice())
         .thenApply(
             read -> {
-              Place next = null;
+              LinkPlace next = null;
               if (read.nextPosition() < ListPlace.POSITIONS) {
-                next = new Place(place.window, read.nextPosition(), 0);
-              } else if ((place.window + 1) * MAX_OWN_MENTIONS < own.entity().size()) {
-                next = new Place(place.window + 1, 0, 0);
+                next = new LinkPlace(place.window(), read.nextPosition(), 0);
+              } else if ((place.window() + 1) * MAX_OWN_MENTIONS < own.entity().size()) {
+                next = new LinkPlace(place.window() + 1, 0, 0);
               }
-              return new Part(
+              return new LinkPart(
                   entity,
                   ties.graph().tiesOf(entity),
                   read.partial().isEmpty() && own.handles().length == own.entity().size(),
@@ -185,9 +171,9 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
   /** Chooses and describes the links of one page. {@code other} may be null. */
   private final class Page {
     private final LinkRequest request;
-    private final Place place;
-    private final Part own;
-    private final Part other;
+    private final LinkPlace place;
+    private final LinkPart own;
+    private final LinkPart other;
     private final LinkedEntities entities = new LinkedEntities(reader);
     private final Map<Long, EntityPreview> previews = new HashMap<>();
 
@@ -196,7 +182,7 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
 
     private int after;
 
-    Page(LinkRequest request, Place place, Part own, Part other) {
+    Page(LinkRequest request, LinkPlace place, LinkPart own, LinkPart other) {
       this.request = request;
       this.place = place;
       this.own = own;
@@ -205,44 +191,52 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
 
     CompletableFuture<LinkPage> read() {
       List<Candidate> all = new ArrayList<>();
-      own.ties.forEach(
-          (entity, tie) -> {
-            if (other == null || other.ties.containsKey((long) entity)) {
-              int withOther = other == null ? 0 : other.tieWith(entity).filings().size();
-              all.add(new Candidate(entity, tie.filings().size() + withOther, 0));
-            }
-          });
+      own.ties()
+          .forEach(
+              (entity, tie) -> {
+                if (other == null || other.ties().containsKey((long) entity)) {
+                  int withOther = other == null ? 0 : other.tieWith(entity).filings().size();
+                  all.add(new Candidate(entity, tie.filings().size() + withOther, 0));
+                }
+              });
       List<Candidate> candidates = request.type == null ? asStrongAsThePage(all) : all;
-      return typesAndSizes(candidates.stream().map(Candidate::entity).toList())
+      return readTypesAndSizes(candidates)
           .thenComposeAsync(
-              facts -> describe(sorted(candidates, facts)),
+              done -> describe(sorted(candidates)),
               candidates.size() <= MAX_PREVIEWED ? Runnable::run : executor);
     }
 
     /** The sizes of stronger and of weaker links do not matter. */
     private List<Candidate> asStrongAsThePage(List<Candidate> all) {
-      if (place.offset >= all.size()) {
+      if (place.offset() >= all.size()) {
         return all;
       }
       all.sort(Candidate.STRONGEST_FIRST);
-      int strongest = all.get(place.offset).strength;
-      int weakest = all.get(Math.min(all.size(), place.offset + request.limit) - 1).strength;
+      int strongest = all.get(place.offset()).strength;
+      int weakest = all.get(Math.min(all.size(), place.offset() + request.limit) - 1).strength;
       before = (int) all.stream().filter(it -> it.strength > strongest).count();
       after = (int) all.stream().filter(it -> it.strength < weakest).count();
       return all.subList(before, all.size() - after);
     }
 
-    private CompletableFuture<List<TypeAndSize>> typesAndSizes(List<Long> ids) {
+    private CompletableFuture<?> readTypesAndSizes(List<Candidate> candidates) {
+      Map<Long, TypeAndSize> known = own.typesAndSizes();
+      List<Long> ids =
+          candidates.stream().map(Candidate::entity).filter(id -> !known.containsKey(id)).toList();
       if (ids.size() > MAX_PREVIEWED) {
-        return reader.shards().queryAll(ids.stream().map(TypeAndSizeOf::new).toList());
+        return reader
+            .shards()
+            .queryAll(ids.stream().map(TypeAndSizeOf::new).toList())
+            .thenAccept(
+                read ->
+                    IntStream.range(0, ids.size())
+                        .forEach(i -> known.put(ids.get(i), read.get(i))));
       }
       return preview(ids)
-          .thenApply(
-              done ->
-                  ids.stream()
-                      .map(previews::get)
-                      .map(it -> new TypeAndSize(it.type(), it.size()))
-                      .toList());
+          .thenRun(
+              () ->
+                  previews.forEach(
+                      (id, it) -> known.put(id, new TypeAndSize(it.type(), it.size()))));
     }
 
     private CompletableFuture<?> preview(List<Long> ids) {
@@ -251,12 +245,12 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
           .thenAccept(read -> read.forEach(it -> previews.put(EntityIds.parse(it.id()), it)));
     }
 
-    private List<Candidate> sorted(List<Candidate> candidates, List<TypeAndSize> facts) {
+    private List<Candidate> sorted(List<Candidate> candidates) {
       List<Candidate> wanted = new ArrayList<>();
-      for (int i = 0; i < candidates.size(); i++) {
-        if (request.type == null || facts.get(i).type() == request.type) {
-          Candidate one = candidates.get(i);
-          wanted.add(new Candidate(one.entity, one.strength, facts.get(i).size()));
+      for (Candidate one : candidates) {
+        TypeAndSize facts = own.typesAndSizes().get(one.entity);
+        if (request.type == null || facts.type() == request.type) {
+          wanted.add(new Candidate(one.entity, one.strength, facts.size()));
         }
       }
       wanted.sort(Candidate.STRONGEST_FIRST);
@@ -267,12 +261,12 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
       int total = before + sorted.size() + after;
       List<Long> ids =
           sorted.stream()
-              .skip(place.offset - before)
+              .skip(place.offset() - before)
               .limit(request.limit)
               .map(Candidate::entity)
               .toList();
-      int end = place.offset + ids.size();
-      Place next = end < total ? new Place(place.window, place.slice, end) : own.next;
+      int end = place.offset() + ids.size();
+      LinkPlace next = end < total ? new LinkPlace(place.window(), place.slice(), end) : own.next();
       PageCursor cursor =
           next == null
               ? null
@@ -293,16 +287,21 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
     }
 
     private LinkPage page(int total, ResultPage<Link> links) {
-      String id = EntityIds.format(own.entity);
+      String id = EntityIds.format(own.entity());
       if (other == null) {
-        return new LinkPage(id, null, null, !own.isAll, total, links);
+        return new LinkPage(id, null, null, !own.isAll(), total, links);
       }
-      Tie together = own.tieWith(other.entity);
+      Tie together = own.tieWith(other.entity()).copy();
       if (request.filter.direction() == null) {
-        together.addReversed(other.tieWith(own.entity));
+        together.addReversed(other.tieWith(own.entity()));
       }
       return new LinkPage(
-          id, EntityIds.format(other.entity), together, !own.isAll || !other.isAll, total, links);
+          id,
+          EntityIds.format(other.entity()),
+          together,
+          !own.isAll() || !other.isAll(),
+          total,
+          links);
     }
   }
 }

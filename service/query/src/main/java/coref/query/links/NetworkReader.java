@@ -34,8 +34,11 @@ public final class NetworkReader {
 
   private static final int LINKS_PER_ENTITY = 5;
 
+  /** Most links have one filing, and take half the memory of an item. */
+  private static final int FILINGS_PER_ITEM = 2;
+
   /** Entities in a long filing are all linked to each other, so their ties may be millions. */
-  private static final int MAX_TIES_SEEN = 1_000_000;
+  private static final int MAX_TIES_SEEN = 300_000;
 
   /**
    * @param type the only type that is listed beside the first entity, or null. All are followed
@@ -142,6 +145,7 @@ public final class NetworkReader {
     if (ties.isEmpty() && !walk.isSkipped(entity)) {
       ends.add(entity);
     }
+    long filingsKept = 0;
     List<Long> others = new ArrayList<>(ties.keySet());
     others.sort(
         Comparator.comparingInt((Long it) -> -ties.get((long) it).filings().size())
@@ -153,6 +157,7 @@ public final class NetworkReader {
         known.addReversed(ties.get(other));
       } else if (hasRoomForLink() && (hopsTo.containsKey(other) || hopsTo.size() < request.limit)) {
         links.put(new Pair(entity, other), ties.get(other));
+        filingsKept += ties.get(other).filings().size();
         if (!hopsTo.containsKey(other)) {
           reach(other, hop);
         }
@@ -160,6 +165,7 @@ public final class NetworkReader {
         walk.skip(entity);
       }
     }
+    walk.charge(filingsKept / FILINGS_PER_ITEM);
   }
 
   private CompletableFuture<Network> describe() {

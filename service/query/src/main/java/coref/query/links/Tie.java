@@ -13,6 +13,10 @@ public record Tie(SortedSet<String> filings, SortedSet<StatedRelation> relations
     this(new TreeSet<>(), new TreeSet<>(StatedRelation.ORDER));
   }
 
+  Tie copy() {
+    return new Tie(new TreeSet<>(filings), new TreeSet<>(relations));
+  }
+
   void add(StatedRelation relation) {
     relations.add(relation);
     if (relation.doc() != null) {

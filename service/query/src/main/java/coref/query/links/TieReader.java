@@ -37,10 +37,17 @@ final class TieReader {
   private static final int MAX_INLINE = 1024;
 
   /**
+   * An item is a mention, a list, a relation or a link. It takes some 400 bytes of the heap, as a
+   * reply of this size does once it is decoded.
+   */
+  private static final int REPLY_BYTES_PER_ITEM = 100;
+
+  /**
    * @param partial the entities of which a list was not read whole
+   * @param listed how many handles it has read from lists
    * @param nextPosition as {@link MentionLists#nextPosition}
    */
-  record Outcome(LongSet partial, long nextPosition) {}
+  record Outcome(LongSet partial, long listed, long nextPosition) {}
 
   /**
    * Two sources that both number their filings from 1 were stored alike, by version 0.2.0, as two
@@ -69,6 +76,11 @@ final class TieReader {
     return graph;
   }
 
+  /** Charges the request for holding so many more items. It throws if the gateway has no room. */
+  void charge(long items) {
+    shards.transport().meter().ifPresent(meter -> meter.accept(items * REPLY_BYTES_PER_ITEM));
+  }
+
   /** For work on so many items. */
   Executor executorFor(long items) {
     return items <= MAX_INLINE ? Runnable::run : executor;
@@ -94,6 +106,7 @@ final class TieReader {
             queries.add(new TieQueries.OfMention(handle, filter.filed().isBounded()));
           }
         });
+    charge(queries.size());
     Batch batch = new Batch();
     return shards
         .queryAll(queries)
@@ -102,6 +115,7 @@ final class TieReader {
               for (int i = 0; i < ties.size(); i++) {
                 batch.add(entityByHandle.get(queries.get(i).key()), ties.get(i), position <= 0);
               }
+              charge(batch.filings.size() + batch.named.size() + batch.outgoing.size());
               return MentionLists.read(shards, batch.listKeys(), budget, position);
             },
             executorFor(queries.size()))
@@ -161,6 +175,7 @@ final class TieReader {
     }
 
     CompletableFuture<Outcome> follow(MentionLists lists) {
+      charge(lists.size());
       LongSet unknown = new LongLinkedOpenHashSet();
       LongSet ofUnknownSource = new LongLinkedOpenHashSet();
       int list = 0;
@@ -205,7 +220,7 @@ final class TieReader {
                 addMembers(lists, zip(ofUnknownSource, ids.join()));
                 incoming.join().forEach(this::addIncoming);
                 addOutgoing(targets.join());
-                return new Outcome(partial, lists.nextPosition());
+                return new Outcome(partial, lists.size(), lists.nextPosition());
               },
               executorFor(lists.size() + outgoing.size()));
     }

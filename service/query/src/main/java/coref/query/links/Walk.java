@@ -28,11 +28,13 @@ final class Walk {
 
   static final int MAX_MENTIONS = 3 * MAX_MENTIONS_PER_HOP;
 
-  /** The most mentions of their filings in one hop. */
+  /** The most mentions of their filings in one hop, and in all hops. */
   static final int MAX_OTHER_MENTIONS_PER_HOP = 50_000;
 
+  private static final int MAX_OTHER_MENTIONS = 2 * MAX_OTHER_MENTIONS_PER_HOP;
+
   /** Nothing else is read for a mention that has no relation, so more fit. */
-  private static final int MENTIONS_PER_FILED_MENTION = 4;
+  private static final int SCALE_WITHOUT_FILINGS = 3;
 
   private final ShardClient shards;
   private final TieReader ties;
@@ -41,9 +43,10 @@ final class Walk {
   private final LongSet visited = new LongOpenHashSet();
   private final LongSet skipped = new LongOpenHashSet();
   private long room;
+  private long roomForOthers = MAX_OTHER_MENTIONS;
 
   Walk(ShardClient shards, Executor executor, LinkFilter filter) {
-    int scale = filter.wantsFilings() ? 1 : MENTIONS_PER_FILED_MENTION;
+    int scale = filter.wantsFilings() ? 1 : SCALE_WITHOUT_FILINGS;
     this.shards = shards;
     this.ties = new TieReader(shards, executor, filter);
     this.perHop = scale * MAX_MENTIONS_PER_HOP;
@@ -57,6 +60,11 @@ final class Walk {
   /** For work on the graph. */
   Executor executor() {
     return ties.executorForGraph();
+  }
+
+  /** As {@link TieReader#charge}. */
+  void charge(long items) {
+    ties.charge(items);
   }
 
   /** Notes that some links of the entity are missing from the answer. */
@@ -126,8 +134,16 @@ final class Walk {
     return readMembers(unvisited)
         .thenCompose(done -> handlesOf(affordable(unvisited)))
         .thenCompose(
-            handles -> ties.read(handles, MAX_OTHER_MENTIONS_PER_HOP, MentionLists.UNSLICED))
-        .thenAccept(read -> skipped.addAll(read.partial()));
+            handles ->
+                ties.read(
+                    handles,
+                    (int) Math.min(roomForOthers, MAX_OTHER_MENTIONS_PER_HOP),
+                    MentionLists.UNSLICED))
+        .thenAccept(
+            read -> {
+              skipped.addAll(read.partial());
+              roomForOthers = Math.max(0, roomForOthers - read.listed());
+            });
   }
 
   private List<Long> affordable(List<Long> entities) {

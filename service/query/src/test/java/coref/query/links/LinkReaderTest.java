@@ -5,6 +5,7 @@ import static coref.model.mentions.Mention.Type.PERSON;
 import static coref.query.ScriptedCorpus.entity;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.cache.CacheBuilder;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.model.mentions.Mention;
@@ -15,6 +16,7 @@ import coref.query.links.LinkReader.LinkRequest;
 import coref.query.results.PageCursor;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -124,7 +126,7 @@ final class LinkReaderTest {
     }
     file("other", 11, 20, 20, 30);
     List<String> whole = described(links(1, null, null));
-    LinkReader reader = new LinkReader(corpus.publish(), Runnable::run);
+    LinkReader reader = new LinkReader(corpus.publish(), Runnable::run, new HashMap<>());
 
     List<String> paged = new ArrayList<>();
     PageCursor cursor = null;
@@ -146,9 +148,11 @@ final class LinkReaderTest {
   void thePagesOfALargeEntityHaveEachLinkOnceWithAllItsFilings() {
     IntStream.range(0, 3000).forEach(i -> file("f" + i, 100, 1000 + i % 2500));
 
-    List<LinkPage> pages = allPages(100);
+    List<LinkPage> pages = allPages(100, forgetfulCache());
 
     assertThat(pages).allMatch(page -> !page.sampled() && page.total() == 2500);
+    assertThat(allPages(100, new HashMap<>()).stream().map(LinkReaderTest::described))
+        .containsExactlyElementsOf(pages.stream().map(LinkReaderTest::described).toList());
     assertThat(pages.stream().flatMap(page -> page.links().items().stream()))
         .isSortedAccordingTo(Comparator.comparingInt(link -> -link.tie().filings().size()))
         .extracting(link -> link.entity().id() + link.tie().filings().size())
@@ -165,7 +169,7 @@ final class LinkReaderTest {
       file("huge", i % 100 == 0 ? 10_000 + i / 100 : 2);
     }
 
-    List<LinkPage> pages = allPages(1);
+    List<LinkPage> pages = allPages(1, new HashMap<>());
 
     Set<String> listed = new HashSet<>();
     for (LinkPage page : pages) {
@@ -177,8 +181,13 @@ final class LinkReaderTest {
     assertThat(listed).hasSize(filings + 1200 + 1);
   }
 
-  private List<LinkPage> allPages(int entity) {
-    LinkReader reader = new LinkReader(corpus.publish(), Runnable::run);
+  /** As if each page were asked of another gateway. */
+  private static Map<LinkPart.Key, LinkPart> forgetfulCache() {
+    return CacheBuilder.newBuilder().maximumSize(0).<LinkPart.Key, LinkPart>build().asMap();
+  }
+
+  private List<LinkPage> allPages(int entity, Map<LinkPart.Key, LinkPart> cache) {
+    LinkReader reader = new LinkReader(corpus.publish(), Runnable::run, cache);
     List<LinkPage> pages = new ArrayList<>();
     PageCursor cursor = null;
     do {
@@ -206,7 +215,7 @@ final class LinkReaderTest {
   }
 
   private LinkPage links(int entity, Mention.Type type, String other) {
-    return new LinkReader(corpus.publish(), Runnable::run)
+    return new LinkReader(corpus.publish(), Runnable::run, new HashMap<>())
         .read(new LinkRequest(id(entity), type, other, LinkFilter.NONE, sample, 10, null))
         .join()
         .orElseThrow();

@@ -1,6 +1,9 @@
 package coref.server.gateway.analysis;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import coref.common.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
@@ -10,27 +13,59 @@ import coref.query.SnapshotReader;
 import coref.query.links.DocumentReader;
 import coref.query.links.DocumentReader.DocumentPage;
 import coref.query.links.LinkFilter;
+import coref.query.links.LinkPart;
 import coref.query.links.LinkReader;
+import coref.query.links.LinkReader.LinkPage;
 import coref.query.links.LinkReader.LinkRequest;
 import coref.query.links.NetworkReader;
 import coref.query.links.NetworkReader.NetworkRequest;
 import coref.query.links.PathFinder;
 import coref.query.links.PathFinder.PathRequest;
 import coref.query.results.PageCursor;
+import coref.server.gateway.backend.AdmissionQueue;
 import coref.server.gateway.endpoints.QueryEndpoints;
+import coref.server.gateway.endpoints.QueryEndpoints.ResultWriter;
+import coref.server.gateway.endpoints.QueryEndpoints.SnapshotQuery;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Whom a filing names, and how entities are linked: directly, along paths, and as owners. */
-public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
+public final class LinkEndpoints {
   private static final int MIN_SAMPLE = 100;
+  private static final int MAX_QUICK_SAMPLE = 500;
   private static final int DEFAULT_PATH_HOPS = 4;
   private static final int DEFAULT_PATHS = 10;
   private static final int DEFAULT_NETWORK_HOPS = 2;
   private static final int DEFAULT_NETWORK_ENTITIES = 5000;
+  private static final int CACHED_BYTES = 16 << 20;
+
+  private final QueryEndpoints queries;
+  private final Executor executor;
+
+  /**
+   * One beside a hub takes a quarter of a node's memory for requests. If many began at once, nearly
+   * all would be refused halfway.
+   */
+  private final AdmissionQueue walks = new AdmissionQueue(3, Duration.ofSeconds(4));
+
+  /** They expire by themselves, so that nothing of an erased mention stays in an idle gateway. */
+  private final Cache<LinkPart.Key, LinkPart> parts =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .scheduler(Scheduler.systemScheduler())
+          .maximumWeight(CACHED_BYTES)
+          .weigher((LinkPart.Key key, LinkPart part) -> part.bytes())
+          .build();
+
+  public LinkEndpoints(QueryEndpoints queries, Executor executor) {
+    this.queries = queries;
+    this.executor = executor;
+  }
 
   public CompletableFuture<ApiResponse> document(ApiRequest request) {
     int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
@@ -55,12 +90,11 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
                 : integer(request, "sample", 0, MIN_SAMPLE, LinkReader.MAX_OWN_MENTIONS),
             request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT),
             QueryEndpoints.cursor(request));
-    return queries.answer(
-        request,
-        wanted.cursor(),
-        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
-        reader -> new LinkReader(reader, executor).read(wanted),
-        writer(request)::writeLinks);
+    SnapshotQuery<LinkPage> query =
+        reader -> new LinkReader(reader, executor, parts.asMap()).read(wanted);
+    return wanted.sample() == 0 || wanted.sample() > MAX_QUICK_SAMPLE
+        ? answerInTurn(request, wanted.cursor(), query, writer(request)::writeLinks)
+        : answer(request, wanted.cursor(), query, writer(request)::writeLinks);
   }
 
   public CompletableFuture<ApiResponse> paths(ApiRequest request) {
@@ -71,10 +105,9 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
             integer(request, "max_hops", DEFAULT_PATH_HOPS, 1, PathFinder.MAX_HOPS),
             request.limit(DEFAULT_PATHS, PathFinder.MAX_PATHS),
             filter(request));
-    return queries.answer(
+    return answerInTurn(
         request,
         null,
-        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
         reader -> PathFinder.find(reader, executor, wanted),
         writer(request)::writePaths);
   }
@@ -87,10 +120,9 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
             type(request),
             filter(request),
             request.limit(DEFAULT_NETWORK_ENTITIES, NetworkReader.MAX_ENTITIES));
-    return queries.answer(
+    return answerInTurn(
         request,
         null,
-        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
         reader -> NetworkReader.read(reader, executor, wanted),
         (network, json) -> writer(request).writeNetwork(network, /* ofOwners= */ false, json));
   }
@@ -98,12 +130,21 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
   public CompletableFuture<ApiResponse> owners(ApiRequest request) {
     DateRange on = filter(request).on();
     int limit = request.limit(DEFAULT_NETWORK_ENTITIES, NetworkReader.MAX_ENTITIES);
-    return queries.answer(
+    return answerInTurn(
         request,
         null,
-        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
         reader -> NetworkReader.readOwners(reader, executor, request.argument(), on, limit),
         (network, json) -> writer(request).writeNetwork(network, /* ofOwners= */ true, json));
+  }
+
+  private <T> CompletableFuture<ApiResponse> answerInTurn(
+      ApiRequest request, PageCursor cursor, SnapshotQuery<T> query, ResultWriter<T> writer) {
+    return walks.submit(() -> answer(request, cursor, query, writer));
+  }
+
+  private <T> CompletableFuture<ApiResponse> answer(
+      ApiRequest request, PageCursor cursor, SnapshotQuery<T> query, ResultWriter<T> writer) {
+    return queries.answer(request, cursor, QueryEndpoints.EXPENSIVE_QUERY_ITEMS, query, writer);
   }
 
   private static LinkJson writer(ApiRequest request) {

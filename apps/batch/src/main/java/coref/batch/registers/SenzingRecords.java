@@ -1,4 +1,4 @@
-package coref.batch.formats;
+package coref.batch.registers;
 
 import static java.util.stream.Collectors.joining;
 
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  */
 final class SenzingRecords {
   private static final Map<String, String> COLUMNS =
-      PartyTable.columnsByName(
+      Party.columnsByName(
           """
           birth_date DATE_OF_BIRTH
           birth_place PLACE_OF_BIRTH
@@ -84,6 +84,7 @@ final class SenzingRecords {
   private static final Pattern LABELLED =
       Pattern.compile(
           "(?:([^_]+)_)??(RECORD_TYPE|NAME_(?:TYPE|FULL|ORG|FIRST|MIDDLE|LAST|SUFFIX)|ADDR_(?:FULL|LINE[1-6])|"
+              + "REL_(?:ANCHOR|POINTER)_(?:DOMAIN|KEY|ROLE|FROM_DATE|THRU_DATE)|"
               + String.join("|", COLUMNS.keySet())
               + SCOPES.values().stream()
                   .flatMap(it -> Stream.of(it.country, it.state, it.type))
@@ -101,14 +102,33 @@ final class SenzingRecords {
   private SenzingRecords() {}
 
   static Party read(JsonNode record) {
-    String id = field(record, "RECORD_ID");
-    if (id.isBlank()) {
+    String id = idOf(record);
+    if (id.isEmpty()) {
       throw new BadInputException("this has no RECORD_ID; give each record one, or check --format");
     }
+    return of(record).toParty(id);
+  }
+
+  /** Empty if it has none. */
+  static String idOf(JsonNode record) {
+    String id = field(record, "RECORD_ID");
     String source = field(record, "DATA_SOURCE");
+    return (source.isEmpty() || id.isBlank() ? id : source + ":" + id).strip();
+  }
+
+  static SenzingRecords of(JsonNode record) {
     SenzingRecords attributes = new SenzingRecords();
     attributes.addGroups(record);
-    return attributes.toParty(source.isEmpty() ? id : source + ":" + id);
+    return attributes;
+  }
+
+  List<Map<String, String>> groups() {
+    return groups;
+  }
+
+  /** Empty if nothing tells. */
+  String type() {
+    return first("RECORD_TYPE").orElseGet(this::impliedType);
   }
 
   private static String field(JsonNode record, String name) {
@@ -136,7 +156,7 @@ final class SenzingRecords {
   }
 
   private Party toParty(String id) {
-    String type = first("RECORD_TYPE").orElseGet(this::impliedType);
+    String type = type();
     Party party = new Party().add("id", id).add("type", type);
     groups.sort(Comparator.comparing(group -> !group.get("NAME_TYPE").equalsIgnoreCase("PRIMARY")));
     for (Map<String, String> group : groups) {
@@ -187,6 +207,6 @@ final class SenzingRecords {
   private static String whole(Map<String, String> group, String full, List<String> parts) {
     return group.containsKey(full)
         ? group.get(full)
-        : PartyTable.joined(parts.stream().map(part -> group.getOrDefault(part, "")));
+        : Party.joined(parts.stream().map(part -> group.getOrDefault(part, "")));
   }
 }

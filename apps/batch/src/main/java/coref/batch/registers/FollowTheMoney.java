@@ -1,4 +1,4 @@
-package coref.batch.formats;
+package coref.batch.registers;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.common.BadInputException;
@@ -32,7 +32,7 @@ final class FollowTheMoney {
       List.of("firstName", "secondName", "middleName", "fatherName", "lastName", "nameSuffix");
 
   private static final Map<String, String> COLUMNS =
-      PartyTable.columnsByName(
+      Party.columnsByName(
           """
           name name alias previousName
           weak_alias weakAlias abbreviation
@@ -71,8 +71,17 @@ final class FollowTheMoney {
   private FollowTheMoney() {}
 
   /** A line of a delta file has the entity inside {"op": ..., "entity": ...}. */
+  static boolean isDelta(JsonNode line) {
+    return line.has("op") && line.path("entity").isObject();
+  }
+
+  static String typeOf(JsonNode entity) {
+    String schema = entity.path("schema").asText("");
+    return TYPES.getOrDefault(schema, schema);
+  }
+
   static Party read(JsonNode line) {
-    if (!line.has("op") || !line.path("entity").isObject()) {
+    if (!isDelta(line)) {
       return readEntity(line);
     }
     JsonNode entity = line.get("entity");
@@ -90,10 +99,7 @@ final class FollowTheMoney {
           "this has no \"schema\", so it is no entity of FollowTheMoney; check --format");
     }
     JsonNode properties = entity.path("properties");
-    Party party =
-        new Party()
-            .add("id", entity.path("id").asText(""))
-            .add("type", TYPES.getOrDefault(schema, schema));
+    Party party = new Party().add("id", entity.path("id").asText("")).add("type", typeOf(entity));
     List<String> names = values(properties, "name").toList();
     if (names.contains(entity.path("caption").asText())) {
       party.add("name", entity.path("caption").asText());
@@ -133,7 +139,7 @@ final class FollowTheMoney {
   }
 
   private static String nameOf(JsonNode properties, Predicate<String> fits) {
-    return PartyTable.joined(
+    return Party.joined(
         NAME_PARTS.stream().flatMap(it -> values(properties, it).filter(fits).limit(1)));
   }
 
@@ -146,8 +152,7 @@ final class FollowTheMoney {
     if (whole.isEmpty()) {
       party.add(
           "address",
-          PartyTable.joined(
-              Stream.of("street", "street2").flatMap(it -> values(address, it).limit(1))));
+          Party.joined(Stream.of("street", "street2").flatMap(it -> values(address, it).limit(1))));
     }
     whole.forEach(it -> party.add("address", it));
     values(address, "city").forEach(it -> party.add("city", it));
@@ -176,7 +181,7 @@ final class FollowTheMoney {
     return properties.path(name).valueStream().filter(JsonNode::isObject);
   }
 
-  private static Stream<String> values(JsonNode properties, String name) {
+  static Stream<String> values(JsonNode properties, String name) {
     JsonNode values = properties.path(name);
     return (values.isArray() ? values.valueStream() : Stream.of(values))
         .map(value -> value.asText(""))

@@ -1,20 +1,24 @@
-package coref.batch.formats;
+package coref.batch.registers;
+
+import static java.util.stream.Collectors.joining;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** One record's values, by column. Its first name is the mention's, and the others are aliases. */
-final class Party {
-  static final List<String> COLUMNS =
+public final class Party {
+  public static final List<String> COLUMNS =
       List.of(
           ("id type name alias weak_alias birth_date birth_place gender nationality address city region postcode"
                   + " country phone email website org occupation incorporation_date passport national_id ssn"
                   + " driving_licence tax_id inn vat registration_number ogrn okpo lei duns npi cik uscc imo uei"
-                  + " perm_id swift_bic wikidata_id other_id")
+                  + " perm_id swift_bic wikidata_id other_id relations")
               .split(" ", -1));
 
   /** These separate a number's scope from the number, and the items of a list. */
@@ -23,6 +27,21 @@ final class Party {
   private final Map<String, Set<String>> values = new HashMap<>();
   private boolean deletion;
 
+  /** Reads lines that each have a column, and then the other program's names for it. */
+  static Map<String, String> columnsByName(String lines) {
+    Map<String, String> columns = new LinkedHashMap<>();
+    lines
+        .lines()
+        .map(line -> List.of(line.split(" ", -1)))
+        .forEach(words -> words.stream().skip(1).forEach(name -> columns.put(name, words.get(0))));
+    return columns;
+  }
+
+  /** Those of the parts that are not blank, with spaces between them. */
+  static String joined(Stream<String> parts) {
+    return parts.map(String::strip).filter(part -> !part.isEmpty()).collect(joining(" "));
+  }
+
   /** Says that the record with this id is gone. */
   static Party deletionOf(String id) {
     Party party = new Party().add("id", id);
@@ -30,7 +49,7 @@ final class Party {
     return party;
   }
 
-  boolean isDeletion() {
+  public boolean isDeletion() {
     return deletion;
   }
 
@@ -66,11 +85,11 @@ final class Party {
   }
 
   /** Empty if the column has no value. */
-  String first(String column) {
+  public String first(String column) {
     return values.getOrDefault(column, Set.of()).stream().findFirst().orElse("");
   }
 
-  List<String> cells() {
+  public List<String> cells() {
     return COLUMNS.stream()
         .map(it -> String.join("; ", values.getOrDefault(it, Set.of())))
         .toList();

@@ -1,0 +1,107 @@
+package coref.batch.registers;
+
+import static coref.batch.registers.FollowTheMoney.values;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.mentions.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A file of FollowTheMoney. A relation is an entity of its own, or lies nested in its ends. */
+public final class FollowTheMoneyRegister implements RegisterFile {
+  /** The kind of a schema's relations, and the properties that hold their ends. */
+  private record EdgeSchema(String kind, String from, String to) {}
+
+  private static final Map<String, EdgeSchema> EDGES =
+      Map.of(
+          "Ownership", new EdgeSchema(Relation.OWNS, "owner", "asset"),
+          "Directorship", new EdgeSchema(Relation.DIRECTS, "director", "organization"),
+          "Membership", new EdgeSchema("member_of", "member", "organization"),
+          "Employment", new EdgeSchema("works_for", "employee", "employer"),
+          "Representation", new EdgeSchema("represents", "agent", "client"),
+          "Family", new EdgeSchema("family", "person", "relative"),
+          "Associate", new EdgeSchema("associate", "person", "associate"),
+          "Succession", new EdgeSchema("succeeded_by", "predecessor", "successor"),
+          "UnknownLink", new EdgeSchema("linked", "subject", "object"));
+
+  private final RegisterRelations relations = new RegisterRelations();
+  private boolean isDelta;
+
+  @Override
+  public void survey(JsonNode line) {
+    JsonNode entity = entityOf(line);
+    isDelta |= FollowTheMoney.isDelta(line);
+    if (!isDeletion(line)) {
+      relations.addRecord(entity.path("id").asText(""), FollowTheMoney.typeOf(entity));
+      findEdges(entity);
+    }
+  }
+
+  private static JsonNode entityOf(JsonNode line) {
+    return FollowTheMoney.isDelta(line) ? line.get("entity") : line;
+  }
+
+  private static boolean isDeletion(JsonNode line) {
+    return FollowTheMoney.isDelta(line) && line.get("op").asText().equalsIgnoreCase("DEL");
+  }
+
+  private void findEdges(JsonNode entity) {
+    JsonNode properties = entity.path("properties");
+    EdgeSchema schema = EDGES.get(entity.path("schema").asText());
+    if (schema != null) {
+      Relation.Terms terms = termsOf(properties);
+      for (String from : ids(properties, schema.from)) {
+        ids(properties, schema.to)
+            .forEach(
+                to ->
+                    relations.add(
+                        from, new Relation(to, /* outgoing= */ true, schema.kind, terms)));
+      }
+    }
+    properties
+        .valueStream()
+        .flatMap(JsonNode::valueStream)
+        .filter(JsonNode::isObject)
+        .forEach(this::findEdges);
+  }
+
+  private static Relation.Terms termsOf(JsonNode properties) {
+    StatedTerms terms = new StatedTerms();
+    Stream.of("role", "relationship", "ownershipType")
+        .flatMap(name -> values(properties, name).sorted())
+        .forEach(terms::role);
+    values(properties, "percentage").sorted().forEach(terms::share);
+    values(properties, "startDate").sorted().forEach(terms::start);
+    values(properties, "endDate").sorted().forEach(terms::end);
+    return terms.build();
+  }
+
+  /** A property has an entity's id, or the entity itself. */
+  private static List<String> ids(JsonNode properties, String name) {
+    JsonNode ends = properties.path(name);
+    return (ends.isArray() ? ends.valueStream() : Stream.of(ends))
+        .map(end -> (end.isObject() ? end.path("id") : end).asText("").strip())
+        .toList();
+  }
+
+  @Override
+  public List<String> endSurvey() {
+    List<String> notes = new ArrayList<>(relations.assign());
+    if (isDelta) {
+      notes.add(
+          "a delta does not keep relations up to date: a party that it changes has only those of this file, and a deleted relation stays. For relations, load the whole data set with --replace");
+    }
+    return notes;
+  }
+
+  @Override
+  public Optional<Party> read(JsonNode line) {
+    Party party = FollowTheMoney.read(line);
+    return EDGES.containsKey(party.first("type"))
+        ? Optional.empty()
+        : Optional.of(relations.addTo(party));
+  }
+}

@@ -1,0 +1,2 @@
+/** Asks how entities are linked. */
+package coref.client.links;

@@ -1,0 +1,1 @@
+# Links, paths and relations, worked out on request
