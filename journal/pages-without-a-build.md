@@ -36,8 +36,15 @@ operators' page, and the view in which one has just decided.
 
 A decision's term is 10^10, a million times any other. The chart keeps the scale of the evidence and lets that bar run off the edge, hatched.
 
+## Drawings
+
+Networks and paths are the first views to use a library. We wanted only a layout: SVG that our own function builds keeps each entity a real link, and keeps the content policy as it is.
+Cytoscape draws on a canvas, and dagre's WebJar could not be fetched, so the layout is d3-force's. Its four WebJars take 70 kB, and no copy is in the repository.
+Owners and paths fix each entity's row, and leave only its column to the forces. The screenshots showed captions that ran into each other, arrows that ended under a name,
+and a table of relations that a phone squeezed to five letters a line, which is now a list.
+
 ## Left undone
 
 A browser rewrites `.` and `..` in a path, even percent-encoded, so a mention with one of those two ids is listed but cannot be opened.
 A decision's author was the name that was typed at sign-in, until [each person got a token](named-users.md). The backlog shown
-is that of the node that serves the page, and of the epoch under way. Only Chromium is tested.
+is that of the node that serves the page, and of the epoch under way. Only Chromium is tested. Strictness has no preview, Changes lists the oldest first, and a decision's case number is only in the audit trail.

@@ -26,3 +26,17 @@ Whoever needs that sends it as `filing_date` too.
 
 The listing reads the mentions in their usual order and keeps those in the range, so it is complete for an entity of any size. A page ends after about 10,000.
 As for links, a date that is only a year counts if any of its days is in the range: here nothing stands in the way of showing it.
+
+## Times
+
+On the corpus of [the watchlists' times](stored-watchlists.md#times), with similar names, as the median of seven requests in ms.
+
+| a search narrowed by | a rare name | Wei Wang | Smith |
+| --- | --- | --- | --- |
+| a city | 14 | 22 | 59 |
+| a decade or two | 11 | 40 | 75 |
+| 200 years and 80 other periods, which find nobody | 13 | 37 | 212 |
+| 20 years by the month, which find nobody | 13 | 51 | 423 |
+
+So a search with a range waits in the queue of the long questions. Of the entity with 20,000 mentions, a page of one year took 35 ms, where a plain one takes 7.
+A page that finds nothing took 92 ms, and all 1,139 mentions of a year 171 ms.

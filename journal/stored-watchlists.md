@@ -27,6 +27,9 @@ A list holds ids as they were given. A report reads the log of changed mentions,
 So no epoch knows of the lists, and a day costs what it did. A page reads up to 10,000 ids, in batches that grow from the page's length to 1,000.
 Its cursor is an id and not a place, so following somebody between two pages repeats and skips nobody.
 
+A browser test showed what the oracle had agreed to: a followed person who was merged had "lost" all her filings, and one that came after the merge
+was in no report, ever. Programs may rely on those lists, so they stay, and a merged entity also has `successor`, which compares what its id opened then and now.
+
 ## Late requests
 
 Tickets would have needed a third kind, for readers. Each user's lists have one version instead, which outlasts their deletion.
@@ -36,3 +39,16 @@ A change raises it even if the list stays the same: such a request may be meant 
 
 `random-histories` changes three lists at random, repeats old requests, and compares each report with the assignments of the two epochs.
 `watchlists-outlast-faults` kills the nodes of a cluster under three writers, and restores a backup into another.
+
+## Times
+
+Through the Python client, from `coref serve` on four cores of a machine at a load of 40, with 1,020,000 mentions in 247,000 entities. One of them has 20,000 mentions,
+and is on each list. A day of 30,000 mentions came between the last two columns. Each cell has the best and the worst of three runs, in ms.
+
+| ids | store | report, nothing changed | report after the day | changed |
+| --- | --- | --- | --- | --- |
+| 33 | 20–29 | | 8–10 | 2 |
+| 5,000 | 23–37 | | 95–116 | 387 |
+| 100,000 | 213–364 | 454–851 | 1,479–2,303 | 7,860, of which 243 were merged |
+
+Finding which ids of a list lead to an entity, as its page does, took 5 ms for the shortest list and 258–353 ms for the longest.

@@ -36,6 +36,38 @@
       <artifactId>prometheus-metrics-exposition-textformats</artifactId>
       <version>1.4.3</version>
     </dependency>
+    <!-- The pages lay out networks with these. StaticPages has their versions too. -->
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>d3-force</artifactId>
+      <version>3.0.0</version>
+      <scope>runtime</scope>
+      <!-- It names the other three by ranges of versions. -->
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>d3-dispatch</artifactId>
+      <version>3.0.1</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>d3-quadtree</artifactId>
+      <version>3.0.1</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>d3-timer</artifactId>
+      <version>3.0.1</version>
+      <scope>runtime</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import pytest
 from coref import Client
-from playwright.sync_api import Browser, expect, sync_playwright
+from playwright.sync_api import Browser, Page, expect, sync_playwright
 from running import TIMEOUT_MILLIS, Service, coref, started
 
 expect.set_options(timeout=TIMEOUT_MILLIS)
@@ -34,3 +34,18 @@ def client(service: Service) -> Client:
 def browser() -> Iterator[Browser]:
     with sync_playwright() as playwright:
         yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """Any error in a script, breach of the content policy or outside request fails the test."""
+    troubles: list[str] = []
+    with browser.new_context() as context:
+        context.set_default_timeout(TIMEOUT_MILLIS)
+        page = context.new_page()
+        page.on("pageerror", lambda error: troubles.append(str(error)))
+        page.on("console", lambda m: troubles.append(m.text) if "Content Security Policy" in m.text else None)
+        page.on("dialog", lambda d: d.accept() if d.type == "confirm" else (troubles.append(d.message), d.dismiss()))
+        page.on("request", lambda r: None if "//127.0.0.1:" in r.url else troubles.append(r.url))
+        yield page
+    assert not troubles

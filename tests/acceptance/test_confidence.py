@@ -215,6 +215,14 @@ def test_a_rejected_split_keeps_its_entity_whole_and_no_part_of_it_is_suggested_
     undo(client, decision.id)
 
 
+def test_a_suggested_split_shows_the_mentions_that_it_takes_out(page: Page, client: Client, service: Service) -> None:
+    cut = max(client.suggestions(), key=lambda one: one.apart_size)
+    page.goto(f"{service.url}/#/entity?id={cut.entities[0].id}")
+    suggested = page.locator("li[data-row]").filter(has_text="of somebody else")
+    suggested.get_by_text("what would be taken out").click()
+    expect(suggested.locator(".filing")).to_contain_text(list(cut.apart[:25]))
+
+
 def test_a_comparison_decides_on_each_entity_as_of_the_epoch_in_which_it_was_read(
     page: Page, client: Client, service: Service
 ) -> None:

@@ -5,15 +5,15 @@ import json
 import os
 import re
 import signal
-from collections.abc import Iterator
 from contextlib import AbstractContextManager
 from datetime import timedelta
 from pathlib import Path
 
 import pytest
+from browsing import fill_in, sign_in
 from coref import Client, Mention
-from playwright.sync_api import Browser, Page, Response, Route, expect
-from running import TIMEOUT_MILLIS, Service, coref, daemon, eventually, started
+from playwright.sync_api import Page, Response, Route, expect
+from running import Service, coref, daemon, eventually, started
 
 LEEDS = {"birth_date": "1971-04-09", "city": "Leeds", "identifier": "ZX4471902"}
 YORK = {"birth_date": "1944-12-21", "city": "York", "identifier": "LM9930017"}
@@ -36,32 +36,6 @@ def namesakes(client: Client) -> None:
 
     twin = Mention(**vars(HOSTILE) | {"id": "twin"})
     client.ingest([*filings("leeds", 30, LEEDS), *filings("york", 2, YORK), HOSTILE, twin], wait=True)
-
-
-@pytest.fixture
-def page(browser: Browser) -> Iterator[Page]:
-    troubles: list[str] = []
-    with browser.new_context() as context:
-        context.set_default_timeout(TIMEOUT_MILLIS)
-        page = context.new_page()
-        page.on("pageerror", lambda error: troubles.append(str(error)))
-        page.on("console", lambda m: troubles.append(m.text) if "Content Security Policy" in m.text else None)
-        page.on("dialog", lambda d: d.accept() if d.type == "confirm" else (troubles.append(d.message), d.dismiss()))
-        page.on("request", lambda r: None if "//127.0.0.1:" in r.url else troubles.append(r.url))
-        yield page
-    assert not troubles
-
-
-def sign_in(page: Page, service: Service, view: str = "", token: str | None = None) -> None:
-    page.goto(f"{service.url}/#/{view}")
-    expect(page.get_by_label("Your name")).to_be_focused()
-    fill_in(page, "Ana", token or service.token)
-
-
-def fill_in(page: Page, first: str, second: str) -> None:
-    page.keyboard.type(first)
-    page.keyboard.press("Tab")
-    page.keyboard.type(f"{second}\n")
 
 
 def tab_to(page: Page, name: str) -> None:

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from datetime import date, datetime
 
 from .errors import Expired, Refused
@@ -54,7 +54,8 @@ class Watched:
 
     `now` is also None if the id may stand for several entities, whose ids are then the `candidates`.
     `gained`, `lost` and `revised` are mentions' ids. `gained_from` and `lost_to` count them by the other entity.
-    With `truncated`, there are more than these.
+    With `truncated`, there are more than these. A merged entity has lost all its mentions, and its `successor` says
+    how the entity `now` differs from what it was.
     """
 
     id: str
@@ -68,6 +69,7 @@ class Watched:
     truncated: bool
     revised: list[str] = field(default_factory=list)
     candidates: list[str] = field(default_factory=list)
+    successor: "Watched | None" = None
 
 
 @dataclass(frozen=True)
@@ -157,4 +159,6 @@ def watchlist_of(answers: list[Json]) -> Watchlist:
 
 def _watched(entity: Json) -> Watched:
     shares = {key: {it["entity"]: it["mentions"] for it in entity[key]} for key in ("gained_from", "lost_to")}
-    return parse(Watched, entity | shares)
+    own = {key: value for key, value in entity.items() if key != "successor"}
+    successor = _watched(own | entity["successor"]) if "successor" in entity else None
+    return replace(parse(Watched, own | shares), successor=successor)

@@ -21,7 +21,10 @@ export async function noteAnswered(suggestion, decision, seen) {
     localStorage.setItem(KEY, JSON.stringify([...others, { suggestion, decision, epoch, time: Date.now() }]));
   };
   note(seen); // At once, since the analyst may be back in the queue before the newest epoch is known.
-  await get("snapshots/latest").then(({ epoch }) => note(epoch), () => null);
+  await get("snapshots/latest").then(
+    ({ epoch }) => note(epoch),
+    () => null,
+  );
 }
 
 export function noteRevoked(decision) {

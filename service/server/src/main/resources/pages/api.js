@@ -1,5 +1,7 @@
 // Calls the gateway that served the page, as the user who signed in.
 
+import { withoutJava } from "./format.js";
+
 const KEY = "coref.user";
 const ATTEMPTS = 3;
 const PATIENCE_MILLIS = 20_000;
@@ -9,9 +11,9 @@ export const OVERDUE_MILLIS = 4000;
 
 /** A request that failed. The status is 0 if there was no answer. */
 export class Problem extends Error {
-  constructor(status, detail, { epoch, erased, earliest, candidates } = {}) {
+  constructor(status, detail, { epoch, erased, earliest, forked, candidates, version } = {}) {
     super(detail);
-    Object.assign(this, { status, epoch, erased, earliest, candidates });
+    Object.assign(this, { status, epoch, erased, earliest, forked, candidates, version });
   }
 }
 
@@ -124,9 +126,13 @@ async function send(method, resource, { query = {}, body, token = user()?.token 
     answer = await response.json();
   } catch {
     const status = response?.ok === false ? response.status : 0;
-    throw new Problem(status, status === 401 ? "Your session has ended; reload the page." : "The service did not answer.");
+    throw new Problem(
+      status,
+      status === 401 ? "Your session has ended; reload the page." : "The service did not answer.",
+    );
   }
-  if (!response.ok) throw new Problem(response.status, answer.detail ?? "The entity has been split.", answer);
+  if (!response.ok)
+    throw new Problem(response.status, withoutJava(answer.detail) ?? "The entity has been split.", answer);
   return answer;
 }
 

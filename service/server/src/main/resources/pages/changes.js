@@ -39,13 +39,17 @@ export async function changes(given) {
   const content = [
     heading(
       `Changes since ${given.from === undefined && from === wanted ? "yesterday" : since}`,
-      "What new filings and decisions did to the entities. One that only gained mentions is not listed.",
+      "What new filings and decisions did to the entities. One that only gained mentions is not listed: follow it to hear of those.",
     ),
     from !== wanted && notice("warning", `Dates are kept only from ${since} on, so the list begins there.`),
     h("div", { class: "toolbar" }, tabs("changes", parameters, "kind", choices(page.totals))),
     h("div", { class: "toolbar" }, summary(page, since, end), rangeForm(start, !isEpoch(parameters.to) && end, kind)),
     page.changes.length
-      ? card(null, await changeTable(page), pager("changes", parameters, page.changes.length, page.next, total(page.totals, kind)))
+      ? card(
+          null,
+          await changeTable(page),
+          pager("changes", parameters, page.changes.length, page.next, total(page.totals, kind)),
+        )
       : empty(nothingWas(kind), "Try an earlier date."),
   ];
   return { title: "Changes", epoch: page.epoch, content };
@@ -127,14 +131,19 @@ async function changeTable({ changes: list, times }) {
   const found = await Promise.all(ids.map((id) => find(path`entities/${id}`, { limit: 1 })));
   const names = new Map(found.filter(Boolean).map(({ id, name }) => [id, name]));
   const named = (id) => (names.has(id) ? [entityLink(id, names.get(id)), " ", code(id)] : entityLink(id, code(id)));
+  const share = (part) => h("div", {}, `${number(part.mentions)} to `, named(part.entity));
   const row = ({ epoch, kind, entity, mention, mentions, into }) => [
     kindBadge({ kind, mentions, into }),
     mention ? [code(mention), " of ", named(entity)] : named(entity),
     [
-      into
-        .slice(0, PARTS_SHOWN)
-        .map((part) => h("div", {}, into.length > 1 && `${number(part.mentions)} to `, named(part.entity))),
-      into.length > PARTS_SHOWN && h("small", {}, `and ${count(into.length - PARTS_SHOWN, "other")}`),
+      into.slice(0, PARTS_SHOWN).map((part) => (into.length > 1 ? share(part) : h("div", {}, named(part.entity)))),
+      into.length > PARTS_SHOWN &&
+        h(
+          "details",
+          {},
+          h("summary", {}, `and ${count(into.length - PARTS_SHOWN, "other")}`),
+          into.slice(PARTS_SHOWN).map(share),
+        ),
     ],
     number(mentions),
     times[epoch] ? h("time", { datetime: times[epoch] }, TIME.format(new Date(times[epoch]))) : "–",

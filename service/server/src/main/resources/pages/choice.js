@@ -10,12 +10,22 @@ const CANDIDATES_WITH_FILINGS = 10;
 const FILINGS_SHOWN = 2;
 
 /** By view, the parameters of its address that are ids of entities. */
-const ENTITY_PARAMETERS = { entity: ["id"], dossier: ["id"], links: ["id", "shared_with"] };
+const ENTITY_PARAMETERS = {
+  entity: ["id"],
+  dossier: ["id"],
+  links: ["id", "shared_with"],
+  network: ["id"],
+  owners: ["id"],
+  paths: ["id", "to"],
+  decisions: ["entity"],
+};
 
 /** The view for an address that got a 300, or null if none of its ids is in doubt by now. */
 export async function choice(view, parameters) {
   for (const name of (ENTITY_PARAMETERS[view] ?? []).filter((name) => parameters[name])) {
-    const { candidates, epoch } = await get(path`entities/${parameters[name]}`, { limit: 1 }).catch((problem) => problem);
+    const { candidates, epoch } = await get(path`entities/${parameters[name]}`, { limit: 1 }).catch(
+      (problem) => problem,
+    );
     if (candidates) {
       const addressOf = (id) => address(view, { ...parameters, [name]: id, cursor: null, seen: null });
       return { epoch, ...offer(parameters[name], await withFilings(candidates), addressOf) };
@@ -51,7 +61,12 @@ function offer(id, candidates, addressOf) {
           "span",
           {},
           h("strong", {}, h("a", { href: addressOf(entity.id) }, text(entity.name))),
-          h("span", { class: "muted" }, ` · ${label(entity.type)} · ${count(entity.size, "mention")} · `, code(entity.id)),
+          h(
+            "span",
+            { class: "muted" },
+            ` · ${label(entity.type)} · ${count(entity.size, "mention")} · `,
+            code(entity.id),
+          ),
         ),
       ),
       entity.mentions?.map((mention) => filing(mention)) ?? attributeList(entity),

@@ -52,7 +52,9 @@ async function decisionsOnBoth(mentions) {
 async function suggestionOn([first, second], wanted) {
   const page = await find("suggestions", { entity: first.entity });
   const divides = ({ entities, apart }) =>
-    apart ? apart.includes(first.mention.id) !== apart.includes(second.mention.id) && first.entity === second.entity : entities[1].id === second.entity;
+    apart
+      ? apart.includes(first.mention.id) !== apart.includes(second.mention.id) && first.entity === second.entity
+      : entities[1].id === second.entity;
   return page?.suggestions.find((one) => one.kind === wanted && one.entities[0].id === first.entity && divides(one));
 }
 
@@ -76,7 +78,12 @@ async function unmergedNotice(before) {
     " and ",
     described(second),
     " are still separate: the evidence keeps other mentions apart. ",
-    decisionButton("Merge their entities", `Make one entity of these ${count(first.size + second.size, "mention")}?`, body, outcome),
+    decisionButton(
+      "Merge their entities",
+      `Make one entity of these ${count(first.size + second.size, "mention")}?`,
+      body,
+      outcome,
+    ),
   );
   return [warning, outcome];
 }
@@ -139,7 +146,12 @@ function decisionForm(sides, suggestion) {
   const entities = sides.map(({ entity }) => entity);
   const epochs = sides.map(({ epoch }) => epoch);
   const together = entities[0] === entities[1];
-  const removing = (side) => ({ kind: "different", epoch: epochs[side], entity: entities[side], apart: [mentions[side]] });
+  const removing = (side) => ({
+    kind: "different",
+    epoch: epochs[side],
+    entity: entities[side],
+    apart: [mentions[side]],
+  });
   const bodies = {
     same: { kind: "same", mentions },
     different: { kind: "different", mentions },
@@ -152,7 +164,10 @@ function decisionForm(sides, suggestion) {
   const hint = (words) => h("p", { class: "muted small" }, words);
   function submitted({ choice, note, reference }) {
     if (choice === "same" && !together) entitiesBeforeSame.set(JSON.stringify(mentions), entities);
-    decide({ ...bodies[choice], suggestion: suggestion?.id, note: note.trim() || undefined }, outcome, { reference, seen: Math.max(...epochs) });
+    decide({ ...bodies[choice], suggestion: suggestion?.id, note: note.trim() || undefined }, outcome, {
+      reference,
+      seen: Math.max(...epochs),
+    });
   }
   return form(
     { class: "decide" },
@@ -171,7 +186,10 @@ function decisionForm(sides, suggestion) {
           button("second", "Remove the second", "primary against"),
           hint("That mention does not belong here. It leaves the entity, and the others stay."),
         ]
-      : [button("merge", suggestion ? "Same" : "Merge their entities", "primary"), hint("All mentions of both become one entity.")],
+      : [
+          button("merge", suggestion ? "Same" : "Merge their entities", "primary"),
+          hint("All mentions of both become one entity."),
+        ],
     suggestion && together && [button("whole", "Same"), hint("All mentions of the entity stay together.")],
     !suggestion && button("same", "Same"),
     button("different", "Different"),

@@ -26,5 +26,9 @@ export function confidenceBadge(confidence) {
 
 export function errorRate(confidence) {
   const [, , words, wrong] = bandOf(confidence);
-  return h("p", { class: "muted small" }, `On labelled test sets, up to ${wrong} in 100 mentions rated “${words}” were in the wrong entity.`);
+  return h(
+    "p",
+    { class: "muted small" },
+    `On labelled test sets, up to ${wrong} in 100 mentions rated “${words}” were in the wrong entity.`,
+  );
 }

@@ -5,21 +5,26 @@ import { call, find, firstFilled, get, mayDecide, path, pause, rule, user } from
 import { address, fill, h, refresh, text } from "./dom.js";
 import { ago, count, label } from "./format.js";
 import { badge, card, code, empty, entityLink, heading, mentionLink, notice, pager, table, tabs } from "./parts.js";
+import { entityPicker } from "./picker.js";
 
 const PAGE = 20;
 const LISTED_APART = 3;
+const CHECKED_MENTIONS = 100;
 const POLL_MILLIS = 500;
 const TONES = { held: "good", waiting: "plain", contradicted: "danger", revoked: "plain" };
 
 export async function decisions(parameters) {
   if (parameters.id) return oneDecision(parameters.id);
+  if (parameters.entity) return aboutEntity(parameters);
   const { status, cursor } = parameters;
+  const picker = entityPicker("Name or id", "Find decisions", "decisions", (entity) => ({ entity }));
   const listed = await firstFilled("decisions", { status, cursor, limit: PAGE }, "decisions");
   const page = cursor ? await upToDate(listed) : listed;
   const choices = [["", "All"], ...Object.keys(TONES).map((name) => [name, label(name)])];
   const content = [
     heading("Decisions", "Where analysts have overruled the model, the newest first."),
-    h("div", { class: "toolbar" }, tabs("decisions", parameters, "status", choices)),
+    h("div", { class: "toolbar" }, tabs("decisions", parameters, "status", choices), picker.form),
+    picker.choices,
     page.decisions.length
       ? card(
           null,
@@ -36,6 +41,33 @@ async function upToDate(page) {
   const found = await Promise.all(page.decisions.map(({ id }) => find(path`decisions/${id}`)));
   const decisions = found.filter(Boolean);
   return { ...page, decisions, epoch: decisions[0]?.epoch ?? page.epoch };
+}
+
+/** Decisions are found by their mentions, so a large entity's are read some at a time. */
+async function aboutEntity(parameters) {
+  const entity = await get(path`entities/${parameters.entity}`, { limit: CHECKED_MENTIONS, cursor: parameters.cursor });
+  const found = await decisionsOnAny(entity.mentions);
+  const inParts = entity.next || parameters.cursor;
+  const content = [
+    heading("Decisions", ["On ", entityLink(entity.id, entity.name)]),
+    inParts && notice("plain", `Each page has the decisions on ${CHECKED_MENTIONS} of its mentions.`),
+    card(
+      null,
+      found.length
+        ? await decisionTable(found)
+        : h("p", { class: "muted" }, `No decision concerns ${inParts ? "these" : "its"} mentions.`),
+      pager("decisions", parameters, entity.mentions.length, entity.next, entity.size),
+    ),
+  ];
+  return { title: "Decisions", epoch: entity.epoch, content };
+}
+
+/** Each of them once, the newest first. */
+export async function decisionsOnAny(mentions) {
+  const found = (await Promise.all(mentions.map(({ id }) => decisionsOn(id)))).flat();
+  return [...new Map(found.map((decision) => [decision.id, decision])).values()].sort(
+    (a, b) => Date.parse(b.time) - Date.parse(a.time),
+  );
 }
 
 /** With those that it contradicts. */
@@ -66,10 +98,17 @@ export async function decisionTable(list) {
   const ids = [...new Set(list.flatMap(({ mentions }) => mentions))];
   const found = await Promise.all(ids.map((id) => find(path`mentions/${id}`)));
   const names = new Map(ids.map((id, i) => [id, found[i]?.mention.name ?? id]));
+  const entities = [...new Set(list.flatMap((decision) => decision.entities ?? []))];
+  const previews = await Promise.all(
+    entities.map((id) => get(path`entities/${id}`, { limit: 1 }).catch((problem) => problem.candidates?.[0])),
+  );
+  const entityNames = new Map(entities.map((id, i) => [id, previews[i]?.name]));
   const outcome = h("div");
   const row = (decision) => [
     h("strong", {}, h("a", { href: addressOf(decision) }, label(decision.kind))),
-    decision.entities ? boundBy(decision) : decision.mentions.map((id) => h("div", {}, mentionLink(id, names.get(id)), " ", code(id))),
+    decision.entities
+      ? [namesIn(decision, entityNames), boundBy(decision)]
+      : decision.mentions.map((id) => h("div", {}, mentionLink(id, names.get(id)), " ", code(id))),
     [
       text(decision.note),
       decision.also_made?.map(({ author, note, time }) =>
@@ -83,6 +122,12 @@ export async function decisionTable(list) {
   return [table(["Decision", "Mentions", "Note", "By", "Status", "#"], list.map(row)), outcome];
 }
 
+/** As the entities are called now. */
+function namesIn({ entities }, names) {
+  const distinct = [...new Set(entities.map((id) => names.get(id)).filter(Boolean))];
+  return distinct.map((name) => h("div", {}, h("strong", {}, text(name))));
+}
+
 function addressOf({ id, entities, mentions: [a, b] }) {
   return entities ? address("decisions", { id }) : address("compare", { a, b });
 }
@@ -94,7 +139,13 @@ export function boundBy({ kind, entities, as_of: epoch, bound, apart, apart_size
   if (kind === "same") return ["All of ", first, second && [" and ", second], scope];
   if (apart.length === 0) return [`${count(apartSize, "mention")} apart from `, first, scope];
   const listed = apart.slice(0, LISTED_APART).map((id) => h("div", {}, mentionLink(id, code(id))));
-  return [listed, apartSize > listed.length && `and ${count(apartSize - listed.length, "other")} `, "apart from ", first, scope];
+  return [
+    listed,
+    apartSize > listed.length && `and ${count(apartSize - listed.length, "other")} `,
+    "apart from ",
+    first,
+    scope,
+  ];
 }
 
 function signature({ author, time }) {
@@ -102,7 +153,9 @@ function signature({ author, time }) {
 }
 
 function standing({ id, status, in_force: inForce, contradicts, revoked, entities }) {
-  const obstacle = entities ? "some of its mentions are kept out" : "a person and a company, or a mention in quarantine";
+  const obstacle = entities
+    ? "some of its mentions are kept out"
+    : "a person and a company, or a mention in quarantine";
   const force = inForce ? "in force, " : entities ? "holds in part, " : "not in force, ";
   const rivals = contradicts.length ? `against ${count(contradicts.length, "other")}` : obstacle;
   return [
@@ -110,8 +163,7 @@ function standing({ id, status, in_force: inForce, contradicts, revoked, entitie
     revoked &&
       h("small", { title: revoked.time }, "by ", text(revoked.author ?? "someone unnamed"), ` ${ago(revoked.time)}`),
     status === "waiting" && h("small", {}, "until its withdrawn mention returns"),
-    status === "contradicted" &&
-      h("small", {}, force, h("a", { href: address("decisions", { id }) }, rivals)),
+    status === "contradicted" && h("small", {}, force, h("a", { href: address("decisions", { id }) }, rivals)),
   ];
 }
 
@@ -152,9 +204,11 @@ export function decisionButton(caption, question, body, outcome, shown) {
 /** Sends a change to a decision, and shows the view again once a snapshot has it, if the user is still there. */
 export async function takeEffect(send, isShown, outcome, shown = refresh) {
   let id;
+  outcome.dataset.pending = "";
   try {
     ({ id } = await send());
   } catch (problem) {
+    delete outcome.dataset.pending;
     fill(outcome, notice("danger", failure(problem)));
     return;
   }
@@ -168,7 +222,8 @@ export async function takeEffect(send, isShown, outcome, shown = refresh) {
 
 /** The cause of an outage is for operators, whose page has it. */
 function failure({ status, message, unknown }) {
-  const cause = status >= 500 ? "The service cannot take decisions just now." : message.replace(/ Nothing was stored\.$/u, "");
+  const cause =
+    status >= 500 ? "The service cannot take decisions just now." : message.replace(/ Nothing was stored\.$/u, "");
   if (unknown) return `${cause} It may or may not be saved; sending it again does no harm.`;
   return `${cause} Nothing was saved.${status === 0 || status >= 500 ? " Try again later." : ""}`;
 }

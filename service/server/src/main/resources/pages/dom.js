@@ -5,7 +5,15 @@ const SHORT = 16;
 
 /** An element. A property named on... is a listener; null and false are left out, also as children. */
 export function h(tag, properties = {}, ...children) {
-  const element = document.createElement(tag);
+  return build(document.createElement(tag), properties, children);
+}
+
+/** The same for a part of a drawing. */
+export function svg(tag, properties = {}, ...children) {
+  return build(document.createElementNS("http://www.w3.org/2000/svg", tag), properties, children);
+}
+
+function build(element, properties, children) {
   for (const [name, value] of Object.entries(properties)) {
     if (name.startsWith("on")) element.addEventListener(name.slice(2), value);
     else if (name === "style") Object.assign(element.style, value);

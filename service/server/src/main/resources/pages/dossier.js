@@ -1,11 +1,23 @@
 // All that is known of one entity, on one page that can be printed.
 
 import { Problem, get, path } from "./api.js";
-import { boundBy, decisionsOn } from "./decisions.js";
+import { boundBy, decisionsOnAny } from "./decisions.js";
 import { h, text } from "./dom.js";
 import { count, label, number } from "./format.js";
 import { linkTable, sampleNotice } from "./links.js";
-import { attributeList, card, code, dateOf, documentLink, heading, inOrder, mentionLink, notice, table, undatedNotice } from "./parts.js";
+import {
+  attributeList,
+  card,
+  code,
+  dateOf,
+  documentLink,
+  heading,
+  inOrder,
+  mentionLink,
+  notice,
+  table,
+  undatedNotice,
+} from "./parts.js";
 
 const MOST_MENTIONS = 1000;
 const MOST_LINKS = 25;
@@ -19,7 +31,14 @@ export async function dossier({ id = "" }) {
   const content = [
     heading(
       text(title),
-      [label(profile.type), " · ", count(profile.size, "mention"), " · ", code(profile.id), ` · epoch ${profile.epoch}`],
+      [
+        label(profile.type),
+        " · ",
+        count(profile.size, "mention"),
+        " · ",
+        code(profile.id),
+        ` · epoch ${profile.epoch}`,
+      ],
       h("button", { class: "primary", onclick: () => print() }, "Print"),
     ),
     profile.sampled && notice("warning", `This is a sample, from ${count(timeline.mentions.length, "mention")}.`),
@@ -28,10 +47,14 @@ export async function dossier({ id = "" }) {
       card(
         links.next ? `The strongest ${MOST_LINKS} of ${number(links.total)} links` : "Links",
         sampleNotice(links),
-        linkTable(links),
+        linkTable(links, profile),
       ),
     await decisionCard(timeline.mentions.slice(0, MOST_CHECKED_FOR_DECISIONS), profile.size),
-    card("Timeline", h("div", {}, undatedNotice(timeline)), table(["Date", "Filing", "Written as", "Attributes"], timeline.mentions.map(timelineRow))),
+    card(
+      "Timeline",
+      h("div", {}, undatedNotice(timeline)),
+      table(["Date", "Filing", "Written as", "Attributes"], timeline.mentions.map(timelineRow)),
+    ),
   ];
   return { title, epoch: profile.epoch, content };
 }
@@ -52,7 +75,13 @@ function bestRecord({ names, attrs }) {
   const rows = (caption, values) => [
     ...values
       .slice(0, MOST_VALUES)
-      .map(({ value, mentions, first, last }, i) => [i === 0 && text(caption), text(value), number(mentions), text(first), text(last)]),
+      .map(({ value, mentions, first, last }, i) => [
+        i === 0 && text(caption),
+        text(value),
+        number(mentions),
+        text(first),
+        text(last),
+      ]),
     ...(values.length > MOST_VALUES ? [["", `and ${count(values.length - MOST_VALUES, "other")}`]] : []),
   ];
   const ofAttributes = inOrder(Object.keys(attrs)).flatMap((key) => rows(label(key), attrs[key]));
@@ -60,8 +89,7 @@ function bestRecord({ names, attrs }) {
 }
 
 async function decisionCard(mentions, size) {
-  const found = (await Promise.all(mentions.map(({ id }) => decisionsOn(id)))).flat();
-  const rows = [...new Map(found.map((decision) => [decision.id, decision])).values()].map((decision) => [
+  const rows = (await decisionsOnAny(mentions)).map((decision) => [
     label(decision.kind),
     decision.entities ? boundBy(decision) : decision.mentions.map((id) => h("div", {}, code(id))),
     decision.status,
@@ -75,5 +103,10 @@ async function decisionCard(mentions, size) {
 }
 
 function timelineRow(mention) {
-  return [text(dateOf(mention)), mention.doc && documentLink(mention.doc), mentionLink(mention.id, mention.name), attributeList(mention)];
+  return [
+    text(dateOf(mention)),
+    mention.doc && documentLink(mention.doc),
+    mentionLink(mention.id, mention.name),
+    attributeList(mention),
+  ];
 }

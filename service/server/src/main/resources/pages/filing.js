@@ -1,7 +1,11 @@
 // One mention, as its filing has it.
 
-import { h, text } from "./dom.js";
-import { attributeList, code, dateOf, documentLink } from "./parts.js";
+import { get, path } from "./api.js";
+import { fill, h, text } from "./dom.js";
+import { count } from "./format.js";
+import { attributeList, code, dateOf, documentLink, notice } from "./parts.js";
+
+const FETCHED_AT_ONCE = 25;
 
 export function filing(mention, ...actions) {
   const date = dateOf(mention);
@@ -17,6 +21,40 @@ export function filing(mention, ...actions) {
     h("p", {}, passage(mention)),
     attributeList(mention),
   );
+}
+
+/** Fetches these mentions as they are now, and shows each. */
+export function filingsOf(ids, show = filing) {
+  function gone(id, problem) {
+    if (problem.status !== 404 && !problem.erased) throw problem;
+    return h(
+      "p",
+      { class: "filing muted small" },
+      h("span", {}, "The mention ", code(id), problem.erased ? " was erased." : " was withdrawn."),
+    );
+  }
+  return Promise.all(
+    ids.map((id) =>
+      get(path`mentions/${id}`).then(
+        ({ mention }) => show(mention),
+        (problem) => gone(id, problem),
+      ),
+    ),
+  );
+}
+
+/** The same once the user asks for them, and some at a time. */
+export function filingsOnDemand(caption, ids, show) {
+  const place = h("div", { class: "stack tight" });
+  async function ontoggle({ target }) {
+    if (!target.open || place.querySelector(".filing")) return;
+    const rest = ids.slice(FETCHED_AT_ONCE);
+    const shown = await filingsOf(ids.slice(0, FETCHED_AT_ONCE), show).catch((problem) =>
+      notice("danger", problem.message),
+    );
+    fill(place, shown, rest.length > 0 && filingsOnDemand(count(rest.length, "other"), rest, show));
+  }
+  return h("details", { ontoggle }, h("summary", {}, caption), place);
 }
 
 /** The context with the name marked in it; or after the name, if it does not repeat it. */

@@ -47,3 +47,11 @@ export function tally(values) {
   for (const value of values) counts.set(value, (counts.get(value) ?? 0) + 1);
   return [...counts].sort((a, b) => b[1] - a[1]);
 }
+
+const JAVA_CLASS = /\b(?:[a-z]\w*\.)*(?:[A-Z]\w*\$)*([A-Z]\w+?)(?:Exception|Error)\b(: )?/g;
+
+/** A server's message, without the names of its exceptions. One that has no text of its own gives its name in words. */
+export function withoutJava(message) {
+  const inWords = (name) => `a failure (${name.replace(/(?<=[a-z])(?=[A-Z])/g, " ").toLowerCase()})`;
+  return message?.replace(JAVA_CLASS, (all, name, hasText) => (hasText ? "" : inWords(name)));
+}

@@ -11,11 +11,14 @@ import { documentView } from "./document.js";
 import { address, fill, go, h, refresh } from "./dom.js";
 import { dossier } from "./dossier.js";
 import { entity } from "./entity.js";
+import { following } from "./following.js";
 import { showEpoch } from "./freshness.js";
 import { links } from "./links.js";
 import { mention } from "./mention.js";
+import { network, owners } from "./network.js";
 import { operations } from "./operations.js";
 import { notice } from "./parts.js";
+import { paths } from "./paths.js";
 import { review } from "./review.js";
 import { search } from "./search.js";
 import { showSelection } from "./selection.js";
@@ -23,7 +26,24 @@ import { signInView } from "./sign-in.js";
 import { tuning } from "./tuning.js";
 
 const VIEWS = new Map(
-  Object.entries({ search, entity, links, dossier, document: documentView, mention, compare, review, tuning, decisions, changes, operations }),
+  Object.entries({
+    search,
+    entity,
+    links,
+    network,
+    owners,
+    paths,
+    following,
+    dossier,
+    document: documentView,
+    mention,
+    compare,
+    review,
+    tuning,
+    decisions,
+    changes,
+    operations,
+  }),
 );
 const RETRY_MILLIS = 5000;
 const TROUBLES = {
@@ -65,7 +85,7 @@ async function show(isReload, instead) {
   if (isReload) {
     if (focused) document.getElementById(focused)?.focus({ preventScroll: true });
   } else {
-    scrollTo(0, 0);
+    scrollTo(0, history.state?.scroll ?? 0);
     (main.querySelector("[autofocus]") ?? main).focus({ preventScroll: true });
   }
   if (view.reloadMillis) reload = setTimeout(() => reloadView(view), view.reloadMillis);
@@ -96,7 +116,13 @@ async function load(name, parameters) {
 function sessionEnded(problem) {
   const again = h("button", { class: "primary", onclick: () => location.reload() }, "Sign in again");
   const title = "You are signed out";
-  const content = h("section", { class: "card empty", role: "alert" }, h("h1", {}, title), h("p", {}, problem.message), again);
+  const content = h(
+    "section",
+    { class: "card empty", role: "alert" },
+    h("h1", {}, title),
+    h("p", {}, problem.message),
+    again,
+  );
   return { title, content };
 }
 
@@ -146,7 +172,13 @@ function onKey(event) {
 }
 
 addEventListener("hashchange", () => show(false));
-addEventListener("refresh", () => show(false));
+addEventListener("refresh", () => {
+  history.replaceState(null, "");
+  show(false);
+});
+// So that Back returns to the row that was opened.
+history.scrollRestoration = "manual";
+main.addEventListener("click", ({ target }) => target.closest("a") && history.replaceState({ scroll: scrollY }, ""));
 addEventListener("keydown", onKey);
 document.getElementById("skip").addEventListener("click", () => main.focus());
 document.getElementById("sign-out").addEventListener("click", () => {

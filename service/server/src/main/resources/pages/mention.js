@@ -91,7 +91,11 @@ function reasons(why, entity, decisions) {
     return card("Why it stands alone", excluded, h("p", { class: "muted" }, reason));
   }
   return card(
-    ["Why it is here", confidenceBadge(confidence), (merged || gain >= OFF_THE_SCALE) && badge("good", "held by a decision")],
+    [
+      "Why it is here",
+      confidenceBadge(confidence),
+      (merged || gain >= OFF_THE_SCALE) && badge("good", "held by a decision"),
+    ],
     errorRate(confidence),
     excluded,
     sharedValues(matched),
@@ -135,7 +139,8 @@ function alternatives(id, { gain, alternatives: entities }) {
         h(
           "summary",
           {},
-          `${other.estimated ? "Estimated score" : "Score"} there: ${signed(other.gain)}`,
+          `${other.estimated ? "Estimated score" : "Score"} there: ${signed(evidence(other))}`,
+          evidence(other) !== other.gain && ", without the decisions",
           badge(...rivalry(gainInForce(other) - gain)),
         ),
         waterfall(other.terms, other.gain),

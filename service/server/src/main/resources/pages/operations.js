@@ -2,7 +2,7 @@
 
 import { get, path } from "./api.js";
 import { address, h } from "./dom.js";
-import { bytes, count, duration, number, percent, signed } from "./format.js";
+import { bytes, count, duration, number, percent, signed, withoutJava } from "./format.js";
 import { showOutOfReach } from "./freshness.js";
 import { badge, card, code, heading, notice, table } from "./parts.js";
 
@@ -11,14 +11,18 @@ const RELOAD_MILLIS = 3000;
 export async function operations({ epoch }) {
   const status = await get("status");
   const newest = status.snapshot.epoch;
-  const shown = await get(path`snapshots/${epoch ?? newest}`);
+  const asked = await get(path`snapshots/${epoch ?? newest}`).catch((problem) => {
+    if (problem.status !== 410 || !epoch) throw problem;
+  });
+  const shown = asked ?? (await get(path`snapshots/${newest}`));
   const step = (caption, to) =>
     h("a", { id: caption, class: "button small", href: address("operations", { epoch: to }) }, caption);
   const content = [
     heading("Operations", "Kept up to date every few seconds."),
-    findings(status).map(([tone, words]) => notice(tone, words)),
+    findings(status).map(([tone, words]) => notice(tone, typeof words === "string" ? withoutJava(words) : words)),
     tiles(status),
     status.nodes && card(count(status.nodes.length, "node"), nodeTable(status)),
+    !asked && notice("plain", `Epoch ${epoch} is no longer kept, so the newest is shown.`),
     card(
       [
         `The rounds of epoch ${number(shown.epoch)}`,
@@ -37,7 +41,13 @@ export async function operations({ epoch }) {
     ),
   ];
   const readAt = new Date();
-  return { title: "Operations", epoch: newest, content, reloadMillis: RELOAD_MILLIS, overdue: () => markOutdated(readAt) };
+  return {
+    title: "Operations",
+    epoch: newest,
+    content,
+    reloadMillis: RELOAD_MILLIS,
+    overdue: () => markOutdated(readAt),
+  };
 }
 
 /** The next reload that succeeds replaces all of this. */
@@ -48,7 +58,12 @@ function markOutdated(readAt) {
   for (const allIsWell of view.querySelectorAll(".notice.good")) allIsWell.remove();
   for (const state of view.querySelectorAll(".badge.good")) state.replaceWith(badge("plain", "unknown"));
   top.querySelector("p").textContent = `As of ${time}.`;
-  top.after(notice("danger", `This node has not answered since ${time}, so what follows may no longer hold. Open this page at another node, or run coref status.`));
+  top.after(
+    notice(
+      "danger",
+      `This node has not answered since ${time}, so what follows may no longer hold. Open this page at another node, or run coref status.`,
+    ),
+  );
   showOutOfReach();
 }
 
@@ -75,7 +90,8 @@ function findings(status) {
     const unwritable = nodes.filter((node) => lacksBookie(node, storage)).map(({ id }) => id);
     const canWrite = storage.bookies.length >= 3;
     const up = nodes.filter(({ live }) => live).length;
-    const ifGone = " If one is gone for good, add a new node, and remove the old one with: coref cluster drain --dir DIR --id NAME";
+    const ifGone =
+      " If one is gone for good, add a new node, and remove the old one with: coref cluster drain --dir DIR --id NAME";
     note(
       down.length,
       canWrite && !status.writes_wait ? "warning" : "danger",
@@ -87,7 +103,11 @@ function findings(status) {
       "danger",
       "Fewer than three bookies can write: ingest and decisions are refused, and epochs wait. Queries go on.",
     );
-    note(!distributor && canWrite && !status.writes_wait, "danger", "No distributor is elected: epochs wait. Ingest and queries go on.");
+    note(
+      !distributor && canWrite && !status.writes_wait,
+      "danger",
+      "No distributor is elected: epochs wait. Ingest and queries go on.",
+    );
     note(unwritable.length, "warning", `Bookie down or full: ${unwritable.join(", ")}.`);
     note(
       storage.short_of_copies,
@@ -99,11 +119,7 @@ function findings(status) {
     note(storage.refilling.length, "warning", `Refilling: ${storage.refilling.join(", ")}.`);
     for (const warning of warnings) note(warning !== status.writes_wait, "warning", warning);
     note(storage.voters.length < Math.min(5, up), "warning", `Only ${count(storage.voters.length, "voter")}.`);
-    note(
-      found.length === 0,
-      "good",
-      `The cluster is fully replicated: ${up} nodes are up, and no copy is missing.`,
-    );
+    note(found.length === 0, "good", `The cluster is fully replicated: ${up} nodes are up, and no copy is missing.`);
   } else {
     note(true, "plain", "This is one process, with one fsynced copy of the data. A cluster keeps three.");
   }
@@ -213,7 +229,7 @@ function stageTable({ stages }) {
   const whole = stages.reduce((total, { millis }) => total + millis, 0);
   let elapsed = 0;
   const row = (stage) => [
-    stage.name,
+    stage.name.replaceAll("+", " + "),
     meter(elapsed, (elapsed += stage.millis), whole),
     duration(stage.millis),
     duration(stage.task_millis),

@@ -1,6 +1,6 @@
 // What several views are made of.
 
-import { address, h, text } from "./dom.js";
+import { address, form, go, h, text } from "./dom.js";
 import { label, number } from "./format.js";
 import synonyms from "./synonyms.js";
 
@@ -22,13 +22,15 @@ export function inOrder(keys) {
   return [...new Set(keys)].sort((a, b) => rank(a) - rank(b));
 }
 
-const OWN_FIELDS = ["id", "doc", "type", "name", "context", "revision", "date"];
+const OWN_FIELDS = ["id", "doc", "type", "name", "context", "revision", "date", "relations"];
 
 /** What a mention that was sent as flat JSON has beside its name. An entity always has `attrs`. */
 function flatFields(mention) {
   const asText = (value) =>
     value && typeof value === "object"
-      ? Object.values(value).map(asText).join(Array.isArray(value) ? "; " : " ")
+      ? Object.values(value)
+          .map(asText)
+          .join(Array.isArray(value) ? "; " : " ")
       : String(value ?? "");
   const others = Object.entries(mention).filter(([key]) => !OWN_FIELDS.includes(key) && !key.startsWith("_"));
   return Object.fromEntries(others.map(([key, value]) => [key, asText(value)]));
@@ -94,6 +96,28 @@ export function notice(tone, ...words) {
 
 export function field(caption, properties) {
   return h("label", { class: "field" }, h("span", {}, caption), h("input", properties));
+}
+
+/** Narrows a view to the filings of some dates. Each end is a year, a month or a day. */
+export function dateRangeForm(view, parameters) {
+  const end = (name, caption) =>
+    h("input", {
+      name,
+      value: parameters[name],
+      placeholder: caption,
+      "aria-label": caption,
+      pattern: "\\s*\\d{4}(-\\d\\d){0,2}\\s*",
+      title: "2019, 2019-05 or 2019-05-31",
+    });
+  const submitted = ({ date_from: from, date_to: to }) =>
+    go(view, { ...parameters, date_from: from.trim(), date_to: to.trim(), cursor: null, seen: null });
+  return form(
+    { class: "narrow" },
+    submitted,
+    end("date_from", "Filed from"),
+    end("date_to", "Filed until"),
+    h("button", {}, "Show dates"),
+  );
 }
 
 /** A column whose name starts with # holds numbers. Each row is a list of cells. */
@@ -168,7 +192,13 @@ export function undatedNotice({ undated, size }) {
   if (!undated) return null;
   const some = `Filings without a date come last, in the order of their ids: ${number(undated)} of ${number(size)}.`;
   const all = "None of these filings has a date, so they are in the order of their ids, and not of time.";
-  return notice("warning", undated === size ? all : some, " A filing's date has to be sent in the field ", code("date"), ".");
+  return notice(
+    "warning",
+    undated === size ? all : some,
+    " A filing's date has to be sent in the field ",
+    code("date"),
+    ".",
+  );
 }
 
 export function code(id) {

@@ -14,7 +14,9 @@ const MAX_FOLLOWED = 9;
  */
 export async function openKept(kept, oldId) {
   const here = location.hash;
-  const found = await Promise.all(kept.slice(0, MAX_FOLLOWED).map((id) => find(path`mentions/${id}`).catch(() => null)));
+  const found = await Promise.all(
+    kept.slice(0, MAX_FOLLOWED).map((id) => find(path`mentions/${id}`).catch(() => null)),
+  );
   const [commonest] = tally(found.filter(Boolean).map(({ entity }) => entity));
   if (location.hash === here) go("entity", { id: commonest?.[0] ?? oldId });
 }
@@ -40,13 +42,20 @@ export function removal({ id: entity, size, epoch, mentions }) {
     const outcome = h("div");
     const marked = count(ids.size, "filing");
     const body = { kind: "different", epoch, entity, apart: [...ids] };
-    const action = decisionButton("Remove from this entity", `Take ${marked} out of this entity?`, body, outcome, removed);
+    const action = decisionButton(
+      "Remove from this entity",
+      `Take ${marked} out of this entity?`,
+      body,
+      outcome,
+      removed,
+    );
     bar.hidden = ids.size === 0;
     fill(bar, ids.size > 0 && [notice("warning", `${marked} marked as not belonging here. `, action), outcome]);
   }
 
   function button({ id }) {
     function onclick({ currentTarget }) {
+      if (bar.querySelector("[data-pending]")) return; // The entity is about to change, so a second removal would be refused.
       if (!ids.delete(id)) ids.add(id);
       currentTarget.ariaPressed = ids.has(id);
       show();

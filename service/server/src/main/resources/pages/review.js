@@ -5,6 +5,7 @@ import { find, firstFilled, get } from "./api.js";
 import { asPercent } from "./confidence.js";
 import { decisionButton } from "./decisions.js";
 import { address, fill, h, refresh } from "./dom.js";
+import { filingsOnDemand } from "./filing.js";
 import { count } from "./format.js";
 import { attributeList, badge, card, empty, entityLink, heading, notice, pager } from "./parts.js";
 import { openKept } from "./removal.js";
@@ -26,7 +27,11 @@ export async function review(parameters) {
       h("a", { class: "button", href: address("tuning") }, "Teach the model"),
     ),
     suggestions.length
-      ? card(null, queue(suggestions, page.epoch, parameters.cursor), pager("review", parameters, suggestions.length, next))
+      ? card(
+          null,
+          queue(suggestions, page.epoch, parameters.cursor),
+          pager("review", parameters, suggestions.length, next),
+        )
       : empty("Nothing more to review", "The model has no further doubts about this snapshot."),
   ];
   return { title: "Review", epoch: page.epoch, content };
@@ -38,7 +43,8 @@ function queue(suggestions, epoch, cursor) {
   async function markAnswered() {
     if ((await get("snapshots/latest")).epoch === epoch) return;
     for (const [i, suggestion] of suggestions.entries()) {
-      if (!(await isOpen(suggestion))) fill(list.children[i].querySelector(".actions"), badge("plain", "no longer suggested"));
+      if (!(await isOpen(suggestion)))
+        fill(list.children[i].querySelector(".actions"), badge("plain", "no longer suggested"));
       if (!list.isConnected) return;
     }
   }
@@ -71,7 +77,11 @@ export function suggestionsFor(id) {
 
 /** Leaves out so many of each suggestion's entities, which the page shows already. */
 function rows(suggestions, epoch, known) {
-  return h("ol", { class: "rows" }, suggestions.map((suggestion) => row(suggestion, epoch, known)));
+  return h(
+    "ol",
+    { class: "rows" },
+    suggestions.map((suggestion) => row(suggestion, epoch, known)),
+  );
 }
 
 /** A very large cut lists only some of its mentions, so one press could not make it. */
@@ -84,7 +94,11 @@ function acceptButton(suggestion, epoch, outcome, inQueue) {
       outcome,
       inForce
         ? notice("good", "Done. ", entityLink(entities[0].id, "See the entity"))
-        : notice("warning", "Saved, but it is contradicted. ", h("a", { href: address("decisions", { id }) }, "See why")),
+        : notice(
+            "warning",
+            "Saved, but it is contradicted. ",
+            h("a", { href: address("decisions", { id }) }, "See why"),
+          ),
     );
   const ids = entities.map(({ id }) => id);
   if (kind === "same") {
@@ -99,11 +113,23 @@ function acceptButton(suggestion, epoch, outcome, inQueue) {
 }
 
 function row(suggestion, epoch, known) {
-  const { kind, entities, confidence, reason, mentions: [a, b], apart_size: apart } = suggestion;
+  const {
+    kind,
+    entities,
+    confidence,
+    reason,
+    mentions: [a, b],
+    apart_size: apart,
+  } = suggestion;
   const outcome = h("div");
   const claim = kind === "same" ? "The same" : `${count(apart, "mention")} of somebody else`;
   const described = (entity) => [
-    h("div", {}, entityLink(entity.id, entity.name), h("span", { class: "muted" }, ` · ${count(entity.size, "mention")}`)),
+    h(
+      "div",
+      {},
+      entityLink(entity.id, entity.name),
+      h("span", { class: "muted" }, ` · ${count(entity.size, "mention")}`),
+    ),
     attributeList(entity),
   ];
   return h(
@@ -112,7 +138,13 @@ function row(suggestion, epoch, known) {
     h(
       "header",
       {},
-      h("span", {}, h("strong", {}, `${claim}: ${asPercent(confidence)} likely`), " ", REASONS[reason] && badge("warning", REASONS[reason])),
+      h(
+        "span",
+        {},
+        h("strong", {}, `${claim}: ${asPercent(confidence)} likely`),
+        " ",
+        REASONS[reason] && badge("warning", REASONS[reason]),
+      ),
       h(
         "span",
         { class: "actions" },
@@ -125,6 +157,11 @@ function row(suggestion, epoch, known) {
       ),
     ),
     entities.slice(known).map(described),
+    kind === "different" &&
+      filingsOnDemand(
+        `Show ${suggestion.apart.length < apart ? "some of " : ""}what would be taken out`,
+        suggestion.apart,
+      ),
     outcome,
   );
 }

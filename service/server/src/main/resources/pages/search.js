@@ -1,6 +1,7 @@
 // The distinct people or companies of a name or a value, and what tells them apart.
 
 import { find, firstFilled, get, path } from "./api.js";
+import { downloadButton, pagesOf, withAttributes } from "./csv.js";
 import { address, fill, form, go, h, text } from "./dom.js";
 import { count, label, number, tally } from "./format.js";
 import {
@@ -30,7 +31,12 @@ const SAME_NAME = 96;
 
 export async function search(parameters) {
   if (!parameters.name?.trim() && conditionKeys(parameters).length === 0) return welcome();
-  const page = await firstFilled("search", { ...parameters, seen: null, limit: PAGE, similar: true }, "entities");
+  const page = await firstFilled("search", { ...parameters, seen: null, limit: PAGE, similar: true }, "entities").catch(
+    (problem) => {
+      if (problem.status !== 400 || parameters.cursor) throw problem;
+      return { entities: [], refusal: problem.message };
+    },
+  );
   const { epoch, entities } = page;
   const fromStart = { ...parameters, cursor: null, seen: null };
   const content = [
@@ -43,9 +49,31 @@ export async function search(parameters) {
       narrowing(fromStart),
       sourceChoice(fromStart),
     ),
-    entities.length ? results(page, parameters) : await nothingFound(parameters),
+    page.refusal ? refused(page.refusal) : entities.length ? results(page, parameters) : await nothingFound(parameters),
   ];
   return { title: parameters.name ?? "Search", epoch, content };
+}
+
+/** The form stays, so that the condition can be removed or mended. */
+function refused(reason) {
+  if (reason.startsWith('"name" is missing')) {
+    return empty(
+      "Add a name",
+      "Only an identifier, a phone number, an e-mail address or an address finds people without one.",
+    );
+  }
+  const words = reason.replace(/^cannot narrow by "attr\.(.*?)"/, "cannot narrow by “$1”");
+  return empty("This search cannot be made", `${words.charAt(0).toUpperCase()}${words.slice(1)}.`);
+}
+
+function csvFile(parameters) {
+  const sourcesOf = ({ sources }) => Object.keys(sources).join("; ");
+  const cellsOf = (entity) => [entity.id, entity.type, entity.name, entity.size, entity.score, sourcesOf(entity)];
+  return {
+    name: "search",
+    pages: pagesOf("search", { ...parameters, cursor: null, seen: null, limit: 100, similar: true }),
+    ...withAttributes(["entity", "type", "name", "mentions", "score", "sources"], ({ entities }) => entities, cellsOf),
+  };
 }
 
 async function welcome() {
@@ -66,11 +94,12 @@ async function welcome() {
 function searchBox(parameters, autofocus) {
   const { name, type, source } = parameters;
   const by = (!name && SEARCHED_KEYS.map((key) => PREFIX + key).find((key) => key in parameters)) || "name";
+  const waiting = by === "name" && !name ? parameters : {}; // Conditions that lack only a name.
   const placeholder = "A name, or choose a kind of value";
   const option = (key) => h("option", { value: PREFIX + key, selected: PREFIX + key === by }, label(key));
   return form(
     { class: "search", role: "search" },
-    (fields) => go("search", { [fields.by]: fields.name.trim(), type, source }),
+    (fields) => go("search", { ...waiting, [fields.by]: fields.name.trim(), type, source }),
     h("input", {
       id: "name",
       name: "name",
@@ -81,7 +110,12 @@ function searchBox(parameters, autofocus) {
       autofocus,
       required: true,
     }),
-    h("select", { name: "by", "aria-label": "Search by" }, h("option", { value: "name" }, "Name"), SEARCHED_KEYS.map(option)),
+    h(
+      "select",
+      { name: "by", "aria-label": "Search by" },
+      h("option", { value: "name" }, "Name"),
+      SEARCHED_KEYS.map(option),
+    ),
     h("button", { class: "primary" }, "Search"),
   );
 }
@@ -108,7 +142,13 @@ function narrowing(parameters) {
       { id: "keys" },
       KNOWN_KEYS.map((value) => h("option", { value })),
     ),
-    h("input", { name: "value", placeholder: "Value", "aria-label": "Value", required: true }),
+    h("input", {
+      name: "value",
+      placeholder: "Value, or 1970..1980",
+      class: "wide",
+      "aria-label": "Value",
+      required: true,
+    }),
     h("button", {}, "Narrow"),
   );
 }
@@ -127,7 +167,14 @@ function sourceChoice(parameters) {
   return form(
     { class: "narrow" },
     ({ source }) => go("search", { ...parameters, source: source.trim() }),
-    h("input", { name: "source", list: "sources", placeholder: "Source", "aria-label": "Source", required: true, onfocus }),
+    h("input", {
+      name: "source",
+      list: "sources",
+      placeholder: "Source",
+      "aria-label": "Source",
+      required: true,
+      onfocus,
+    }),
     choices,
     h("button", {}, "Limit"),
   );
@@ -164,7 +211,8 @@ function results(page, parameters) {
 
   const total = page.total_is_exact && page.total;
   const least = Math.max(page.total, (Number(parameters.seen) || 0) + entities.length);
-  return card(
+  const outcome = h("div");
+  const list = card(
     h("span", {}, total ? "" : "At least ", count(least, ...kindOf(entities))),
     table(
       ["Name", ...columns.map((key) => ` ${label(key)}`), ...(others.length ? ["Also"] : []), "#Mentions"],
@@ -172,6 +220,15 @@ function results(page, parameters) {
     ),
     pager("search", parameters, entities.length, page.next, total),
   );
+  return [
+    list,
+    outcome,
+    h(
+      "div",
+      { class: "actions" },
+      downloadButton(() => csvFile(parameters), outcome),
+    ),
+  ];
 }
 
 /** Why it matches, where its row would not show that. */
@@ -179,8 +236,15 @@ function reasons(entity, shown) {
   return entity.matched
     .filter(({ key, value }) => value !== (key === "name" ? entity.name : shown.get(key)))
     .map(({ key, value, mentions }) =>
-      mentions
-        ? h("small", {}, text(label(key)), " ", text(value ?? "matches"), ` in ${count(mentions, "mention")}`)
+      key !== "name"
+        ? h(
+            "small",
+            {},
+            text(label(key)),
+            " ",
+            text(value ?? "matches"),
+            mentions && ` in ${count(mentions, "mention")}`,
+          )
         : h("small", {}, value ? ["also written ", text(value)] : "under another of its names"),
     );
 }

@@ -36,7 +36,11 @@ export function signInView(reason) {
     ),
     message,
     h("button", { class: "primary" }, "Sign in"),
-    h("p", { class: "muted small" }, "Your operator gives you a token. A personal one says who you are, so you can leave the name empty."),
+    h(
+      "p",
+      { class: "muted small" },
+      "Your operator gives you a token. A personal one says who you are, so you can leave the name empty.",
+    ),
   );
   return { title: "Sign in", content };
 }

@@ -24,10 +24,15 @@ function listedAnswers() {
 }
 
 export async function tuning() {
-  const [state, { questions, epoch }] = await Promise.all([get("tuning"), get("questions", { limit: QUESTIONS })]);
+  const mayRead = user().rights.includes("read");
+  const [state, { questions = [], epoch }] = await Promise.all([
+    get("tuning"),
+    mayRead && get("questions", { limit: QUESTIONS }),
+  ]);
   const status = h("p", {}, describe(state));
   const tally = h("p");
-  const showTally = () => fill(tally, `This browser holds ${count(listedAnswers().length, "answer")} of yours. About 300 are enough.`);
+  const showTally = () =>
+    fill(tally, `This browser holds ${count(listedAnswers().length, "answer")} of yours. About 300 are enough.`);
   showTally();
   const admin = user().rights.includes("admin") ? controls(status) : null;
   function answered() {
@@ -47,25 +52,50 @@ export async function tuning() {
         "Are these the same?",
         questions.length
           ? h("ol", { class: "rows", onchange: answered }, questions.map(question))
-          : h("p", { class: "muted" }, "This draw found no close call."),
+          : h(
+              "p",
+              { class: "muted" },
+              mayRead ? "This draw found no close call." : "You lack the right to read the questions.",
+            ),
       ),
-      h("div", { class: "stack" }, card("Your answers", tally, answerButtons()), card("The model", status, admin?.content)),
+      h(
+        "div",
+        { class: "stack" },
+        card("Your answers", tally, answerButtons()),
+        card("The model", status, admin?.content),
+      ),
     ),
   ];
   return { title: "Teach the model", epoch, content };
 }
 
 function question({ id, first, second }) {
-  const side = (mentions) => h("div", {}, mentions.map((mention) => filing(mention)));
+  const side = (mentions) =>
+    h(
+      "div",
+      {},
+      mentions.map((mention) => filing(mention)),
+    );
   function choice(caption, same) {
     const onchange = () => localStorage.setItem(key(), JSON.stringify({ ...answers(), [id]: same }));
-    return h("label", { class: "check" }, h("input", { type: "radio", name: id, checked: answers()[id] === same, onchange }), caption);
+    return h(
+      "label",
+      { class: "check" },
+      h("input", { type: "radio", name: id, checked: answers()[id] === same, onchange }),
+      caption,
+    );
   }
   return h(
     "li",
     {},
     h("div", { class: "columns even" }, side(first), side(second)),
-    h("div", { class: "actions inset" }, choice("Same", true), choice("Different", false), choice("Cannot tell", undefined)),
+    h(
+      "div",
+      { class: "actions inset" },
+      choice("Same", true),
+      choice("Different", false),
+      choice("Cannot tell", undefined),
+    ),
   );
 }
 
@@ -79,7 +109,12 @@ function answerButtons() {
     localStorage.removeItem(key());
     refresh();
   }
-  return h("div", { class: "actions inset" }, h("button", { onclick: download }, "Download"), h("button", { onclick: discard }, "Discard"));
+  return h(
+    "div",
+    { class: "actions inset" },
+    h("button", { onclick: download }, "Download"),
+    h("button", { onclick: discard }, "Discard"),
+  );
 }
 
 function describe({ in_force: inForce, wanted }) {

@@ -113,10 +113,12 @@ public final class WatchCommand {
     } else {
       text.append("  has no mentions any more");
     }
+    JsonNode compared = change.has("successor") ? change.get("successor") : change;
     for (String kind : List.of("gained", "lost", "revised")) {
-      change.path(kind).forEach(it -> text.append("\n  %-8s%s".formatted(kind, printable(it))));
+      compared.path(kind).forEach(it -> text.append("\n  %-8s%s".formatted(kind, printable(it))));
     }
-    return text + (change.path("truncated").asBoolean() ? "\n  and more that are not listed" : "");
+    return text
+        + (compared.path("truncated").asBoolean() ? "\n  and more that are not listed" : "");
   }
 
   private static String printable(JsonNode text) {

@@ -48,6 +48,8 @@ public record Watchlist(SnapshotReader reader, long from) {
    * @param now what the id leads to now, or null if it leads nowhere or is ambiguous
    * @param revised the mentions that it had then and has now, with another body
    * @param truncated whether more mentions changed than were looked at
+   * @param successor null unless its entity was merged, and so has lost all its mentions. It then
+   *     compares those with what the successor has
    */
   public record Change(
       long id,
@@ -55,7 +57,30 @@ public record Watchlist(SnapshotReader reader, long from) {
       List<Move> gained,
       List<Move> lost,
       List<Move> revised,
-      boolean truncated) {
+      boolean truncated,
+      Change successor) {
+    Change(
+        long id,
+        EntityPreview now,
+        List<Move> gained,
+        List<Move> lost,
+        List<Move> revised,
+        boolean truncated) {
+      this(id, now, gained, lost, revised, truncated, null);
+    }
+
+    Change withSuccessor(Optional<Change> compared) {
+      return new Change(
+          id, now, gained, lost, revised, truncated, compared.orElse(withoutEntity(id)));
+    }
+
+    public int mentions() {
+      return gained.size()
+          + lost.size()
+          + revised.size()
+          + (successor == null ? 0 : successor.mentions());
+    }
+
     static Change withoutEntity(long id) {
       return new Change(id, null, List.of(), List.of(), List.of(), false);
     }
@@ -123,9 +148,45 @@ public record Watchlist(SnapshotReader reader, long from) {
     }
   }
 
+  /** {@code log} is null unless the change follows from it alone. */
+  private record Found(Optional<Change> change, Logged log) {
+    boolean isMerged() {
+      return log != null
+          && change
+              .map(Change::now)
+              .filter(now -> EntityIds.parse(now.id()) != log.entity)
+              .isPresent();
+    }
+  }
+
   private record Sample(long id, EntityPreview entity, List<MentionIdQuery> mentions) {}
 
   public CompletableFuture<Result> read(List<Long> ids) {
+    return origins(ids)
+        .thenCompose(
+            found ->
+                (from == 0 ? everything(ids) : changes(found))
+                    .thenCompose(changes -> resultOf(found, changes)));
+  }
+
+  /** Those of the ids that open the entity in the reader's epoch: its own, and retired ones. */
+  public static CompletableFuture<List<Long>> leadingTo(
+      long entity, List<Long> ids, SnapshotReader reader) {
+    Watchlist now = new Watchlist(reader, reader.shards().epoch());
+    return CompletableFutures.inBatches(
+        ids,
+        MAX_ENTITIES,
+        batch ->
+            now.origins(batch)
+                .thenApply(
+                    found ->
+                        found.stream()
+                            .filter(it -> it.activity.successor() == entity)
+                            .map(Origin::id)
+                            .toList()));
+  }
+
+  private CompletableFuture<List<Origin>> origins(List<Long> ids) {
     return reader
         .shards()
         .queryAll(ids.stream().map(id -> new Activity(id, span())).toList())
@@ -135,11 +196,7 @@ public record Watchlist(SnapshotReader reader, long from) {
                     first,
                     it ->
                         follow(
-                            new Origin(it.entity(), it, false, false).then(it), new HashSet<>())))
-        .thenCompose(
-            found ->
-                (from == 0 ? everything(ids) : changes(found))
-                    .thenCompose(changes -> resultOf(found, changes)));
+                            new Origin(it.entity(), it, false, false).then(it), new HashSet<>())));
   }
 
   private CompletableFuture<Result> resultOf(List<Origin> origins, List<Optional<Change>> changes) {
@@ -217,7 +274,31 @@ public record Watchlist(SnapshotReader reader, long from) {
             logs ->
                 forEach(
                     IntStream.range(0, origins.size()).boxed().toList(),
-                    i -> change(origins.get(i), logs.get(i), share)));
+                    i -> change(origins.get(i), logs.get(i), share)))
+        .thenCompose(this::withSuccessors);
+  }
+
+  /** Otherwise a follower would miss the filings that came with a merge, or after it. */
+  private CompletableFuture<List<Optional<Change>>> withSuccessors(List<Found> found) {
+    int share =
+        share(
+            found.stream()
+                .filter(Found::isMerged)
+                .mapToInt(it -> (int) Math.min(it.change.get().now.size(), EntityLog.MAX_MENTIONS))
+                .sorted()
+                .toArray());
+    return forEach(
+        found,
+        it ->
+            it.isMerged()
+                ? withSuccessor(it.change.get(), it.log, share)
+                : completedFuture(it.change));
+  }
+
+  private CompletableFuture<Optional<Change>> withSuccessor(Change change, Logged log, int share) {
+    return new RedirectedChange(this, share)
+        .read(change.id, log, Optional.empty(), Optional.of(change.now))
+        .thenApply(compared -> Optional.of(change.withSuccessor(compared)));
   }
 
   private static int need(Origin origin) {
@@ -268,11 +349,11 @@ public record Watchlist(SnapshotReader reader, long from) {
     return EntityLog.MAX_MENTIONS;
   }
 
-  private CompletableFuture<Optional<Change>> change(Origin origin, Logged log, int share) {
+  private CompletableFuture<Found> change(Origin origin, Logged log, int share) {
     if (!origin.redirected) {
       return log.isEmpty()
-          ? completedFuture(Optional.empty())
-          : preview(log.entity).thenApply(now -> log.asChange(origin.id, now));
+          ? completedFuture(new Found(Optional.empty(), null))
+          : preview(log.entity).thenApply(now -> new Found(log.asChange(origin.id, now), log));
     }
     return preview(origin.id)
         .thenCompose(
@@ -283,9 +364,10 @@ public record Watchlist(SnapshotReader reader, long from) {
                     .thenCompose(
                         heir ->
                             idOf(now) == idOf(heir)
-                                ? completedFuture(log.asChange(origin.id, now))
+                                ? completedFuture(new Found(log.asChange(origin.id, now), log))
                                 : new RedirectedChange(this, share)
-                                    .read(origin.id, log, heir, now)));
+                                    .read(origin.id, log, heir, now)
+                                    .thenApply(change -> new Found(change, null))));
   }
 
   /** An ambiguous id opens no entity. */

@@ -78,7 +78,7 @@ public final class WatchlistPager {
       Change change = changes.get(id);
       if (change != null) {
         found.changed().add(change);
-        mentions += change.gained().size() + change.lost().size() + change.revised().size();
+        mentions += change.mentions();
       } else if (unknown.contains(id)) {
         found.unknown().add(id);
       }

@@ -145,7 +145,7 @@ public final class Gateway implements AutoCloseable {
             deployment, epochs, uploads, audit, blocking, scoringExecutor.executor());
     storedWatchlists = new StoredWatchlists(access);
     WatchlistEndpoints watchlists =
-        new WatchlistEndpoints(storedWatchlists, users, epochs, uploads);
+        new WatchlistEndpoints(storedWatchlists, users, epochs, queries, uploads);
     StaticPages pages = new StaticPages();
     routes =
         List.of(

@@ -25,10 +25,17 @@ final class StaticPages {
       List.of(
           """
           answered.js choice.js confidence.js removal.js review.js tuning.js
+          following.js graph.js network.js paths.js picker.js ties.js watchlists.js
           index.html icon.svg style.css api.js changes.js compare.js csv.js decisions.js dom.js
           document.js dossier.js entity.js filing.js format.js freshness.js links.js main.js
           mention.js operations.js parts.js search.js selection.js sign-in.js waterfall.js"""
               .split("\\s"));
+
+  /** By name, the version of each WebJar that pom.xml has. */
+  private static final Map<String, String> LIBRARIES =
+      Map.of(
+          "d3-force", "3.0.0", "d3-dispatch", "3.0.1", "d3-quadtree", "3.0.1", "d3-timer", "3.0.1");
+
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
@@ -43,13 +50,25 @@ final class StaticPages {
 
   StaticPages() throws IOException {
     for (String name : FILES) {
-      try (InputStream file = StaticPages.class.getResourceAsStream("/pages/" + name)) {
-        add(name, file.readAllBytes());
-      }
+      add(name, read("/pages/" + name));
+    }
+    for (Map.Entry<String, String> library : LIBRARIES.entrySet()) {
+      String name = library.getKey();
+      add(
+          name + ".js",
+          read(
+              "/META-INF/resources/webjars/%s/%s/dist/%s.min.js"
+                  .formatted(name, library.getValue(), name)));
     }
     // Generated, so that the pages and the model have one list of synonyms.
     String synonyms = new String(ApiJson.bytes(AttributeKeys.wellKnown()), UTF_8);
     add("synonyms.js", ("export default " + synonyms + ";\n").getBytes(UTF_8));
+  }
+
+  private static byte[] read(String resource) throws IOException {
+    try (InputStream file = StaticPages.class.getResourceAsStream(resource)) {
+      return file.readAllBytes();
+    }
   }
 
   private void add(String name, byte[] contents) {

@@ -28,6 +28,8 @@ final class AnsweredEntities {
           "entities/*/candidates/*",
           "entities/*/gained_from/*/entity",
           "entities/*/lost_to/*/entity",
+          "entities/*/successor/gained_from/*/entity",
+          "entities/*/successor/lost_to/*/entity",
           "changes/*/entity",
           "changes/*/into/*/entity");
 

@@ -141,16 +141,26 @@ public record WatchEndpoint(
       }
       json.writeStringField("name", now == null ? null : now.name());
       json.writeNumberField("size", now == null ? 0 : now.size());
-      json.writeObjectField("gained", idsOf(change.gained()));
-      writeShares("gained_from", change.gained().stream().map(Move::was), json);
-      json.writeObjectField("lost", idsOf(change.lost()));
-      writeShares("lost_to", change.lost().stream().map(Move::entity), json);
-      json.writeObjectField("revised", idsOf(change.revised()));
-      json.writeBooleanField("truncated", change.truncated());
+      writeMentions(change, json);
+      if (change.successor() != null) {
+        json.writeObjectFieldStart("successor");
+        writeMentions(change.successor(), json);
+        json.writeEndObject();
+      }
       json.writeEndObject();
     }
     json.writeEndArray();
     json.writeObjectField("unknown", result.unknown().stream().map(EntityIds::format).toList());
+  }
+
+  private static void writeMentions(Watchlist.Change change, JsonGenerator json)
+      throws IOException {
+    json.writeObjectField("gained", idsOf(change.gained()));
+    writeShares("gained_from", change.gained().stream().map(Move::was), json);
+    json.writeObjectField("lost", idsOf(change.lost()));
+    writeShares("lost_to", change.lost().stream().map(Move::entity), json);
+    json.writeObjectField("revised", idsOf(change.revised()));
+    json.writeBooleanField("truncated", change.truncated());
   }
 
   private static List<String> idsOf(List<Move> moves) {

@@ -2,10 +2,13 @@ package coref.server.gateway.changes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import coref.inference.schema.EntityIds;
+import coref.query.changes.Watchlist;
 import coref.server.gateway.access.UserCache;
 import coref.server.gateway.access.UserTable;
 import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.endpoints.QueryEndpoints;
 import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
@@ -16,13 +19,19 @@ import coref.server.gateway.http.Route;
 import coref.store.watchlists.OwnedWatchlists;
 import coref.store.watchlists.OwnedWatchlists.StoredList;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Each reader's own lists of entities. No request reads those of another. */
 public record WatchlistEndpoints(
-    StoredWatchlists lists, UserCache users, SnapshotSelector epochs, RequestBodyReceiver uploads) {
+    StoredWatchlists lists,
+    UserCache users,
+    SnapshotSelector epochs,
+    QueryEndpoints queries,
+    RequestBodyReceiver uploads) {
   /** Room for the most ids, each on an indented line of its own. */
   private static final int MAX_BODY_BYTES = 4 << 20;
 
@@ -53,18 +62,35 @@ public record WatchlistEndpoints(
 
   public CompletableFuture<ApiResponse> get(ApiRequest request) {
     String name = StoredWatchlists.nameIn(request);
-    return lists.ofCaller(request).thenApply(owned -> withEntities(name, owned));
+    String given = request.parameter("entity");
+    long entity =
+        given == null ? EntityIds.NONE : WatchEndpoint.entity("entity", TextNode.valueOf(given));
+    return lists
+        .ofCaller(request)
+        .thenCompose(
+            owned -> {
+              List<Long> ids = StoredWatchlists.require(owned, name).entities();
+              if (entity == EntityIds.NONE) {
+                return CompletableFuture.completedFuture(
+                    ApiResponse.object(json -> writeList(name, owned, ids, json)));
+              }
+              return epochs.readLatest(
+                  request,
+                  snapshot ->
+                      queries.answerUncached(
+                          request,
+                          snapshot,
+                          reader ->
+                              Watchlist.leadingTo(entity, ids, reader).thenApply(Optional::of),
+                          (leading, json) -> writeList(name, owned, leading, json)));
+            });
   }
 
-  private static ApiResponse withEntities(String name, OwnedWatchlists owned) {
-    StoredList list = StoredWatchlists.require(owned, name);
-    return ApiResponse.object(
-        json -> {
-          json.writeNumberField("version", owned.version());
-          writeSummary(name, list, json);
-          json.writeObjectField(
-              "entities", list.entities().longStream().mapToObj(EntityIds::format).toList());
-        });
+  private static void writeList(
+      String name, OwnedWatchlists owned, List<Long> ids, JsonGenerator json) throws IOException {
+    json.writeNumberField("version", owned.version());
+    writeSummary(name, owned.lists().get(name), json);
+    json.writeObjectField("entities", ids.stream().map(EntityIds::format).toList());
   }
 
   public CompletableFuture<ApiResponse> put(ApiRequest request) {
