@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
+import coref.inference.schema.EntityMembers.MemberPage;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.updates.SubEntityExpander;
+import coref.model.Summary;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +43,8 @@ final class LateEvidenceTest {
     "100,10,10,2",
     "240,12,12,1",
     "240,12,12,2",
-    "600,30,1,2"
+    "600,30,1,2",
+    "2400,100,1,2"
   })
   void theyArePartedAtAnySize(int ofFather, int ofSon, int epochs, int days) {
     List<List<Mention>> batches = new ArrayList<>();
@@ -71,6 +76,27 @@ final class LateEvidenceTest {
         assertThat(own.stream().map(one -> entityOf.get(one.id())).distinct()).hasSize(1);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, true", "2000, false"})
+  void aVagueMentionThatSharesOneValueWithAMinorityExpandsNoLargeEntity(int size, boolean expands) {
+    Map<String, String> usual = man("", "17 Alder Road", 1950).usual;
+    Map<String, String> other = new HashMap<>(usual);
+    other.put("city", word());
+    Summary entity = TestPopulation.MODEL.empty();
+    for (int i = 0; i < size; i++) {
+      entity.add(summary(i % 10 == 0 ? other : usual));
+    }
+    MoveUnit unit = MoveUnit.collapsed(1, List.of(new MemberPage(1, size)), entity, new long[0], 0);
+
+    Summary vague = summary(Map.of("city", other.get("city")));
+
+    assertThat(SubEntityExpander.isDividedBy(unit, vague)).isEqualTo(expands);
+  }
+
+  private Summary summary(Map<String, String> attrs) {
+    return TestPopulation.MODEL.summarize(mentions("Ines Varga", attrs, 1).get(0));
   }
 
   private Man man(String name, String address, int born) {

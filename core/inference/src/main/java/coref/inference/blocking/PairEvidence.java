@@ -13,11 +13,11 @@ public final class PairEvidence {
   public static final byte NONE = 0;
 
   private static final int MISMATCH_BITS = 3;
-  private static final int LEAST_DOUBT = -10;
-  private static final int MOST_DOUBT = 21;
+  static final int LEAST_DOUBT = -10;
+  static final int MOST_DOUBT = 21;
 
   /** A lone mention's signature has all of its typos, and it has few keys by which to be found. */
-  private static final int DOUBT_IF_ALONE = -4;
+  static final int DOUBT_IF_ALONE = -4;
 
   /** An entity of eight mentions or more has so many keys that it shares some with strangers. */
   private static final int DOUBT_IF_LARGE = 2;
@@ -26,9 +26,12 @@ public final class PairEvidence {
 
   private PairEvidence() {}
 
-  /** For a new mention, which goes to its best candidate without being scored. */
+  /** For a new mention and a place in a block. */
   public static byte ofLookup(int signature, BlockingIndexRow block, int center) {
-    return (byte) EntitySignature.mismatches(signature, block.signature(center));
+    int theirs = block.signature(center);
+    return of(
+        EntitySignature.mismatches(signature, theirs),
+        EntitySignature.doubt(signature, theirs) + DOUBT_IF_ALONE);
   }
 
   /** For two places in a block, in a round. */

@@ -83,8 +83,8 @@ final class WorkQueue {
 
   /**
    * The next entity to try splitting, or null. A try costs time in the entity's size. So an entity
-   * that had settled is tried only if more of its mentions contradict each other, if it has shrunk,
-   * or if its size has passed a power of two. Its units are then queued again too.
+   * that had settled is tried only if noticeably more of its mentions contradict each other, if it
+   * has shrunk, or if its size has passed a power of two. Its units are then queued again too.
    */
   OwnedEntity nextToSplit() {
     for (OwnedEntity entity; (entity = splits.poll()) != null; ) {
@@ -95,7 +95,8 @@ final class WorkQueue {
       long size = entity.summary.size();
       long conflicts = entity.summary.conflictingMentions();
       boolean resized = Long.highestOneBit(size) != Long.highestOneBit(entity.sizeWhenVisited);
-      boolean troubled = size < entity.sizeWhenVisited || conflicts > entity.conflictsWhenVisited;
+      boolean troubled =
+          size < entity.sizeWhenVisited || rounded(conflicts) > entity.conflictsWhenVisited;
       entity.sizeWhenVisited = size;
       entity.conflictsWhenVisited = conflicts;
       if (resized && entity.units.size() > 2) {
@@ -106,6 +107,13 @@ final class WorkQueue {
       }
     }
     return null;
+  }
+
+  /**
+   * The three highest bits. A very large entity gets a further conflict with every few mentions.
+   */
+  private static long rounded(long conflicts) {
+    return conflicts < 8 ? conflicts : conflicts & -(Long.highestOneBit(conflicts) >> 2);
   }
 
   /** Queues everything. */

@@ -93,7 +93,7 @@ public final class SubEntityCollapser {
         if (subEntities.size() < MAX_KEPT_APART && subEntity.summary.wasJoinedTo(unit.summary())) {
           continue;
         }
-        long gain = subEntity.summary.gain(unit.summary());
+        long gain = subEntity.summary.gainAbove(unit.summary(), most);
         if (gain > most) {
           most = gain;
           best = subEntity;

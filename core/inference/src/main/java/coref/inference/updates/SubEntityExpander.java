@@ -66,6 +66,9 @@ public final class SubEntityExpander {
   /** About what a value weighs that few entities have. */
   private static final long TELLING = 5L * FixedPoint.NAT;
 
+  /** From so many mentions on, that is not enough: see {@link #telling}. */
+  private static final int MIN_DOUBTFUL_SIZE = 128;
+
   /**
    * The row of a mark. That of a queued one is a positive byte: into how many parts of {@link
    * #MAX_MENTIONS_AT_ONCE} its expansion divides. That of a mention to be transferred is the id of
@@ -94,7 +97,17 @@ public final class SubEntityExpander {
   public static boolean isDividedBy(MoveUnit unit, Summary outsider) {
     return unit.isCollapsed()
         && unit.size() <= MAX_MENTIONS
-        && unit.summary().sharedWithMinority(outsider) >= TELLING;
+        && unit.summary().sharedWithMinority(outsider) >= telling(unit.size(), outsider);
+  }
+
+  /**
+   * The larger a sub-entity is, the more values of its minorities anyone shares by chance, and the
+   * dearer it is to expand. An outsider with no birth date or identifier is mostly just a vague
+   * mention of the same party.
+   */
+  private static long telling(long mentions, Summary outsider) {
+    int doublings = Long.SIZE - Long.numberOfLeadingZeros(mentions / MIN_DOUBTFUL_SIZE);
+    return TELLING + doublings * (outsider.hasDateOrIdentifier() ? 1L : 3L) * FixedPoint.NAT;
   }
 
   /** False if no unit of the entity {@link #isDividedBy} the outsider. It unpacks none. */

@@ -32,6 +32,7 @@ final class RevisionSender {
     this.counters = counters;
   }
 
+  /** The two summaries may be one object. */
   void revise(long handle, Summary stored, Summary summary, boolean mayTransfer) {
     Assignment now = lookup.assignment(handle);
     long target = mayTransfer ? SubEntityExpander.targetOf(handle, shard) : EntityIds.NONE;
@@ -48,6 +49,7 @@ final class RevisionSender {
         handle,
         stored.withConstraints(MentionConstraints.release(shard, handle, counters)),
         exchange);
+    stored.withConstraints(new long[0]);
     long most = Math.max(4, HomeShards.GROUP / shard.sharding().shards());
     if (transfers) {
       SummaryRevision.sendTransfer(target, handle, summary, exchange);

@@ -14,12 +14,13 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * Gives each new mention to exactly one owner: the old entity that stands out by the votes of its
- * keys, or else the home of its name. Nothing is scored for that, since the owner has to compute
- * the exact gain anyway. See journal/straight-to-the-owner.md.
+ * keys and by its signature, or else the home of its name. Nothing is scored for that, since the
+ * owner has to compute the exact gain anyway. See journal/straight-to-the-owner.md.
  */
 public record RouteMentionsStage() implements Stage {
   /** More than the vote of any one key. */
@@ -32,6 +33,9 @@ public record RouteMentionsStage() implements Stage {
   private static final double STRONG_RIVAL_VOTES = 1.1;
 
   private static final int KEYS_PER_RIVAL = 2;
+
+  private static final Comparator<Candidate> MOST_PROMISING_FIRST =
+      Comparator.comparingDouble(Candidate::promise).reversed();
 
   @Override
   public Channels channels() {
@@ -47,6 +51,7 @@ public record RouteMentionsStage() implements Stage {
         LookUpKeysStage.ANSWERS,
         (ticket, answers) -> {
           List<Candidate> best = Candidate.best(answers);
+          best.sort(MOST_PROMISING_FIRST);
           if (hasClearWinner(best)) {
             PendingMention mention =
                 PendingMention.of(shard.get(InferenceTables.PENDING_MENTIONS, ticket));
@@ -69,8 +74,8 @@ public record RouteMentionsStage() implements Stage {
 
   private static boolean hasClearWinner(List<Candidate> best) {
     return !best.isEmpty()
-        && best.get(0).weight() >= MIN_VOTES
-        && (best.size() == 1 || best.get(0).weight() >= MIN_LEAD * best.get(1).weight());
+        && best.get(0).promise() >= MIN_VOTES
+        && (best.size() == 1 || best.get(0).promise() >= MIN_LEAD * best.get(1).promise());
   }
 
   private static Attachment attachment(

@@ -78,7 +78,8 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
             reweighed.contains(handle)
                 ? holders.summarize(handle, mention)
                 : model.summarize(mention);
-        sender.revise(handle, former.summarize(mention), summary, expanding);
+        Summary stored = isSameModel() ? summary : former.summarize(mention);
+        sender.revise(handle, stored, summary, expanding);
       }
     }
     holders.flush();
@@ -86,10 +87,14 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
     new HomeShards(sender.restarted, context, shard.sharding()).sendAll(exchange);
   }
 
+  private boolean isSameModel() {
+    return storedUnder.equals(context.modelAddress());
+  }
+
   /** The old mentions that the two models weigh differently. */
   private LongSortedSet reweighed(Model model, Model former, ShardLookup lookup) {
     LongSortedSet handles = new LongRBTreeSet();
-    if (!storedUnder.equals(context.modelAddress())) {
+    if (!isSameModel()) {
       long[] values = model.commonValues().differences(former.commonValues());
       for (long handle : ValueHolders.find(values, lookup.rows(), lookup.tables())) {
         if (!lookup.isQuarantined(handle)
