@@ -12,6 +12,7 @@ import coref.model.Model;
 import coref.model.Summary;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -41,36 +42,43 @@ public final class StoredEntity {
   private static final int MAX_MENTIONS_PER_STEP = 1 << 14;
 
   private static final int USUAL_UNIT_BYTES = 96;
+  private static final Comparator<MoveUnit> SMALLEST_FIRST =
+      Comparator.comparingLong(MoveUnit::size);
   private static final int PUBLISHED = 1;
   private static final int FLAGS = 1;
 
-  private static final byte[] LEFT_OUT = new byte[0];
-
   private final long id;
   private final Model model;
-  private final int bytes;
+  private final byte[] row;
   private final EntityMembers members;
   private final long stamp;
   private final boolean current;
   private final boolean published;
-  private final byte[] sum;
+
+  /** Whether the row has a sum, and where that begins. */
+  private final boolean summed;
+
+  private final int sumAt;
   private final ByteReader rest;
   private Summary summary;
   private List<MoveUnit> units;
 
-  /** The packed summaries of all the units but the one that was left out. */
-  private final List<byte[]> others = new ArrayList<>(0);
+  /** All the units but the one that was left out. */
+  private final List<PackedUnit> others = new ArrayList<>(0);
 
   public StoredEntity(long id, byte[] row, Model model, long epoch) {
     this.id = id;
     this.model = model;
-    this.bytes = row.length;
+    this.row = row;
     rest = new ByteReader(row);
     members = EntityMembers.readFrom(rest);
     stamp = rest.varint();
     current = stamp >> FLAGS == epoch;
     published = !current || (stamp & PUBLISHED) != 0;
-    sum = rest.bytes();
+    int sumBytes = rest.count();
+    summed = sumBytes > 0;
+    sumAt = rest.position();
+    rest.seek(sumAt + sumBytes);
   }
 
   /** A published id with no mentions yet. */
@@ -79,21 +87,24 @@ public final class StoredEntity {
   }
 
   public static byte[] row(List<MoveUnit> parts, Summary sum, boolean published, long epoch) {
-    return row(parts, sum, published, epoch, (unit, out) -> sum.writeSubset(unit.summary(), out));
+    int room = USUAL_UNIT_BYTES * (parts.size() + 2);
+    return row(
+        parts, sum, published, epoch, room, (unit, out) -> sum.writeSubset(unit.summary(), out));
   }
 
   /** Its row once others have joined all of its units, which are not unpacked for that. */
   public byte[] rowAfterGrowing(UnpackedEntity grown, long epoch) {
     Summary whole = grown.summary();
-    var copier = sum.length == 0 ? null : summary().subsetCopier(whole);
+    var copier = summed ? summary().subsetCopier(whole) : null;
     return row(
         grown.units(),
         whole,
         published,
         epoch,
+        row.length + 2 * USUAL_UNIT_BYTES,
         (unit, out) -> {
           if (unit.entity() == id && unit.unpacker() instanceof PackedUnit own) {
-            copier.accept(new ByteReader(own.packed), out);
+            copier.accept(readerAt(own.at), out);
           } else {
             whole.writeSubset(unit.summary(), out);
           }
@@ -102,15 +113,15 @@ public final class StoredEntity {
 
   /** A unit's summary, packed as a subset of the sum. */
   private final class PackedUnit implements Supplier<Summary> {
-    private final byte[] packed;
+    private final int at;
 
-    PackedUnit(byte[] packed) {
-      this.packed = packed;
+    PackedUnit(int at) {
+      this.at = at;
     }
 
     @Override
     public Summary get() {
-      return unpackUnit(packed);
+      return summary().readSubset(readerAt(at));
     }
   }
 
@@ -119,22 +130,28 @@ public final class StoredEntity {
       Summary sum,
       boolean published,
       long epoch,
+      int room,
       BiConsumer<MoveUnit, ByteWriter> subsetWriter) {
     List<MoveUnit> mentions = new ArrayList<>(parts.size());
     List<MoveUnit> collapsed = new ArrayList<>(0);
     List<MemberPage> pages = new ArrayList<>(0);
     for (MoveUnit unit : parts) {
       (unit.isCollapsed() ? collapsed : mentions).add(unit);
-      pages.addAll(unit.pages());
+      if (unit.isCollapsed()) {
+        pages.addAll(unit.pages());
+      }
     }
     long[] handles = new long[mentions.size()];
     Arrays.setAll(handles, i -> mentions.get(i).handle());
-    ByteWriter out = new ByteWriter(USUAL_UNIT_BYTES * (parts.size() + 2));
+    ByteWriter out = new ByteWriter(room);
     new EntityMembers(handles, pages).writeTo(out);
     out.varint(epoch << FLAGS | (published ? PUBLISHED : 0));
     boolean summed = !collapsed.isEmpty() || parts.size() >= SUMMED_FROM;
-    out.bytes(summed ? MoveUnit.pack(sum) : LEFT_OUT);
-    ByteWriter packed = new ByteWriter();
+    ByteWriter packed = new ByteWriter(summed ? sum.estimatedBytes() : 0);
+    if (summed) {
+      sum.writeTo(packed);
+    }
+    out.bytes(packed);
     for (MoveUnit unit : mentions) {
       out.varint(unit.unpublished());
       if (summed) {
@@ -144,8 +161,7 @@ public final class StoredEntity {
         out.bytes(unit.packed());
       }
     }
-    MoveUnit largest =
-        collapsed.stream().max(Comparator.comparingLong(MoveUnit::size)).orElse(null);
+    MoveUnit largest = collapsed.isEmpty() ? null : Collections.max(collapsed, SMALLEST_FIRST);
     for (MoveUnit unit : collapsed) {
       out.varint(unit.pages().size()).varint(unit.unpublished()).keys(unit.keys());
       packed.clear();
@@ -217,18 +233,18 @@ public final class StoredEntity {
 
   /** The size of its row. */
   public int bytes() {
-    return bytes;
+    return row.length;
   }
 
   /** What moving it means for the query index, which has the values that its row leaves out too. */
   public long indexedBytes() {
-    return bytes + (size() == 1 ? 0 : summary().omittedBytes());
+    return row.length + (size() == 1 ? 0 : summary().omittedBytes());
   }
 
   /** The summary of all its mentions, for reading only. */
   public Summary summary() {
     if (summary == null) {
-      summary = sum.length == 0 ? unpacked().summary() : unpack(sum);
+      summary = summed ? model.read(readerAt(sumAt)) : unpacked().summary();
     }
     return summary;
   }
@@ -242,7 +258,7 @@ public final class StoredEntity {
 
   /** Its units, with a sum of the caller's own. */
   public UnpackedEntity unpacked() {
-    return sum.length == 0
+    return !summed
         ? UnpackedEntity.of(units(), model)
         : new UnpackedEntity(units(), mutableSummary(), false);
   }
@@ -265,28 +281,29 @@ public final class StoredEntity {
   private MoveUnit readUnit(long handle, List<MemberPage> pages) {
     long fresh = rest.varint() * (current ? 1 : 0);
     long[] keys = handle == EntityIds.NONE ? rest.keys() : null;
-    byte[] packed = rest.bytes();
-    if (packed.length == 0) {
+    if (!summed) {
+      byte[] packed = rest.bytes();
+      return new MoveUnit(
+          id, handle, pages, fresh, keys, packed, () -> model.read(new ByteReader(packed)));
+    }
+    int length = rest.count();
+    int at = rest.position();
+    rest.seek(at + length);
+    if (length == 0) {
       return new MoveUnit(id, handle, pages, fresh, keys, null, this::sumLessTheOthers);
     }
-    if (sum.length == 0) {
-      return new MoveUnit(id, handle, pages, fresh, keys, packed, () -> unpack(packed));
-    }
-    others.add(packed);
-    return new MoveUnit(id, handle, pages, fresh, keys, null, new PackedUnit(packed));
+    PackedUnit unit = new PackedUnit(at);
+    others.add(unit);
+    return new MoveUnit(id, handle, pages, fresh, keys, null, unit);
   }
 
   private Summary sumLessTheOthers() {
     Summary largest = mutableSummary();
-    others.forEach(packed -> largest.remove(unpackUnit(packed)));
+    others.forEach(unit -> largest.remove(unit.get()));
     return largest;
   }
 
-  private Summary unpackUnit(byte[] packed) {
-    return summary().readSubset(new ByteReader(packed));
-  }
-
-  private Summary unpack(byte[] packed) {
-    return model.read(new ByteReader(packed));
+  private ByteReader readerAt(int position) {
+    return new ByteReader(row).seek(position);
   }
 }

@@ -49,6 +49,7 @@ public final class Sampler {
   private static final int MAX_REHEATED_UNIT = 4096;
 
   private static final int MAX_FOLLOWED_UNITS = 64;
+  private static final int MAX_REFUSED = 64;
 
   private final OwnedEntities entities;
   private final SamplerSettings samplerSettings;
@@ -62,6 +63,10 @@ public final class Sampler {
   private final SubEntityMoves subEntities;
   private final SplitMergeMoves splitMerge;
   private final Move move = new Move();
+
+  /** Hashes of the moves by a key that were tried since the last move. Many keys give the same. */
+  private final IntList refused = new IntArrayList(0);
+
   private Observer observer = (made, gained) -> {};
   private long gained;
   private long edgeWorkLeft;
@@ -273,6 +278,7 @@ public final class Sampler {
   /** Makes the move that was proposed, and returns the entity that it led to. */
   private OwnedEntity apply() {
     OwnedEntity target = entities.move(move.units, move.target);
+    refused.clear();
     work.countAccepted();
     gained += move.delta;
     observer.moved(move, gained);
@@ -328,7 +334,17 @@ public final class Sampler {
   }
 
   private boolean moveUnitsWithKey(int block, OwnedEntity from, OwnedEntity to) {
-    return subEntities.proposeBest(subEntities.unitsInBlock(from, block), List.of(to), move)
-        && acceptOrReject(0);
+    IntList units = subEntities.unitsInBlock(from, block);
+    if (units.isEmpty() || units.size() == from.units.size()) {
+      return false;
+    }
+    int trial = 31 * units.hashCode() + (to.units.isEmpty() ? -1 : to.units.getInt(0));
+    if (refused.contains(trial)) {
+      return false;
+    }
+    if (refused.size() < MAX_REFUSED) {
+      refused.add(trial);
+    }
+    return subEntities.proposeBest(units, List.of(to), move) && acceptOrReject(0);
   }
 }

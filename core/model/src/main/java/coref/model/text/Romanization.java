@@ -27,6 +27,9 @@ public final class Romanization {
     "t", "d", "p", "b", "ien", "ian", "ung", "ong", "ih", "i", "eh", "e"
   };
 
+  /** Letters that a word has in any of those systems, or in none. */
+  public static final String STEADY_CONSONANTS = "flmnrvwy";
+
   private Romanization() {}
 
   /** Whether two syllables are a word in another system: Chih-ming and Zhiming. */
@@ -120,7 +123,9 @@ public final class Romanization {
 
   /** The word without an Arabic article that is joined to it: Hassan for Alhassan. */
   public static String withoutArticle(String word) {
-    return word.length() > 4 && (word.startsWith("al") || word.startsWith("el"))
+    return word.length() > 4
+            && word.charAt(1) == 'l'
+            && (word.charAt(0) == 'a' || word.charAt(0) == 'e')
         ? word.substring(2)
         : word;
   }
