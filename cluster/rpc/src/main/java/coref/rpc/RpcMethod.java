@@ -75,7 +75,9 @@ public enum RpcMethod {
   BORROW(50),
   /** From a worker that may borrow later: when it expects to have run its own tasks. */
   FORECAST(52),
-  /** With that task's result. */
+  /** To the borrower, with a piece of that task. */
+  LOAN(53),
+  /** With a piece of its result. */
   RETURN(51);
 
   /** What stands for it on the wire. */

@@ -17,8 +17,10 @@ import coref.workers.SimulatedCluster.Node;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -232,6 +234,37 @@ class StragglersTest {
       attempt.run(new Scatter(1, 0, 0, true, false));
       assertThat(slow.tasksRun).isLessThan(SHARDS / NODES);
       assertThat(attempt.run(new ReadLargeRow()).get("found")).isEqualTo(SHARDS / NODES);
+    }
+  }
+
+  /** Replaces a row of 30 MB by another, as a load's longest stages do with many rows. */
+  private record RewriteHugeRow() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      long key = shard.sharding().firstKey(shard.index());
+      byte[] before = shard.get(WriteLargeRow.TABLE, key);
+      if (shard.index() % NODES == 0) {
+        byte[] row = new byte[30 << 20];
+        new Random(Arrays.hashCode(before)).nextBytes(row);
+        shard.put(WriteLargeRow.TABLE, key, row);
+        counters.add("hash", Arrays.hashCode(row));
+      }
+    }
+  }
+
+  @Test
+  void aLongTaskIsLentThoughItAndItsResultTakeManyCalls() {
+    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofSeconds(2).toNanos());
+    Node slow = cluster.nodes.get(0);
+    try (EpochWorkers attempt = cluster.begin(engine);
+        InMemoryWorkers oneProcess = new InMemoryWorkers(SHARDS, 1)) {
+      for (int number = 0; number < 3; number++) {
+        slow.slowness = number == 1 ? 2 : 1;
+        assertThat(attempt.run(new RewriteHugeRow()).get("hash"))
+            .isEqualTo(oneProcess.run(new RewriteHugeRow()).get("hash"));
+      }
+      assertThat(attempt.reports().get(1).millis()).isLessThan(13_000);
+      assertThat(slow.mostUnacknowledgedBytes).isBetween(2L << 20, 9L << 20);
     }
   }
 

@@ -11,8 +11,10 @@ import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.View;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -44,6 +46,8 @@ final class Borrower {
   private final Machine machine;
   private final ShardOpener opener;
   private final RunOrder order;
+  private final LoanTransfers transfers;
+  private final Map<Integer, Loan> arrived = new ConcurrentHashMap<>();
   private final int number;
   private final Supplier<Stage> stage;
   private final AtomicBoolean hasForecast = new AtomicBoolean();
@@ -60,12 +64,14 @@ final class Borrower {
       Scheduler loop,
       Machine machine,
       ShardOpener opener,
+      LoanTransfers transfers,
       RunOrder order,
       Supplier<Stage> stage) {
     this.peers = peers;
     this.loop = loop;
     this.machine = machine;
     this.opener = opener;
+    this.transfers = transfers;
     this.order = order;
     number = order.number();
     this.stage = stage;
@@ -78,11 +84,12 @@ final class Borrower {
   void start(Outcome own, long cpuNanos) {
     long nanos = own.taskNanos / Math.max(1, own.shardsRun);
     long resultBytes = (own.bytesWritten + own.bytesSent) / Math.max(1, own.shardsRun);
-    if (own.failed() || nanos < MIN_TASK.toNanos() || resultBytes > Loan.maxResultBytes(machine)) {
+    if (own.failed() || nanos < MIN_TASK.toNanos() || resultBytes > Loan.maxBytes(machine)) {
       return;
     }
     request =
-        new Lender.Request(number, peers.self(), nanos, cpuNanos / own.shardsRun, own.tablesRead);
+        new Lender.Request(
+            number, peers.self(), nanos, cpuNanos / own.shardsRun, resultBytes, own.tablesRead);
     askInTurn(IntStream.of(lenders()).boxed().toList());
   }
 
@@ -137,8 +144,9 @@ final class Borrower {
         .call(lender, RpcMethod.BORROW, request.writeTo(peers.view().message(0)).toBytes())
         .thenCompose(
             answer -> {
-              if (!answer.failed() && answer.loan.length > 0) {
-                return supplyAsync(() -> run(Loan.of(answer.loan)), machine.cores())
+              Loan task = arrived.remove(answer.lentShard);
+              if (task != null) {
+                return supplyAsync(() -> run(task), machine.cores())
                     .thenCompose(result -> giveBack(lender, result, later));
               }
               if (answer.mayLendLater) {
@@ -148,22 +156,25 @@ final class Borrower {
             });
   }
 
+  /** Takes a task, which is run once its lender has answered. */
+  void onArrival(Loan task) {
+    arrived.put(task.shard(), task);
+  }
+
   private CompletableFuture<Void> giveBack(int lender, Loan result, List<Integer> later) {
-    byte[] encoded = result.toBytes();
-    byte[] message = peers.view().message(encoded.length).bytes(encoded).toBytes();
-    var unused = peers.call(lender, RpcMethod.RETURN, message);
     if (result.isRefusal()) {
       stop();
     }
-    return borrowAll(lender, later);
+    return transfers
+        .send(lender, RpcMethod.RETURN, result)
+        .thenCompose(sent -> borrowAll(lender, later));
   }
 
   private Loan run(Loan task) {
     ResidentShard shard = opener.open(task.shard(), task.head());
     try {
       setRunning(shard);
-      return shard.runBorrowed(
-          task, order, stage.get(), request.tables(), Loan.maxResultBytes(machine));
+      return shard.runBorrowed(task, order, stage.get(), request.tables(), Loan.maxBytes(machine));
     } catch (RuntimeException | StackOverflowError e) {
       // If the task is at fault, it fails on its runner too, and is reported there.
       if (!isStopped()) {

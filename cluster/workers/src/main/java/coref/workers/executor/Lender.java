@@ -38,8 +38,8 @@ import org.slf4j.LoggerFactory;
 final class Lender {
   private static final Logger LOG = LoggerFactory.getLogger(Lender.class);
 
-  /** The transfer both ways, on a slow network. */
-  private static final long NANOS_PER_BYTE = 20;
+  /** Of a task or its result, between small virtual machines. See journal/parcels.md. */
+  private static final long NANOS_PER_BYTE = 16;
 
   /** A loan has to promise so much, since both times are guesses. */
   private static final double MIN_SPEEDUP = 1.25;
@@ -72,15 +72,19 @@ final class Lender {
   /**
    * An idle node's request, with what each of its own tasks of the stage took.
    *
+   * @param resultBytes what each wrote and sent
    * @param tables those that they read
    */
-  record Request(int stage, int borrower, long nanos, long cpuNanos, TableSet tables) {
+  record Request(
+      int stage, int borrower, long nanos, long cpuNanos, long resultBytes, TableSet tables) {
     ByteWriter writeTo(ByteWriter out) {
-      return tables.writeTo(out.varint(stage).varint(borrower).varint(nanos).varint(cpuNanos));
+      out.varint(stage).varint(borrower).varint(nanos).varint(cpuNanos).varint(resultBytes);
+      return tables.writeTo(out);
     }
 
     static Request read(ByteReader in) {
-      return new Request(in.count(), in.count(), in.varint(), in.varint(), TableSet.read(in));
+      return new Request(
+          in.count(), in.count(), in.varint(), in.varint(), in.varint(), TableSet.read(in));
     }
   }
 
@@ -265,7 +269,7 @@ final class Lender {
   private Optional<Loan> copyIfWorthIt(
       Request request, Task task, long ownNanos, long borrowerNanos) {
     long affordableBytes = (long) (ownNanos / MIN_SPEEDUP - borrowerNanos) / NANOS_PER_BYTE;
-    long maxBytes = Math.min(affordableBytes, Loan.maxBytes(machine));
+    long maxBytes = Math.min(affordableBytes - request.resultBytes, Loan.maxBytes(machine));
     return isFor(request, task)
         ? task.shard.copyTask(stage, request.tables, maxBytes)
         : Optional.empty();
@@ -306,7 +310,7 @@ final class Lender {
   }
 
   /** Runs the task here after all, unless its result has come. */
-  private void recall(int shard) {
+  void recall(int shard) {
     Task task = endLoan(shard);
     if (task != null) {
       machine.cores().execute(() -> task.outcome.complete(runner.apply(task.shard)));

@@ -1,7 +1,6 @@
 package coref.workers.executor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.runAsync;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.base.Suppliers;
@@ -53,6 +52,7 @@ final class Participant {
   private Outbox outbox;
   private Lender lender;
   private Borrower borrower;
+  private LoanTransfers transfers;
   private long cpuAtStart;
   private CompletableFuture<Outcome> tasks = completedFuture(new Outcome());
 
@@ -125,8 +125,12 @@ final class Participant {
         }
         yield completedFuture(new Outcome());
       }
-      case BORROW -> lend(in);
-      case RETURN -> takeBack(in.bytes());
+      case BORROW ->
+          lender == null
+              ? completedFuture(new Outcome())
+              : lend(lender, transfers, Lender.Request.read(in));
+      case LOAN -> transfers.receive(in, payload, borrower::onArrival);
+      case RETURN -> transfers.receive(in, payload, lender::takeBack);
       case FLUSH -> relay.flush();
       case PROGRESS -> {
         Outcome soFar = new Outcome();
@@ -185,7 +189,8 @@ final class Participant {
     cpuAtStart = machine.processCpuNanos();
     AtomicLong cpu = new AtomicLong();
     stopBorrowing();
-    Borrower next = new Borrower(peers, loop, machine, opener, order, stage);
+    transfers = new LoanTransfers(peers, number, machine.mailThread());
+    Borrower next = new Borrower(peers, loop, machine, opener, transfers, order, stage);
     borrower = next;
     lender =
         new Lender(
@@ -257,25 +262,28 @@ final class Participant {
     return own;
   }
 
-  private CompletableFuture<Outcome> lend(ByteReader in) {
-    Lender current = lender;
-    Supplier<Outcome> lend =
-        () -> {
-          Outcome answer = new Outcome();
-          if (current != null) {
-            Lender.Request request = Lender.Request.read(in);
-            current.lend(request).ifPresent(task -> answer.loan = task.toBytes());
-            answer.mayLendLater = current.mayLendLater(request);
-          }
-          return answer;
-        };
-    return supplyAsync(lend, machine.mailThread());
-  }
-
-  private CompletableFuture<Outcome> takeBack(byte[] result) {
-    Lender current = lender;
-    return runAsync(() -> current.takeBack(Loan.of(result)), machine.mailThread())
-        .thenApply(stored -> new Outcome());
+  /** Answers once the borrower has the task, if there is one for it. */
+  private CompletableFuture<Outcome> lend(Lender from, LoanTransfers by, Lender.Request request) {
+    Outcome answer = new Outcome();
+    return supplyAsync(() -> from.lend(request), machine.mailThread())
+        .thenCompose(
+            task -> {
+              answer.mayLendLater = from.mayLendLater(request);
+              if (task.isEmpty()) {
+                return completedFuture(answer);
+              }
+              int shard = task.get().shard();
+              return by.send(request.borrower(), RpcMethod.LOAN, task.get())
+                  .thenApply(
+                      arrived -> {
+                        if (arrived) {
+                          answer.lentShard = shard;
+                        } else {
+                          from.recall(shard);
+                        }
+                        return answer;
+                      });
+            });
   }
 
   private void stopBorrowing() {

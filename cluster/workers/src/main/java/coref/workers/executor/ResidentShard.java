@@ -13,6 +13,7 @@ import coref.workers.protocol.Parcel;
 import coref.workers.protocol.ParcelPacker;
 import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.StageHistory;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -394,9 +395,8 @@ final class ResidentShard {
       inbox.chunks.readAll().forEachRemaining(mail::add);
       mail.add(inbox.last.toBytes());
     }
-    return Optional.of(
-        new Loan(
-            stage, index, segments, IntStream.of(needed).mapToObj(writes::read).toList(), mail));
+    List<byte[]> readWhenSent = Lists.transform(IntArrayList.wrap(needed), writes::read);
+    return Optional.of(new Loan(stage, index, segments, readWhenSent, mail));
   }
 
   /**

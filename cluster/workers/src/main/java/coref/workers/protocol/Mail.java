@@ -45,6 +45,11 @@ public final class Mail {
     ByteWriter out = view.message(bytes).varint(stage).fixed32(0);
     int start = out.size();
     parcels.forEach(parcel -> out.bytes(parcel.bytes()));
+    return withChecksum(out, start);
+  }
+
+  /** The writer's bytes, with a checksum of those from a place on in the four before it. */
+  public static byte[] withChecksum(ByteWriter out, int start) {
     byte[] message = out.toBytes();
     ByteBuffer.wrap(message)
         .order(ByteOrder.LITTLE_ENDIAN)

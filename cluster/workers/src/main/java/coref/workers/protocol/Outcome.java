@@ -32,8 +32,8 @@ public final class Outcome {
   /** Of all writes and mail. A stage that is run again must give the same. */
   public long digest;
 
-  /** In the answer to a borrower, the task that it is lent, if any. */
-  public byte[] loan = new byte[0];
+  /** In the answer to a borrower, the shard whose task it has just been sent, or -1. */
+  public int lentShard = -1;
 
   /** In such an answer without a task: whether to ask again. */
   public boolean mayLendLater;
@@ -140,7 +140,7 @@ public final class Outcome {
     out.varint(reached.size());
     reached.forEach((shard, stage) -> out.varint(shard).varint(stage));
     times.writeTo(out);
-    out.bytes(loan).varint(mayLendLater ? 1 : 0);
+    out.signed(lentShard).varint(mayLendLater ? 1 : 0);
     payloads.forEach(payload -> out.varint(payload.shard).bytes(payload.bytes));
     return out.toBytes();
   }
@@ -177,7 +177,7 @@ public final class Outcome {
       outcome.reached.put(in.count(), in.count());
     }
     outcome.times.readFrom(in);
-    outcome.loan = in.bytes();
+    outcome.lentShard = (int) in.signed();
     outcome.mayLendLater = in.count() == 1;
     while (in.hasMore()) {
       outcome.payloads.add(new Payload(in.count(), in.bytes()));

@@ -16,7 +16,9 @@ import java.util.concurrent.ArrayBlockingQueue;
 public final class WireCompression {
   private static final int LEVEL = 1;
   private static final int SAMPLE_BYTES = 4 << 10;
-  private static final double MAX_SAMPLE_RATIO = 0.85;
+
+  /** Both ways take about 5 ns a byte, and sending one 16 to 24. See journal/parcels.md. */
+  private static final double MAX_SAMPLE_RATIO = 0.8;
 
   /** Fewer bytes would not pay for the call. */
   private static final int MIN_BYTES = 512;
