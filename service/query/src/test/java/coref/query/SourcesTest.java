@@ -2,9 +2,12 @@ package coref.query;
 
 import static coref.model.mentions.Mention.Type.PERSON;
 import static coref.query.ScriptedCorpus.entity;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.IndexTables;
 import coref.model.mentions.Mention;
 import coref.query.index.EntityPreview;
 import coref.query.results.PageCursor;
@@ -12,8 +15,10 @@ import coref.query.results.ResultPage;
 import coref.query.sources.EntitySources;
 import coref.query.sources.SourceCount;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -41,6 +46,36 @@ class SourcesTest {
     }
     assertThat(found(reader, "f5000")).isEmpty();
     assertThat(listed(reader, 700)).hasSize(5000).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void anEntityNamesAsManyOfItsSourcesAsThereIsRoomForWhateverItHasHad() {
+    long seed = System.nanoTime();
+    Random random = new Random(seed);
+    List<String> held = new ArrayList<>();
+    put("bare", 1);
+    int sent = 0;
+    for (int epoch = 0; epoch < 40; epoch++) {
+      Collections.shuffle(held, random);
+      for (int left = random.nextInt(held.size() + 1); left > 0; left--) {
+        corpus.erase(held.remove(held.size() - 1));
+      }
+      for (int left = epoch % 5 == 4 ? 0 : random.nextInt(120); left > 0; left--) {
+        held.add("s" + random.nextInt(150) + ":" + sent++);
+        put(held.get(held.size() - 1), 1);
+      }
+      Map<String, Long> due = held.stream().collect(groupingBy(Mention::feedOf, counting()));
+
+      var hits = corpus.publish().search(new SearchRequest(NAME, PERSON, Map.of(), 1)).join();
+      Map<String, Long> named = hits.get(0).entity().sources();
+
+      assertThat(named).as("seed %d", seed).hasSize(Math.min(due.size(), EntitySources.MAX_NAMES));
+      assertThat(due.entrySet()).as("seed %d", seed).containsAll(named.entrySet());
+    }
+    held.forEach(corpus::erase);
+    corpus.erase("bare");
+    corpus.publish();
+    assertThat(corpus.rowLengths(IndexTables.MORE_SOURCES)).isEmpty();
   }
 
   @Test

@@ -79,6 +79,9 @@ public final class IndexTables {
   /** A source's name to how many mentions it has. */
   public static final Table SOURCES = new Table(207, "sources", Kind.PACKED);
 
+  /** The names of an entity's sources that have no room in its profile, a page at a time. */
+  public static final Table MORE_SOURCES = new Table(208, "more sources", Kind.PACKED);
+
   /** A bucket of handles and an epoch to the mentions that changed. */
   public static final Table MENTION_LOG = new Table(58, "mention log", Kind.PACKED);
 

@@ -16,8 +16,8 @@ import java.util.TreeMap;
  *
  * @param name the name that its mentions use most
  * @param attrs a few attributes of its mentions, which tell namesakes apart
- * @param sources how many of its mentions each source has. Of an entity that has had over {@link
- *     coref.query.sources.EntitySources#MAX_NAMES}, some may be missing
+ * @param sources how many of its mentions each source has. It has up to {@link
+ *     coref.query.sources.EntitySources#MAX_NAMES} of them
  * @param incomplete whether it has stopped showing an attribute that other mentions may still have
  */
 public record EntityPreview(

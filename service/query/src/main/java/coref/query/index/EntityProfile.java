@@ -40,7 +40,7 @@ public final class EntityProfile {
   private final TermCounts terms;
   private final NameSpellings spellings = new NameSpellings();
   private List<PreviewAttribute> previewAttributes;
-  private List<String> sources = List.of();
+  private final EntitySources sources;
   private long size;
   private int storedBytes;
 
@@ -57,6 +57,7 @@ public final class EntityProfile {
   public EntityProfile(RowReader rows, long entity) {
     this.entity = entity;
     this.terms = new TermCounts(rows, entity);
+    this.sources = new EntitySources(entity);
     byte[] row = rows.get(IndexTables.PROFILES, entity);
     if (row == null) {
       previewAttributes = new ArrayList<>();
@@ -70,7 +71,9 @@ public final class EntityProfile {
     shownHolders = in.varint();
     previewAttributes = PreviewAttribute.read(in);
     spellings.readFrom(in, shown.text());
-    sources = (header & HAS_SOURCES) == 0 ? List.of() : EntitySources.read(in);
+    if ((header & HAS_SOURCES) != 0) {
+      sources.readFrom(in);
+    }
     terms.readFrom(in, (header & OVERFLOWED) != 0);
     storedBytes = row.length;
   }
@@ -122,7 +125,7 @@ public final class EntityProfile {
         shown.text(),
         size,
         attrs,
-        EntitySources.counted(sources, this::countOf),
+        sources.counted(this::countOf),
         incomplete);
   }
 
@@ -139,6 +142,7 @@ public final class EntityProfile {
   void update(
       Shard shard, List<ProfileDelta> contributions, LongList longLists, Exchange exchange) {
     PreviewAttribute.resolveTerms(previewAttributes, terms.entries());
+    List<String> newSources = newSources(contributions);
     LongList newTerms = longLists.isEmpty() ? null : new LongArrayList();
     for (ProfileDelta mentions : contributions) {
       size += mentions.mentions();
@@ -150,10 +154,10 @@ public final class EntityProfile {
         terms.add(mentions.terms()[i], mentions.count(i));
       }
     }
+    updateSources(shard, contributions, newSources);
     if (size > 0) {
       List<PreviewAttribute> before = List.copyOf(previewAttributes);
       dropUnheld(contributions);
-      updateSources(contributions);
       chooseShown(contributions);
       countSpellings(contributions);
       incomplete |= PreviewAttribute.showsLess(previewAttributes, before);
@@ -165,16 +169,31 @@ public final class EntityProfile {
     save(shard);
   }
 
-  private void updateSources(List<ProfileDelta> contributions) {
+  /** Call it before the terms are added. */
+  private List<String> newSources(List<ProfileDelta> contributions) {
+    List<String> names = List.of();
+    for (ProfileDelta mentions : contributions) {
+      for (String name : mentions.sources()) {
+        if (sources.lacks(name, this::hasSource)) {
+          names = names.isEmpty() ? new ArrayList<>() : names;
+          names.add(name);
+        }
+      }
+    }
+    return names;
+  }
+
+  private boolean hasSource(String name) {
+    return countOf(name) > 0;
+  }
+
+  private void updateSources(Shard shard, List<ProfileDelta> contributions, List<String> added) {
     boolean anyLeft = false;
     for (ProfileDelta mentions : contributions) {
       anyLeft |= mentions.mentions() < 0 || mentions.counts() != null;
     }
-    if (anyLeft && !sources.isEmpty()) {
-      sources = sources.stream().filter(source -> countOf(source) > 0).toList();
-    }
-    for (ProfileDelta mentions : contributions) {
-      sources = EntitySources.union(sources, mentions.sources());
+    if (!added.isEmpty() || (anyLeft && !sources.isEmpty())) {
+      sources.update(shard, added, this::hasSource);
     }
   }
 
@@ -257,7 +276,7 @@ public final class EntityProfile {
       PreviewAttribute.write(previewAttributes, terms.entries(), terms.size(), row);
       spellings.writeTo(row, shown.text());
       if (!sources.isEmpty()) {
-        EntitySources.write(sources, row);
+        sources.writeTo(row);
       }
     }
     terms.save(shard, row);
