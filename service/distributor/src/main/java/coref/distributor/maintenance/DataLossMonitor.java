@@ -39,7 +39,8 @@ final class DataLossMonitor implements AutoCloseable {
   /** A large corpus takes far longer to rebuild than a machine to reboot, so it waits longer. */
   private static final long SHARD_BYTES_PER_SECOND = 1 << 20;
 
-  private static final Duration MAX_RESTART_TIMEOUT = Duration.ofMinutes(5);
+  /** Less than a distributor stays through failures that are not its own: the next begins anew. */
+  private static final Duration MAX_RESTART_TIMEOUT = Duration.ofMinutes(4);
 
   private final Storage storage;
   private final Thread thread = new Thread(this::repeat, "damage-monitor");
