@@ -152,6 +152,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Three copies in place of five](three-copies.md)
 - [Segments that belong to their shard](replica-store.md)
 - [The replica store becomes the only one](only-the-replica-store.md)
+- [Two copies of derived tables, and a rebuild in one](two-copies-of-derived-tables.md), with the odds of copy sets
+- [Small epochs merge together, and copies pass the page cache](small-epochs-merge-together.md)
 - [Room: mentions first](room.md), and [room for a rebuild](room-for-a-rebuild.md)
 - [Patches: write what changed in a row](patches.md)
 - [Fewer bytes a day, and no cache](fewer-bytes-a-day.md), and why there are still three copies

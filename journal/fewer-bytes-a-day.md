@@ -120,7 +120,7 @@ up to a little under 4 million. Nor does a cluster that full have the room to re
 
 **Two copies of derived tables** would save a quarter of the disk, and half of what they send over the network (by arithmetic). We kept three. A node shares shards with up to eight others,
 so two failures on 300 nodes would hit both copies about 3% of the time, and on eight nodes most of the time. Each such loss [rebuilds every shard](lost-ledgers.md), which takes about as long as a load. Two nodes that were merely paused
-would stop the epochs, and with one node down a single bad block would force the rebuild. The disk is large enough without it.
+would stop the epochs, and with one node down a single bad block would force the rebuild. The disk is large enough without it. (It was not: [dense disks now have two](two-copies-of-derived-tables.md).)
 
 **A shorter code for patches.** Of their bytes 56% are new content, and one byte for both lengths of an edit would save about 5% (counted, not built).
 An entity's patch is still three times its growth, because one new value renumbers the others.

@@ -1,5 +1,7 @@
 # Room for a rebuild
 
+The reserve is now that for [one copy of the new tables](two-copies-of-derived-tables.md), and a third of the figures below.
+
 ## The problem
 
 A rebuild writes the derived tables beside the old ones, and [in a cluster the old ones cannot go first](bugs/disks/rebuild-on-a-full-disk.md#given-up). Ingest filled the disks to their last 512 MiB all the same.
