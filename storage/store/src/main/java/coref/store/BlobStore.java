@@ -115,7 +115,7 @@ public interface BlobStore {
    * one disk only. The other copies are made once the epoch is published. Only the leading
    * distributor may call it.
    */
-  default Closeable writeDerivedOnce(long epoch) throws IOException {
+  default Closeable writeDerivedOnce(long epoch) {
     return () -> {};
   }
 

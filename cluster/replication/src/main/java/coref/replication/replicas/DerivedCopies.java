@@ -2,7 +2,9 @@ package coref.replication.replicas;
 
 import static coref.config.NodeConfig.REPLICATION_FACTOR;
 
+import coref.store.snapshot.Manifest;
 import coref.store.snapshot.TableFamily;
+import java.util.stream.Stream;
 
 /**
  * How many copies the files of derived tables have. Those of the record always have three. See
@@ -21,6 +23,9 @@ public record DerivedCopies(int kept, int written) {
   /** It is made again below this share. Merges alone must not lead from one to the other. */
   private static final double SPARSE = 0.28;
 
+  /** With fewer mentions, a snapshot's size says little about a mention's. */
+  private static final long MIN_SAMPLE_PER_SHARD = 1000;
+
   public static DerivedCopies of(int copies) {
     return new DerivedCopies(copies, copies);
   }
@@ -32,6 +37,18 @@ public record DerivedCopies(int kept, int written) {
   public DerivedCopies adaptedTo(long snapshotBytes, long bytesOfAllDisks) {
     double share = (double) REPLICATION_FACTOR * snapshotBytes / bytesOfAllDisks;
     return share > DENSE ? TWO : share < SPARSE ? THREE : of(kept);
+  }
+
+  /**
+   * What one copy of the snapshot will take once the rest of a base has come. So a large load does
+   * not send third copies that it would then delete.
+   */
+  public static long expectedBytesOf(Manifest snapshot) {
+    long bytes = Stream.of(TableFamily.values()).mapToLong(snapshot.stacks()::bytes).sum();
+    long mentions = snapshot.resolution().mentions();
+    return mentions < MIN_SAMPLE_PER_SHARD * snapshot.sharding().shards()
+        ? bytes
+        : bytes + bytes / mentions * snapshot.resolution().mentionsAwaited();
   }
 
   public DerivedCopies writtenOnce() {

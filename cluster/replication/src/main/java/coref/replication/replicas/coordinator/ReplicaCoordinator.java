@@ -353,7 +353,8 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
     // Nodes get equal numbers of shards, so a few large disks are of no use.
     return segments == null || 2 * known.length <= disks.length
         ? DerivedCopies.of(plan.derived().kept())
-        : plan.derived().adaptedTo(segments.bytes(), known[(known.length - 1) / 2] * disks.length);
+        : plan.derived()
+            .adaptedTo(segments.expectedBytes(), known[(known.length - 1) / 2] * disks.length);
   }
 
   /** Whether the node has told this distributor that it is not full. */

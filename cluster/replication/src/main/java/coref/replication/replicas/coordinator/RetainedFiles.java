@@ -6,6 +6,7 @@ import coref.dataflow.Sharding;
 import coref.dataflow.codec.Hashes;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.replicas.BlobFile;
+import coref.replication.replicas.DerivedCopies;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
@@ -70,7 +71,7 @@ final class RetainedFiles {
   private final long epoch;
   private final long unknownThrough;
   private final Set<Long> models;
-  private final long bytes;
+  private final long expectedBytes;
   private final List<OfShard<Segment>> records;
   private final List<OfShard<Segment>> derived;
   private final LongSet ofRecord = new LongOpenHashSet();
@@ -84,7 +85,7 @@ final class RetainedFiles {
     this.unknownThrough = unknownThrough;
     this.models =
         newest.resolution().modelAddresses().stream().map(Manifest::blobOfModel).collect(toSet());
-    this.bytes = Stream.of(TableFamily.values()).mapToLong(newest.stacks()::bytes).sum();
+    this.expectedBytes = DerivedCopies.expectedBytesOf(newest);
     this.records = Stream.generate(OfShard<Segment>::new).limit(sharding.shards()).toList();
     this.derived = Stream.generate(OfShard<Segment>::new).limit(sharding.shards()).toList();
     spanById.defaultReturnValue(ShardSpan.NONE);
@@ -127,9 +128,8 @@ final class RetainedFiles {
     return records.size();
   }
 
-  /** What one copy of the newest snapshot takes. */
-  long bytes() {
-    return bytes;
+  long expectedBytes() {
+    return expectedBytes;
   }
 
   OfShard<Segment> recordOf(int shard) {

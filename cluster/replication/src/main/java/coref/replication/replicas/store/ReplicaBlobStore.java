@@ -62,7 +62,7 @@ public final class ReplicaBlobStore implements BlobStore {
   }
 
   @Override
-  public Closeable writeDerivedOnce(long epoch) throws IOException {
+  public Closeable writeDerivedOnce(long epoch) {
     return store.leader().orElseThrow().writeDerivedOnce(epoch);
   }
 

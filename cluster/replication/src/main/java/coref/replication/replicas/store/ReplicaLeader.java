@@ -137,20 +137,19 @@ public final class ReplicaLeader {
   }
 
   /** See {@link coref.store.BlobStore#writeDerivedOnce}. */
-  Closeable writeDerivedOnce(long epoch) throws IOException {
+  Closeable writeDerivedOnce(long epoch) {
     epochWrittenOnce = epoch;
-    try {
-      setWritesDerivedOnce(true);
-    } catch (IOException e) {
-      setWritesDerivedOnce(false);
-      throw e;
-    }
+    setWritesDerivedOnce(true);
     return () -> setWritesDerivedOnce(false);
   }
 
-  private synchronized void setWritesDerivedOnce(boolean once) throws IOException {
+  private synchronized void setWritesDerivedOnce(boolean once) {
     writesDerivedOnce = once;
-    storeLatest();
+    try {
+      storeLatest();
+    } catch (IOException e) {
+      LOG.debug("The next round stores the plan: {}", e.toString());
+    }
   }
 
   void stop() {
