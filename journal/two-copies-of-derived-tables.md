@@ -48,7 +48,17 @@ A rebuild family by family would have to publish a snapshot between the two, whi
 
 Each node stands for a quarter of a real one, with the reserve and the idle search on. The rows had begun to shrink too, by 4%.
 
-TABLE
+| | stands for, million a node | bytes a mention in all copies | fullest disk, MiB of 2,500: at most; afterwards |
+| --- | --- | --- | --- |
+| the load | 3.0 | 1,223 | 1,241; 959 |
+| day 3 | 3.3 | 1,277 | 1,091 |
+| day 8 | 3.7 | 1,331 | 1,282; 1,269 |
+| day 10 | 3.9 | 1,456 | 1,435 |
+| 200 s of rest | 3.9 | 1,377 | 1,640; 1,362 |
+| a rebuild | 3.9 | 1,322 | 2,001; 1,313 |
+
+No attempt failed. Days 1 to 8 were each taken in by one epoch. Days 9 and 10 needed two, since the reserve was near, and the idle search did not get a turn, since merges came first.
+**So such a disk is full at about 4 million.** The bytes are not flat while days follow without a pause: each adds 1%.
 
 An earlier run on 2,350 MiB refused mentions at the equivalent of 3.5 million a node. It then merged only a sixteenth of its tables a minute, which is why an idle epoch may now take the whole reserve.
 We deleted a derived file there. The rebuild wrote 1,211 MiB in one copy beside 1,470 of old tables, and the least free space was 418 MiB. All second copies were there 35 s after the publication. Until then a second server could not load its shards.
