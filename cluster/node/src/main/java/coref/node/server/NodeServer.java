@@ -31,7 +31,6 @@ import coref.rpc.EventLoop;
 import coref.rpc.RpcMethod;
 import coref.rpc.RpcServer;
 import coref.rpc.Scheduler;
-import coref.rpc.StatusClient;
 import coref.rpc.StatusServer;
 import coref.rpc.tls.NodeTls;
 import coref.server.BoundedThreadPool;
@@ -93,9 +92,7 @@ public final class NodeServer implements Deployment {
   private final ClusterView cluster;
   private final ShardServer server;
   private final BackupUploader uploader;
-
-  /** The one that hears the voters too, so that a query's round wakes no further thread. */
-  private final EventLoop loop = StatusClient.loop();
+  private final EventLoop loop = new EventLoop();
 
   /** It answers the peers, so that the gateway goes on if this node's disk stands still. */
   private final EventLoop peerLoop = new EventLoop();

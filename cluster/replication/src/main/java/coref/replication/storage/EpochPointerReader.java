@@ -68,25 +68,12 @@ final class EpochPointerReader implements AutoCloseable {
   /** Concurrent calls share a round. Only a changed value has to pass the floor, on its thread. */
   PointerRead read() throws IOException {
     PointerRead known = lastAdmitted;
-    if (known != null && stillHolds(known, readRegisters())) {
+    if (known != null
+        && readRegisters().equals(known.from())
+        && floor.isSavedAt(known.pointer().epoch())) {
       return known;
     }
     return LedgerClient.await(nextRound());
-  }
-
-  /** The same without a thread. It is empty if the pointer has changed. */
-  CompletableFuture<Optional<Manifest>> readIfUnchanged() {
-    return registers
-        .read()
-        .thenApply(
-            value ->
-                Optional.ofNullable(lastAdmitted)
-                    .filter(known -> stillHolds(known, value))
-                    .map(PointerRead::manifest));
-  }
-
-  private boolean stillHolds(PointerRead known, RegisterValue value) {
-    return value.equals(known.from()) && floor.isSavedAt(known.pointer().epoch());
   }
 
   /** All that the registers hold, as new as in a {@link #read}. */

@@ -27,7 +27,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
@@ -106,13 +105,6 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     }
     hasAnnounced = true;
     return latest.read().manifest();
-  }
-
-  @Override
-  public CompletableFuture<Optional<Manifest>> latestIfUnchanged() {
-    return znodes.leaderZnode().isEmpty()
-        ? latest.readIfUnchanged()
-        : CompletableFuture.completedFuture(Optional.empty());
   }
 
   @Override

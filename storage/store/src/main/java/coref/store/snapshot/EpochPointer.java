@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /** Which snapshot is the newest, and which older ones are retained. */
 public interface EpochPointer {
@@ -14,14 +13,6 @@ public interface EpochPointer {
   /** The same, if it is known without waiting for anything. */
   default Optional<Manifest> latestIfKnown() {
     return Optional.empty();
-  }
-
-  /**
-   * The same without blocking, if that is the snapshot which {@link #latest} has given last. It may
-   * complete on an event loop.
-   */
-  default CompletableFuture<Optional<Manifest>> latestIfUnchanged() {
-    return CompletableFuture.completedFuture(latestIfKnown());
   }
 
   /**

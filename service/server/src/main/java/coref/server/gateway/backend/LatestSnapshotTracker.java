@@ -69,35 +69,21 @@ final class LatestSnapshotTracker implements AutoCloseable {
     return pointer
         .latestIfKnown()
         .map(known -> completedFuture(recordSnapshot(known)))
-        .orElseGet(this::confirm);
-  }
-
-  /** Only a new epoch needs the reader's thread, whose wake-ups cost more than the round. */
-  private CompletableFuture<Manifest> confirm() {
-    long began = System.nanoTime();
-    return pointer
-        .latestIfUnchanged()
-        .whenComplete(
-            (same, failure) -> {
-              if (failure != null) {
-                onFailedRead(failure);
-              }
-            })
-        .thenCompose(same -> same.map(this::inPlaceOfPoll).orElseGet(this::joinNextRead))
-        .orTimeout(TIMEOUT_MILLIS, MILLISECONDS)
-        .whenComplete((read, failure) -> waitedNanos.accept(System.nanoTime() - began))
-        .exceptionallyCompose(failure -> failedFuture(explain(failure)));
-  }
-
-  private CompletableFuture<Manifest> inPlaceOfPoll(Manifest confirmed) {
-    readAt = System.nanoTime();
-    lastReadFailed = false;
-    return completedFuture(recordSnapshot(confirmed));
+        .orElseGet(this::joinNextRead);
   }
 
   /** The same for a request during which the users were read. That read may serve for both. */
   CompletableFuture<Manifest> getAfterUsers() {
-    return pointer.latestAsOfUsers().map(this::inPlaceOfPoll).orElseGet(this::get);
+    return pointer
+        .latestAsOfUsers()
+        .map(
+            known -> {
+              // That read has done the work of a poll.
+              readAt = System.nanoTime();
+              lastReadFailed = false;
+              return completedFuture(recordSnapshot(known));
+            })
+        .orElseGet(this::get);
   }
 
   /**
@@ -128,11 +114,14 @@ final class LatestSnapshotTracker implements AutoCloseable {
   }
 
   private synchronized CompletableFuture<Manifest> joinNextRead() {
-    if (nextRead == null) {
-      nextRead = new CompletableFuture<>();
+    if (nextRead == null || nextRead.isDone()) {
+      nextRead = new CompletableFuture<Manifest>().orTimeout(TIMEOUT_MILLIS, MILLISECONDS);
       notifyAll();
     }
-    return nextRead;
+    long began = System.nanoTime();
+    return nextRead
+        .whenComplete((read, failure) -> waitedNanos.accept(System.nanoTime() - began))
+        .exceptionallyCompose(failure -> failedFuture(explain(failure)));
   }
 
   private static ProblemException explain(Throwable failure) {
@@ -220,15 +209,11 @@ final class LatestSnapshotTracker implements AutoCloseable {
       waiting.complete(recordSnapshot(pointer.latest()));
       lastReadFailed = false;
     } catch (IOException | RuntimeException e) {
-      onFailedRead(e);
+      LOG.debug("Could not read the epoch pointer", e);
+      lastReadFailed = true;
+      inFlight.forEach(outcome -> outcome.completeExceptionally(unavailable()));
       waiting.completeExceptionally(e);
     }
-  }
-
-  private void onFailedRead(Throwable failure) {
-    LOG.debug("Could not read the epoch pointer", failure);
-    lastReadFailed = true;
-    inFlight.forEach(outcome -> outcome.completeExceptionally(unavailable()));
   }
 
   @Override
