@@ -57,7 +57,10 @@ Loans of over 24 MB were refused, so the load's longest stages lent nothing, tho
 | speeds spread by 18%, as on real nodes | 70.1 | 68.9 | 66.7 |
 | by 35% | 100.4 | 80.2 | 72.9 |
 
-That flatters lending, since a simulated transfer takes no CPU. On ten real nodes the last took only about 1.25 times the mean, which leaves a loan no room. So lending pays among many nodes, and it stays.
+That flatters lending, since a simulated transfer takes no CPU. On ten real nodes the last took only about 1.25 times the mean, which leaves a loan little room. So lending pays among many nodes, and it stays.
+
+**But it lent the wrong tasks.** In a load on those ten nodes, 74 of 189 loans in the longer stages were of `ReadMentions`, `AdmitMentions` and `SelectCandidates`, whose tasks compute for 0.1 to 0.3 s and move tens of MB. They seemed long only because traffic had their core.
+One such stage took 3.3 s, though no node's own tasks took over 1.7. `EmitIndexDeltas`, whose tasks compute for 1.4 s, had 7 loans. Now a task is lent only if its CPU time exceeds the price of its bytes.
 
 The limit was low because a loan was one message, copied six times, with pings waiting behind it. It now goes in pieces of 2 MB, and may take a sixteenth of the heap, or 99 MB. The lender counts the result's bytes too, at 16 ns each way.
 By calculation, the last node of 500 then ends the longest stage of a load's epoch after 18 s for 21.5.

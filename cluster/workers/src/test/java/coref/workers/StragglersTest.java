@@ -269,6 +269,19 @@ class StragglersTest {
   }
 
   @Test
+  void aTaskIsNotLentIfMovingItTakesMoreCpuThanRunningIt() {
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      attempt.run(new RewriteHugeRow());
+      cluster.nodes.forEach(node -> node.slowness = 5);
+      cluster.nodes.get(0).slowness = 10;
+      attempt.run(new RewriteHugeRow());
+    }
+    assertThat(cluster.network.callsByMethod)
+        .containsKey(RpcMethod.BORROW)
+        .doesNotContainKey(RpcMethod.LOAN);
+  }
+
+  @Test
   void tasksThatWaitForTheStorageShareACoreIfTheirMemoryAllows() {
     assertThat(millisOfAWaitingStage()).isLessThan(2 * 200);
     cluster.nodes.forEach(node -> node.heapBytes = 1 << 20);

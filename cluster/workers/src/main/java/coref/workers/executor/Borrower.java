@@ -90,7 +90,9 @@ final class Borrower {
     request =
         new Lender.Request(
             number, peers.self(), nanos, cpuNanos / own.shardsRun, resultBytes, own.tablesRead);
-    askInTurn(IntStream.of(lenders()).boxed().toList());
+    if (request.maxTaskBytes() > 0) {
+      askInTurn(IntStream.of(lenders()).boxed().toList());
+    }
   }
 
   private void askInTurn(List<Integer> lenders) {

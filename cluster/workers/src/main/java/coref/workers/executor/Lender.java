@@ -1,5 +1,6 @@
 package coref.workers.executor;
 
+import com.google.common.primitives.Longs;
 import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -77,6 +78,14 @@ final class Lender {
    */
   record Request(
       int stage, int borrower, long nanos, long cpuNanos, long resultBytes, TableSet tables) {
+    /**
+     * How large a task may be if moving it and its result is to take less CPU than running it. The
+     * wall times do not show that, since a stage's own mail slows all tasks.
+     */
+    long maxTaskBytes() {
+      return cpuNanos / NANOS_PER_BYTE - resultBytes;
+    }
+
     ByteWriter writeTo(ByteWriter out) {
       out.varint(stage).varint(borrower).varint(nanos).varint(cpuNanos).varint(resultBytes);
       return tables.writeTo(out);
@@ -269,7 +278,9 @@ final class Lender {
   private Optional<Loan> copyIfWorthIt(
       Request request, Task task, long ownNanos, long borrowerNanos) {
     long affordableBytes = (long) (ownNanos / MIN_SPEEDUP - borrowerNanos) / NANOS_PER_BYTE;
-    long maxBytes = Math.min(affordableBytes - request.resultBytes, Loan.maxBytes(machine));
+    long maxBytes =
+        Longs.min(
+            affordableBytes - request.resultBytes, request.maxTaskBytes(), Loan.maxBytes(machine));
     return isFor(request, task)
         ? task.shard.copyTask(stage, request.tables, maxBytes)
         : Optional.empty();
