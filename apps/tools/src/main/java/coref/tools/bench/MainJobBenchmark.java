@@ -159,7 +159,8 @@ public final class MainJobBenchmark {
             asked.shareOf(settings.part), queryMix, checker, settings.queriesPerSecond)) {
       queryLoad.skip(settings.part.index() * QUERIES_PER_PART);
       warmUp(queryLoad);
-      if (!files.isEmpty() || settings.pace > 0) {
+      // The end of a load has brought the clients together already.
+      if (base == null && (!files.isEmpty() || settings.pace > 0)) {
         new StartBarrier(client, settings.part, log).await(mentionSequence.through(firstDay - 1));
       }
       queryLoad.start();

@@ -17,6 +17,9 @@ record StartBarrier(CorefClient client, CorpusPart part, Consumer<String> log) {
   private static final long POLL_MILLIS_PER_PART = 10;
   private static final long MAX_POLL_MILLIS = 1000;
 
+  /** All notes are in one document, which a thousand clients could not change at the same time. */
+  private static final long TURN_MILLIS = 40;
+
   /** A client that was started again finds the others gone on. */
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
@@ -26,6 +29,7 @@ record StartBarrier(CorefClient client, CorpusPart part, Consumer<String> log) {
       return;
     }
     String run = mentions + "." + part.count();
+    Thread.sleep(TURN_MILLIS * part.index());
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     long ready =
         ready(client.note(KIND, KEY_PREFIX + part.index(), run, /* replaces= */ true), run);

@@ -1,9 +1,12 @@
 package coref.tools.bench;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import coref.client.CorefClient;
 import coref.client.ParallelTasks;
 import coref.common.BadInputException;
 import coref.server.gateway.http.ListenAddress;
@@ -19,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -139,6 +143,29 @@ class BenchTest {
       clients.awaitAll();
 
       assertThat(service.client().latest().get("mentions").asLong()).isEqualTo(3180);
+    }
+  }
+
+  @Test
+  void noClientBeginsBeforeTheLastIsReady() throws Exception {
+    ListenAddress listener = new ListenAddress("127.0.0.1", 0, null, null);
+    try (LocalService running =
+            new LocalService(
+                folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT);
+        ParallelTasks early = new ParallelTasks(1)) {
+      CorefClient client =
+          new ServiceUnderTest(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO).client();
+      client.note("parts", "bench.0", "90.2", /* replaces= */ true); // Of an earlier run.
+      CountDownLatch begun = new CountDownLatch(1);
+      early.start(
+          () -> {
+            new StartBarrier(client, new CorpusPart(1, 2), line -> {}).await(100);
+            begun.countDown();
+          });
+      assertThat(begun.await(1, SECONDS)).isFalse();
+
+      new StartBarrier(client, new CorpusPart(0, 2), line -> {}).await(100);
+      assertThat(begun.await(1, MINUTES)).isTrue();
     }
   }
 

@@ -217,7 +217,10 @@ final class MentionAttacherTest {
     assertThat(carriedProbes()).isBetween(left / 2, left - 1000);
     InvariantChecker.of(resolver, corpus);
 
+    left = carriedProbes();
     resolver.advance(send(people.mentions("many", 4900, 12_000)), false);
+    assertThat(carriedProbes()).isLessThan(left - 2048 - 4900 / 16);
+    resolver.advance(send(people.mentions("last", 10, 12_000)), false);
     assertThat(carriedProbes()).isZero();
     InvariantChecker.of(resolver, corpus);
   }
