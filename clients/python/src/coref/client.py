@@ -14,8 +14,8 @@ from .errors import Refused
 from .feed import Feed
 from .following import Following, Moment, moment
 from .inputs import FILES, Input, Rows, Source, Table, lines_of
-from .reading import segment, streams_for
 from .links import Linking
+from .reading import segment, streams_for
 from .records import (
     AuditEntry,
     Caller,
