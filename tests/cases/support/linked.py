@@ -77,7 +77,7 @@ class Graph:
         return not any(dates) or (date is not None and overlap(dates, (date, date)))
 
     def add_relation(self, mention: Json, relation: Json, entity_of: Mapping[str, str]) -> None:
-        ends = {end: relation.get(end, mention["id"]) for end in ("from", "to")}
+        ends = {end: str(relation.get(end, mention["id"])) for end in ("from", "to")}
         source, target, on = entity_of.get(ends["from"]), entity_of.get(ends["to"]), self.wanted.get("on")
         if not source or not target or source == target or self.wanted.get("kind") not in (None, relation["kind"]):
             return
@@ -139,7 +139,9 @@ class LinkChecker:
 
     def some_of(self, graph: Graph, entities: list[str]) -> list[str]:
         linked = [entity for entity in entities if graph.ties[entity]]
-        return [*self.chance.sample(linked, min(3, len(linked))), self.chance.choice(entities)]
+        related = [entity for entity in linked if any(tie.relations for tie in graph.ties[entity].values())]
+        some = [*self.chance.sample(linked, min(2, len(linked))), *self.chance.sample(related, min(5, len(related)))]
+        return [*some, self.chance.choice(entities)]
 
     def check(self, entities: list[str]) -> None:
         graph = self.random_graph("kind", "direction", "on", "date_from", "date_to")
@@ -164,7 +166,7 @@ class LinkChecker:
                 right += [(near, far, "named_with", str(len(tie.filings)), listed, "", "", "", "")] * (near < far)
         for mention in self.mentions.values():
             for it in map(json.loads, {json.dumps(it, sort_keys=True) for it in mention.get("relations", ())}):
-                ends = [self.entity_of.get(it.get(end, mention["id"]), "") for end in ("from", "to")]
+                ends = [self.entity_of.get(str(it.get(end, mention["id"])), "") for end in ("from", "to")]
                 terms = [str(it.get(key, "")) for key in TERMS]
                 if all(ends) and ends[0] != ends[1]:
                     right.append((ends[0], ends[1], it["kind"], "1", mention.get("doc", ""), *terms))
