@@ -48,7 +48,7 @@ The search goes from both ends, and advances the end whose entities have fewer m
 | that hub's first page of links; with `sample=200` | 115, 130; 11, 12 | 160 | all; none |
 | all 46,662 links on the pages of the hub of 25,000 | 4,723, 4,763 | 5,114 | in parts |
 
-The first page was timed before the cache existed. The largest hub is in about one filing in fourteen, and is always skipped. A command takes 1.6 s, nearly all to start. `export --links` wrote 506,000 rows in 16 s. None of this was timed on real machines.
+The first page was timed before the cache existed. The largest hub is in about one filing in eighteen, and is always skipped. A command takes 1.6 s, nearly all to start. `export --links` wrote 506,000 rows in 16 s. None of this was timed on real machines.
 
 ## Wrong guesses
 
