@@ -52,3 +52,7 @@ and is on each list. A day of 30,000 mentions came between the last two columns.
 | 100,000 | 213–364 | 454–851 | 1,479–2,303 | 7,860, of which 243 were merged |
 
 Finding which ids of a list lead to an entity, as its page does, took 5 ms for the shortest list and 258–353 ms for the longest.
+
+On a local cluster of three nodes, following one entity took about 105 ms and reading a short list under 20, whether the table was empty or full.
+A voter keeps its last 500 transactions, so we replaced a list of 100,000 long ids 200 times (407 ms each), and then filled the table, which took 1.6 million ids.
+No voter ran out of its 384 MB, and at the end the fullest held 73.
