@@ -36,7 +36,7 @@ A rebuild family by family would have to publish a snapshot between the two, whi
 ## What we built
 
 - **The plan says how many owners keep derived files,** and the first two are the shard's servers. A node gives up a copy by the old rule, once all keepers have vouched for theirs under one plan. `ReplicaSimulationTest` changes the number at random under all its faults.
-- **Two copies only on dense disks.** A small or roomy cluster keeps every promise that it had. The rule goes by the disks' sizes, since free space changes with every epoch.
+- **Two copies only on dense disks.** A small or roomy cluster keeps every promise that it had. The rule goes by the disks' sizes, since free space changes with every epoch. A base counts with the mentions that are still to come: the load below then switched after 0.4 million, and not after 2.9.
 - **A rebuild measures the room,** and writes one copy if all would not fit. That copy is the task's own, so nothing is sent. The owners fetch the others after the publication.
 - **The reserve is no room for merges.** Garbage was tolerated by the free space including the reserve, so a cluster could refuse mentions and still not merge. Merges now leave the reserve and a day's room alone, but for a quarter of the reserve, or all of it in an idle epoch while mentions are refused.
 - **A rebuild waits longer for nodes that are down:** 30 s, and one more for each MB that it would write for a shard, up to four minutes. Two machines that reboot should not cost a rebuild.
@@ -71,6 +71,9 @@ Six nodes with a million mentions, of which two served the same shards.
 | --- | --- |
 | Both were paused for 20 s | Two attempts failed. The day was published 6 s after they woke |
 | Both were killed for good | The rebuild began after 150 s, and the day was published after 180. `verify` passed |
+
+The checker ran on six nodes with `derived-copies=2` (seed 6903): a node was killed, paused, cut off, emptied, restored, filled, frozen and damaged, three were lost one after another, all lost power, and every copy of derived files was deleted.
+It found no violation in 91,516 requests, and no query failed during a single node's fault. Its faults of two nodes at once were not run with two copies.
 
 A node has up to eight partners. Suppose that each of 1,000 machines fails once a year, and that its copies are made again in eight minutes. Then a partner fails meanwhile about once in eight years (by arithmetic).
 
