@@ -17,8 +17,6 @@ final class RowBlock implements LayerRow {
   private static final int PATCH = 1;
   private static final int FIRST_SIZE = 2;
 
-  private static final long STOP_BITS = 0x8080_8080_8080_8080L;
-
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -86,36 +84,10 @@ final class RowBlock implements LayerRow {
       passed = before;
     }
     while (key < sought) {
-      skipShortRows(sought);
       if (!next()) {
         throw new CorruptSegmentException("a block ends before its last key");
       }
     }
-  }
-
-  /** Passes rows before the key without noting them, as long as they are short and no patches. */
-  private void skipShortRows(long sought) {
-    int at = rowEnd;
-    long reached = key;
-    for (int last = end - Long.BYTES; at < last; ) {
-      long word = (long) WORD.get(bytes, at);
-      long stops = ~word & STOP_BITS;
-      int sizeAt = at + Long.numberOfTrailingZeros(stops | Long.MIN_VALUE) / Byte.SIZE + 1;
-      int size = bytes[sizeAt];
-      long following = reached + distance(unpack(word, stops));
-      int followingEnd = sizeAt + 1 + size - FIRST_SIZE;
-      if (stops == 0 || size < FIRST_SIZE || following >= sought || followingEnd > end) {
-        break;
-      }
-      reached = following;
-      at = followingEnd;
-    }
-    rowEnd = at;
-    key = reached;
-  }
-
-  private static long distance(long gap) {
-    return (gap >>> 1) << ((gap & 1) * SHORT_KEY_ZEROS);
   }
 
   boolean next() {
@@ -124,7 +96,8 @@ final class RowBlock implements LayerRow {
     }
     rowStart = rowEnd;
     passed = key;
-    key += distance(varint());
+    long gap = varint();
+    key += (gap >>> 1) << ((gap & 1) * SHORT_KEY_ZEROS);
     int size = size();
     patch = size == PATCH;
     size = patch ? size() : size;
@@ -158,21 +131,16 @@ final class RowBlock implements LayerRow {
   private long varint() {
     if (rowStart + Long.BYTES <= bytes.length) {
       long word = (long) WORD.get(bytes, rowStart);
-      long stops = ~word & STOP_BITS;
+      long stops = ~word & 0x8080_8080_8080_8080L;
       if (stops != 0) {
         rowStart += Long.numberOfTrailingZeros(stops) / Byte.SIZE + 1;
-        return unpack(word, stops);
+        word &= stops ^ (stops - 1);
+        word = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
+        word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x3FFF_0000_3FFF_0000L) >>> 2;
+        return (word & 0x0FFF_FFFFL) | (word & 0x0FFF_FFFF_0000_0000L) >>> 4;
       }
     }
     return longVarint();
-  }
-
-  /** The varint at the start of the word, which ends at the lowest of its stop bits. */
-  private static long unpack(long word, long stops) {
-    word &= stops ^ (stops - 1);
-    word = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
-    word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x3FFF_0000_3FFF_0000L) >>> 2;
-    return (word & 0x0FFF_FFFFL) | (word & 0x0FFF_FFFF_0000_0000L) >>> 4;
   }
 
   /** Most rows are short. */
