@@ -235,6 +235,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Where the time goes, stage by stage, on real machines](where-the-time-goes.md)
 - [Parcels, fewer calls, and loans in pieces](parcels.md)
 - [Reading a mention once](reading-a-mention-once.md)
+- [Smaller profiles and patches, and why a third of the bytes did not go](smaller-profiles-and-patches.md)
 - [Prefetching a day's tables, and what a node writes](resident-tables.md)
 - [Cheaper queries: spellings, relays, similar names and screening](cheaper-queries.md)
 - [The cost of a score](the-cost-of-a-score.md)

@@ -19,7 +19,7 @@ The roofline is one sequential read of 1.15 GB that no task waits for, or none i
 
 ## What we changed
 
-**A day's first stage has its tables prefetched** (`PrefetchingWorkers`, `Prefetcher`). A background thread sends them to `/dev/null`, which fills the cache without a copy and without native code. It takes the blocking index of all the node's shards first, then the entities, then the rest, and stops at the size of the worker's heap. The first three stages need none of them, and take 7 s on a real node.
+**A day's first stage has its tables prefetched** (`PrefetchingWorkers`, `Prefetcher`). A background thread sends them to `/dev/null`, which fills the cache without a copy and without native code. It takes the blocking index of all the node's shards first, then the entities, then the rest, and stops at the size of the worker's heap. The first three stages need none of them, and take 7 s on a real node. The query index's tables [now come later](smaller-profiles-and-patches.md).
 
 It sends each range twice. A page that was read once stays on the kernel's inactive list, where later ranges would push it out before its stage comes. Of 1.5 GB, a second sending moved the last 1.0 to the active list, for 0.11 s of CPU. Spilled mail and the copies for other nodes stay inactive, and so go first. The table below is of one sending.
 
