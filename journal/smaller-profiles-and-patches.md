@@ -30,7 +30,7 @@ Compression finds only [13%](resident-tables.md), since most bytes are hashes. T
 | --- | --- | --- | --- | --- |
 | before | 579 | 815 | 325 | 43.4 |
 | 1. Smaller profiles | 550 | 784 | 280 | |
-| 2. Shorter patches | | −18 | | |
+| 2. Shorter patches | | −20 | | |
 | 3. Histories without shares | | −9 | | |
 | after | 543 | 754 | 280 | 39.7 |
 
@@ -74,7 +74,7 @@ Days of 30,000 took 184 µs a mention on 1 million, and 245 on 6.7 million, in f
 | finding the holders of a value that turns common | 2 | 8 | A scan of 9 bytes for each stored mention, in a day that has such a value |
 | estimating garbage | | 5 | Only where merges are considered |
 
-A look-up asks about ten layers after eight days, and a probe of a filter takes 12 to 17 ns. A row that is found lies in two pieces on average, and a profile in three.
+A look-up asks about ten layers after eight days, and a probe of a filter takes about 17 ns. So even the deepest stack that days leave, of 29 layers, adds only some 7 µs by that arithmetic.
 
 **With a page cache far smaller than the tables, the aim of 1.5 cannot hold.** A day's mention opens 17 blocks. For 50,000 on 20 million that is 850,000 reads at random, or several sweeps of 7 GB. That was not run.
 
