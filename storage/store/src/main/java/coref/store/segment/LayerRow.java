@@ -1,5 +1,7 @@
 package coref.store.segment;
 
+import coref.store.patch.RowPatch;
+
 /** What one layer says of one key. */
 public interface LayerRow {
   /** The row, a patch, or {@link Layer#TOMBSTONE}. */

@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import coref.store.patch.RowPatch;
 import java.util.List;
 
 /**

@@ -1,4 +1,4 @@
-package coref.store.segment;
+package coref.store.patch;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;

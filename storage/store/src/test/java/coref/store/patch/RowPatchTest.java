@@ -1,4 +1,4 @@
-package coref.store.segment;
+package coref.store.patch;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;

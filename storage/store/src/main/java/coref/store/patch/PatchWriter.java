@@ -1,15 +1,15 @@
-package coref.store.segment;
+package coref.store.patch;
 
-import static coref.store.segment.RowPatch.COPY_CODES;
-import static coref.store.segment.RowPatch.EDIT_FRESH;
-import static coref.store.segment.RowPatch.EDIT_SHIFTS;
-import static coref.store.segment.RowPatch.INSERTION;
-import static coref.store.segment.RowPatch.LONG_COPY;
-import static coref.store.segment.RowPatch.NEAR;
-import static coref.store.segment.RowPatch.NEAR_BITS;
-import static coref.store.segment.RowPatch.REPLACEMENT;
-import static coref.store.segment.RowPatch.REST;
-import static coref.store.segment.RowPatch.SHIFTED;
+import static coref.store.patch.RowPatch.COPY_CODES;
+import static coref.store.patch.RowPatch.EDIT_FRESH;
+import static coref.store.patch.RowPatch.EDIT_SHIFTS;
+import static coref.store.patch.RowPatch.INSERTION;
+import static coref.store.patch.RowPatch.LONG_COPY;
+import static coref.store.patch.RowPatch.NEAR;
+import static coref.store.patch.RowPatch.NEAR_BITS;
+import static coref.store.patch.RowPatch.REPLACEMENT;
+import static coref.store.patch.RowPatch.REST;
+import static coref.store.patch.RowPatch.SHIFTED;
 
 import coref.dataflow.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
