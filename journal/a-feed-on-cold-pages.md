@@ -26,10 +26,23 @@ The last row is a gain of the measurement, and of `ingest --wait` and `?wait=tru
 | Beginning the next epoch while this one is written | Promise 5 needs its cut to follow the publish. A tentative first stage would then need a second one, and save no barrier |
 | One file for a shard's three families | The record has more copies than derived tables may have, and is kept for longer |
 
+## What it gains
+
+Ten real nodes ran the same feed again, once, with light tasks and the waiting requests, and with other work of this release. The changes were not timed one by one.
+
+| | before | after |
+| --- | --- | --- |
+| a steady epoch, s | 4.6 to 6.5 | **1.3 to 1.5** |
+| from one publish to the next epoch, s | 0.2 to 0.5 | 0.05 to 0.15 |
+| acknowledged to found, p50, s | 12 | **2.6** |
+| p99, which the first epochs decide, s | 24 | 14.5 |
+
+That build still had the old probes in its first two epochs, which took 6 and 8 s, and still closed its files. **Those two changes were not timed.** Nor do we know why the second of those epochs took 2.9 s to store its files.
+
 ## The floor
 
-An almost empty epoch took 1.3 s on those nodes: 16 stages of about 45 ms, and 0.55 s for the slowest node to store its files. Then 0.4 s passed until the next began, in about 30 calls to ZooKeeper, one after another, of which none took over a tenth.
-A mention waits for up to two epochs. **So this protocol cannot go below a p99 of about 3.4 s there,** and the aim is 3. Every one of its barriers carries mail that the next stage needs.
+A steady epoch there has about 17 stages of 60 ms, and 0.3 s for the slowest node to store its files. Then 0.3 s pass until the next begins, in about 30 calls to ZooKeeper, one after another, of which none takes over a tenth.
+A mention waits for up to two epochs. **So this protocol gives a p99 of about 3.2 s on ten such nodes, and more on many,** where the aim is 3. Every one of its barriers carries mail that the next stage needs.
 
 ## A day
 

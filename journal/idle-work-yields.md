@@ -23,7 +23,18 @@ Three local nodes held 2.7 million mentions, on a machine with a load of 35 on 3
 | none | 0.22 |
 
 The last stage was too short to hit there, so only `IdleSearchSchedulerTest` covers it. A slice spilled 310 MB on a node of 1,290, and freed them when it ended. Six published slices added 4 MB.
-The spill does pass through the page cache. We left that, since [a day finds nothing of the last one there](resident-tables.md) anyway.
+
+## Smaller slices
+
+We first left the size of a slice alone. On ten real nodes it then yielded at once to a day, which took no longer than the next two. But in the 46 s of its first stage, two workers fell silent and five lost their ZooKeeper sessions. Clients were starting on the same cores.
+That stage sent 300 MB from each node, twice as much as any of a load and five times a day's. We take the pauses for collections of a heap that was growing to its limit, and **have not confirmed that.** Slices are now a quarter of the size.
+
+| a node of 900,000 mentions | slices | the first stage sends, MB | CPU s of the first two stages: a slice; a pass |
+| --- | --- | --- | --- |
+| before | 2 | 302 | 11.5 to 16; 23 to 32 |
+| now | 8 | 77 | 5.6 to 5.9; 46 |
+
+So a pass takes up to twice as long, since each slice reads all entities. Less is lost when one is abandoned, and less passes through the page cache.
 
 ## Under a feed
 

@@ -34,6 +34,12 @@ final class IdleSearchScheduler {
   /** A pass sends about this many times the bytes of the stored entities and their indexes. */
   private static final int EXPANSION = 4;
 
+  /**
+   * A slice sends about as much as a day's heaviest stage. With four times that it filled the heaps
+   * and the page cache, and small nodes fell silent for seconds.
+   */
+  private static final int SLICES_PER_TASK = 16;
+
   /** What a task may hold for a mention of a refit's slice, and so what all shards can at once. */
   private static final long BYTES_PER_SLICE_MENTION = 2 << 10;
 
@@ -55,7 +61,7 @@ final class IdleSearchScheduler {
   private static final int SLICE_TIME_MARGIN = 2;
 
   /** Still smaller slices would be hardly shorter, since each reads all entities. */
-  private static final int FEED_SLICES_PER_SLICE = 8;
+  private static final int FEED_SLICES_PER_SLICE = 2;
 
   /** More waiting mentions than this share of the corpus are a day or a load, and not a feed. */
   static final double BURST_SHARE = 0.01;
@@ -106,7 +112,7 @@ final class IdleSearchScheduler {
     this.delay = delay;
     // A feed may have to wait for a slice, so more memory does not make it larger.
     long mentions = Math.min(search.sliceMentions(), InferenceSettings.STANDARD.sliceMentions());
-    sliceBytes = Math.min(search.taskBytes() / 4, mentions * BYTES_PER_SLICE_MENTION);
+    sliceBytes = Math.min(search.taskBytes() / SLICES_PER_TASK, mentions * BYTES_PER_SLICE_MENTION);
     retryAt = now();
     owedAt = retryAt;
     idleAt = retryAt + delayNanos();
@@ -125,6 +131,7 @@ final class IdleSearchScheduler {
     if (!progress.hasSlicesLeft()) {
       record(progress.nextPass(slicesFor(base, sliceBytes), base.resolution()));
     }
+    divideInto(slicesFor(base, sliceBytes));
     long start = now();
     return Optional.of(
         new IdleWork.Job() {
@@ -176,9 +183,7 @@ final class IdleSearchScheduler {
     if (!progress.hasSlicesLeft()) {
       progress = progress.nextPass(slicesFor(base, sliceBytes), base.resolution());
     }
-    while (2 * progress.slices() <= slicesFor(base, sliceBytes / FEED_SLICES_PER_SLICE)) {
-      progress = progress.halved();
-    }
+    divideInto(slicesFor(base, sliceBytes / FEED_SLICES_PER_SLICE));
     return attempt -> {
       long start = now();
       EpochWorkers.Factory workers =
@@ -219,6 +224,13 @@ final class IdleSearchScheduler {
 
   static boolean isBurst(Manifest base, Cut cut) {
     return cut.mentionsSince(base.cut()) > BURST_SHARE * base.resolution().mentions();
+  }
+
+  /** The rest of the pass gets up to so many, in proportion. */
+  private void divideInto(int slices) {
+    while (2 * progress.slices() <= slices) {
+      progress = progress.halved();
+    }
   }
 
   private long leastSliceNanos(Manifest base) {
