@@ -65,6 +65,9 @@ One such stage took 3.3 s, though no node's own tasks took over 1.7. `EmitIndexD
 The limit was low because a loan was one message, copied six times, with pings waiting behind it. It now goes in pieces of 2 MB, and may take a sixteenth of the heap, or 99 MB. The lender counts the result's bytes too, at 16 ns each way.
 By calculation, the last node of 500 then ends the longest stage of a load's epoch after 18 s for 21.5.
 
+**Busy gateways were dropped as slow,** which cost a day on 500 nodes 18 s of replays. A row's leader judged a late node by its own CPU alone, so it also dropped one whose other tasks were already with borrowers. Lent tasks now count, up to three times the node's own CPU.
+In the simulated day, three of four nodes with a third of their speed left, and now all stay. The simulation cannot time that, since it charges a repeated order as much as a task. We do not know how many of the real gateways this would have kept.
+
 ## What does not pay
 
 The first four were measured on the day's messages, though the sorted keys' size was calculated. None was built into the product.

@@ -182,6 +182,19 @@ class StragglersTest {
   }
 
   @Test
+  void aStarvedNodeStaysIfItsBorrowersHaveTakenItsOtherTasks() {
+    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofSeconds(4).toNanos());
+    cluster.nodes.get(3).slowness = 4;
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      attempt.run(new Scatter(0, 5, 16, true, false));
+
+      assertThat(cluster.network.callsByMethod).containsKey(RpcMethod.PROGRESS);
+      assertThat(engine.slow()).isEmpty();
+      assertThat(attempt.reports().get(0).millis()).isLessThan(6 * 4000);
+    }
+  }
+
+  @Test
   void aSlowNodeLeavesForLastATaskThatItsOnlyQuickPartnerCanBorrow() {
     for (int partner = 1; partner <= SHARDS / NODES; partner++) {
       start();

@@ -115,6 +115,9 @@ final class Lender {
   private final Map<Integer, Task> raced = new HashMap<>();
   private int begun;
 
+  /** By shard: what its borrower expects to use, for the tasks that were lent and not recalled. */
+  private final Map<Integer, Long> lentCpuNanos = new ConcurrentHashMap<>();
+
   /** By node: how long it expects its own tasks to take. */
   private final Map<Integer, Long> forecasts = new ConcurrentHashMap<>();
 
@@ -201,6 +204,11 @@ final class Lender {
     return tasks;
   }
 
+  /** The work that others have taken off this node. */
+  long lentCpuNanos() {
+    return lentCpuNanos.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   /** Hears how long another node expects its own tasks of a stage to take. */
   void onForecast(int borrowerStage, int borrower, long nanos) {
     if (borrowerStage == stage) {
@@ -249,6 +257,7 @@ final class Lender {
     for (Task task : waiting()) {
       Optional<Loan> loan = copyIfWorthIt(request, task, nanosLeft, request.nanos);
       if (loan.isPresent() && markLent(task)) {
+        lentCpuNanos.put(task.shard.index, request.cpuNanos);
         loop.schedule(
             MIN_TIMEOUT.plusNanos(TIMEOUT_FACTOR * nanosLeft), () -> recall(task.shard.index));
         return loan;
@@ -324,6 +333,7 @@ final class Lender {
   void recall(int shard) {
     Task task = endLoan(shard);
     if (task != null) {
+      lentCpuNanos.remove(shard);
       machine.cores().execute(() -> task.outcome.complete(runner.apply(task.shard)));
     }
   }

@@ -36,6 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Participant {
   private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
+  private static final int MAX_LENT_PER_OWN = 3;
 
   /** The attempt in which its shards were opened, which may be an earlier distributor's. */
   final long origin;
@@ -134,7 +135,7 @@ final class Participant {
       case FLUSH -> relay.flush();
       case PROGRESS -> {
         Outcome soFar = new Outcome();
-        soFar.lastNodeCpuNanos = machine.processCpuNanos() - cpuAtStart;
+        soFar.lastNodeCpuNanos = cpuSoFar();
         soFar.nodesRun = tasks.isDone() ? 1 : 0;
         yield completedFuture(soFar);
       }
@@ -144,6 +145,15 @@ final class Participant {
       }
       default -> throw new IllegalArgumentException("a worker does not answer " + method);
     };
+  }
+
+  /**
+   * With the tasks that it has lent, or a node would be dropped that its borrowers are rescuing. It
+   * still has to send those and their mail, so they count only as far as it gets some CPU itself.
+   */
+  private long cpuSoFar() {
+    long own = machine.processCpuNanos() - cpuAtStart;
+    return own + (lender == null ? 0 : Math.min(lender.lentCpuNanos(), MAX_LENT_PER_OWN * own));
   }
 
   /** Has the row's nodes run a stage, and then its relays pass their mail on. */
@@ -214,7 +224,9 @@ final class Participant {
     }
     // A light task waits for the disk, and a borrower would have even less of its shard in memory.
     if (order.ahead().isEmpty() && !light) {
-      var unused = ran.thenAccept(own -> next.start(own, cpu.get()));
+      var unused =
+          ran.thenAccept(
+              own -> next.start(own, busy.stream().mapToLong(it -> it.cpuNanos(number)).sum()));
     }
     OutcomeCollector all = new OutcomeCollector();
     all.expect(out.delivered());
@@ -248,11 +260,13 @@ final class Participant {
     if (outcome.times.hasLent()) {
       // Or else this node would seem to have been starved for that time.
       cpu.addAndGet(outcome.taskNanos);
+      shard.noteCpu(order.number(), outcome.taskNanos);
       return outcome;
     }
     outcome.exchangeNanos = Math.max(0, loop.nanoTime() - began - outcome.taskNanos);
     long cpuNanos = machine.threadCpuNanos() - cpuBefore;
     cpu.addAndGet(cpuNanos);
+    shard.noteCpu(order.number(), cpuNanos);
     outcome.times.add(shard.index, outcome.taskNanos + outcome.exchangeNanos, cpuNanos);
     return outcome;
   }

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -71,6 +72,8 @@ final class ResidentShard {
 
   /** The fingerprints of the stages that were ordered. An order means that all mail has come. */
   private final NavigableMap<Integer, Long> ordered = new ConcurrentSkipListMap<>();
+
+  private final Map<Integer, Long> cpuNanosOfStages = new ConcurrentHashMap<>();
 
   // Guarded by this.
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
@@ -360,6 +363,15 @@ final class ResidentShard {
   synchronized long mailBytes(int stage) {
     Inbox inbox = inboxes.get(stage);
     return inbox == null ? 0 : inbox.chunks.bytes() + inbox.last.size();
+  }
+
+  /** The most counts, since a repeated order finds the result and takes next to no CPU. */
+  void noteCpu(int stage, long nanos) {
+    cpuNanosOfStages.merge(stage, nanos, Math::max);
+  }
+
+  long cpuNanos(int stage) {
+    return cpuNanosOfStages.getOrDefault(stage, 0L);
   }
 
   long writtenBytes() {
