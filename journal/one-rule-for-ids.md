@@ -56,6 +56,29 @@ The authors have many namesakes, and 3.3% of their ids end ambiguous.
 
 In ten days of 12,000 mentions on a generated base of 400,000, all the stages of ids had 188 of 12,458 samples of Flight Recorder, or 1.5%. That was one run on a busy machine, and leaves out writing their rows into segments. Settling takes at most three barriers, as before. The third now runs whenever an entity splits, but on four days after a base of 100,000 both versions ran all three. The three that noted the sides of an analyst's merge are gone.
 
+## Why so many renames
+
+On 32 real nodes, three days renamed 102,600 entities, where 0.3.0 renamed 2,805. We logged all 2,796 renames of eight days on a generated million, which has the same rate of 1.2% of the new mentions.
+
+| of the renames | the entity | 0.3.0 |
+| --- | --- | --- |
+| 51% | is a merge of equals, nearly always of one and one mention, or of two and two | kept one of the ids |
+| 36% | is a part of an entity whose id has become ambiguous | left the id with one part |
+| 7% | takes back an id that it had, or takes over the one that opens it | |
+| 6% | is a merge of three or more, or has had its id go to another part | |
+
+**The rule calls for each of them,** and they are cheap: the stages that choose ids and store the renamed take about 1 µs of a day's 150. The old ids of a merge still answer 200.
+
+Only the merges of equals could do without, by letting an entity show an id that has named just half of it. We tried that in the model, with all snapshots kept, on `aminer_authors`, `historical_50k` and `ofac_sanctions` in 20 days.
+
+| an entity shows an id that has named | cases of 28 | changed | 300s | silent |
+| --- | --- | --- | --- | --- |
+| **over half** | 25 | 540 | 244 | 0 |
+| at least half | 19 | 209 | 265 | 0 |
+
+Such an id is in doubt as soon as the other side gains a mention and the merge is undone. So six more of the cases, all on an analyst's revoked merge, answer 300. Exempting decided entities might keep those, but the rule would then read decisions.
+A changed id only redirects, and a 300 needs a person, so we kept the rule.
+
 ## The upgrade
 
 The old sides of merges become snapshots at negative epochs, and a retired id's last members one at epoch 0. The 30 days' log of changed mentions gives true periods. It says when a body was replaced, and the superseded bodies say whether that one named another party. At first we let such mentions count as living, which seemed only cautious. But an entity whose first filing had been corrected away then lost its id at its next change, with the stranger for a candidate. For a `same` of 0.2.0 without a log, each of its two mentions becomes a snapshot.

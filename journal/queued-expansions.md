@@ -34,3 +34,27 @@ Below that, small ones still run at once, so that a small service shows the effe
 - **A rebuild from the record drops the queue,** as it always dropped marks.
 
 The gain on real nodes is the figure at the top. It was not measured apart from the other changes of this release.
+
+## Fewer expansions
+
+On 32 real nodes the queue still took 15 s a day. To see why, we cut 199 circles with large entities out of 100 million mentions: 525,000 mentions, the largest entity with 38,000. We held 15% back for five days, and ran the search alone.
+
+Those days expanded 1.5 mentions for each new one, and 77% of the marks came from one rule: a new mention was kept out, and shared five nats with a minority of a sub-entity.
+Nearly all of those mentions were vague ones of the same party, such as a bare "G Walker" with one town. Among thousands of mentions, some minority always has that town.
+
+| one or two runs each | mentions expanded | a day's mention: µs in the search | B-cubed F1 |
+| --- | --- | --- | --- |
+| before | 115,000 | 189 to 198 | .9816 |
+| cheaper collapsing and splits, as below | 108,000 | 144 | .9823 |
+| and lost: the minority has to be a 64th of the sub-entity | 93,000 | 133 | .9823 |
+| or lost: the rule is removed | 3,600 | 67 | .9835 |
+| or three nats more for each doubling from 128 mentions | 17,000 | 81 | .9836 |
+| **or the same, but one nat if the new mention has a birth date or an identifier** | 28,000 | 83 to 91 | .9830 |
+
+The last row also has [the routing by signatures](offers-that-seldom-gain.md). The machine's load varied, so the times are good to a fifth. **These expansions raised the score and lowered F1,** since they set true mentions apart. The rule stays for late evidence, which is mostly a date or an identifier: `LateEvidenceTest` now parts 100 mentions from 2,400.
+
+- Collapsing stops scoring a sub-entity once it cannot be the best.
+- An entity with eight conflicts or more is tried for a split when they have grown by a quarter to an eighth, and not at each.
+- An expanded mention is summarized once, where it was twice.
+
+**What it costs.** A party hidden in a sub-entity of 10,000 mentions now needs a mention that shares 12 nats with it, or 26 without a date or an identifier. We have not timed this on real nodes.
