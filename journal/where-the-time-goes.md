@@ -170,3 +170,7 @@ A day is now at six times the limit, and a load at four. The tail is down to 12 
 5. **A late client costs a whole epoch.** In each of three days that began with newly started clients, one part of 32 came after the first stage, and its 3% took another 20 to 35 s. So we have no clean day without queries. The first 97% of one took 71 s.
 6. **A day's files are not collected soon enough for 8 GiB:** 5.4 GB after the load, and 7.0 after six days.
 7. **Entities are renamed 36 times as often** as in the old version: 102,600 times in three days, against 2,805. A merge of equal entities [now gets a new id](one-rule-for-ids.md), and the old ids lead there. We did not measure how much of the rise that explains.
+
+## Ten nodes, to take the kernel's share apart
+
+**The question, written before the run.** A node sends 370 MB in a day, which explains 9 s of the 25 that the kernel, the network and the host take. What is the rest? A profile of the whole machine shows that only where the page cache is short and packets are dear. Ten nodes have the same load each as a thousand.
