@@ -34,6 +34,9 @@ This VM's disk is fast, and the thread had a core of its own. On a real node the
 
 **A worker gives its heap back** (`HeapTrimmer`). The serial collector shrinks the heap only in a full collection, and we take the real nodes' 1.4 GB to be what their load had left. A day needs 0.75 to 0.85 GB, of which at most 0.34 are live. So a worker that has been idle for 3 s after a pass, with over 75% of its limit, collects once. A day stays below that, since fresh pages are dear on those machines. A full collection took 0.06 to 0.11 s in those days. **Its gain is not measured.** Our local loads were too small: one with a limit of 866 MB ended at 384 to 635, and no worker had to collect.
 
+**On real nodes a tighter heap gained nothing.** We set `MinHeapFreeRatio=15` and `MaxHeapFreeRatio=25` in ten running workers. They then held 0.88 to 1.09 GB for 1.22 to 1.26, and a node still read 3.3 GB a day. Two days took 67 and 71 s, where the three before had taken 73, 67 and 65.
+Those machines' kernel pages out whatever is untouched for a minute, so free memory does not stay in use as cache.
+
 ## What lost, or was left
 
 | | |

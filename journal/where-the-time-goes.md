@@ -174,3 +174,24 @@ A day is now at six times the limit, and a load at four. The tail is down to 12 
 ## Ten nodes, to take the kernel's share apart
 
 **The question, written before the run.** A node sends 370 MB in a day, which explains 9 s of the 25 that the kernel, the network and the host take. What is the rest? A profile of the whole machine shows that only where the page cache is short and packets are dear. Ten nodes have the same load each as a thousand.
+
+Ten one-core nodes held 30 million mentions (seed 30110), and each asked 10 queries a second. `perf record -a` ran on one that was no voter. The same ten machines ran each build in turn, once.
+
+| a day, % of the core | `01b1a1ec8` | `bc78444dd` |
+| --- | --- | --- |
+| tasks, with their own reads in the kernel | 34 | 34 |
+| idle | 27 | 27 |
+| all event loops: queries, ingest, mail and copies | 9 | 10 |
+| the tunnel's process | 4 | 6 |
+| the prefetch, reclaiming pages, and the disk's kernel threads | 8 | 8 |
+| compilers | 3 | 3 |
+| the collector | 2 | 2 |
+| **the day, s** | 65 | 49 |
+| MB sent; read from the disk | 470; 2,240 | 290; 1,080 |
+
+**We had guessed that the kernel's share was sending.** About half of it is paging. These machines page out what was untouched for a minute and give free pages back to the host, so each page that is read or written anew is dear. No function has 2%.
+
+## 160 nodes
+
+**The questions, written before the run.** Do the default settings hold, with the reserve for rebuilds and the idle search on? What do a load, a day, a day with three nodes lost and one slowed, the queries and a feed take once mail has two hops, with one name on 5 million? Does `verify` pass?
+Relays begin above 128 nodes, and the tail grows with their number, so no smaller cluster answers that. We can borrow no more than about 160 machines for the time that this takes.
