@@ -247,6 +247,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [What a query costs on small virtual machines: packets](packets-for-each-query.md) *(partly overtaken)*
 - [Queries and epochs on one core](sharing-a-core.md) *(partly overtaken)*
 - [The tuning for queries, at ten a second for each node](queries-at-the-real-rate.md)
+- [Ten queries a second, on a core that does other things](queries-on-cold-cores.md)
 - [Refusing in time](refusing-in-time.md)
 - [Memory for the shards](memory-for-the-shards.md)
 

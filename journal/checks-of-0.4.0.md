@@ -144,6 +144,7 @@ A successor was elected after 13 s. It gave the node's worker its shards back, s
 Logs that never block would remove the cause. That was not built, and **no test forces the bug:** `hung-disk-of-distributor` meets it only at times.
 
 **Mended since:** a thread now waits at most 250 ms for its line, and not at all while an earlier one is overdue (`BoundedWaitAppenderTest`). Log4j's asynchronous appender would have lost the last line before each of a dozen halts.
+**That was only half of it.** The next run still took 35 s. The node's own voter hung halfway through leaving its leader, and went on saying that it served, so each session chose it again. A voter that has not taken a session is now asked last (`ServingVoterProviderTest`), and the node was named after 4.7 s.
 
 ### A late request of a killed replacement
 

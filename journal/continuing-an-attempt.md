@@ -45,6 +45,16 @@ In `SuccessionTest` a real epoch runs not one task twice when only distributors 
 - **A new view dropped all mail that no order had confirmed.** Between two stages that sent a whole stage's mail again. The view now names the stage whose mail is complete.
 - The second successor ran the control pass, which looks for mentions that kill a distributor. It is now put off until five attempts have failed.
 
+## Two nodes at once
+
+On 32 real nodes, the distributor's node and another were cut off. The successor was elected after 4 s and continued 12 s later, and 105 queries failed at sound nodes. The checker's `cut-distributor-and-plain-node-mid-day` showed the same 4 and 12.4 s on six nodes, when the two served the same shards.
+
+- **6 s were a wait for a worker of those shards,** until their sessions ended, although the third owner had the files. A successor that has an attempt to continue now waits only for a shard that nobody in reach can run. In `SuccessionTest` that takes an epoch from 19 simulated seconds to under 10.
+- **Queries asked only the two servers,** and went elsewhere only once both had failed, which a silent one does late. They now ask the third owner after an eighth of their deadline.
+- 3 s pass until the second node counts as silent, and 3 s in replaying the shards. Both remain.
+
+Neither fix helps where [derived tables have two copies](two-copies-of-derived-tables.md). The real day lost 58 s, so most of its loss is not explained by this.
+
 ## What stands in the way
 
 - An epoch that is past its first pass begins again, and so do a purge and a rebuild. That concerns loads.
