@@ -81,6 +81,8 @@ The bytes leave out reading and summarizing. The first row that lost cost `histo
 
 This includes [the fewer expansions](queued-expansions.md#fewer-expansions). In the ordinary load, the search without summarizing took 23.6 µs for 29.1, in one run side by side.
 
+**`resolve` gained little.** On that million, with four threads, it took 85 CPU-seconds for 90, in one run side by side. In one run of `bench/compare` it took 80 and Splink 131. That is 0.61, and the aim was a third.
+
 ## What did not pay
 
 **No kind of key can go.** We left out each in turn. F1 is that after the days.

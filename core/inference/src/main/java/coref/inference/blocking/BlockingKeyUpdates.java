@@ -8,6 +8,7 @@ import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
+import coref.inference.subentities.KeyNumbering;
 import coref.inference.subentities.MoveUnit;
 import coref.model.factors.EntitySignature;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

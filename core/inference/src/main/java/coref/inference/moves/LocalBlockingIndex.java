@@ -1,6 +1,6 @@
 package coref.inference.moves;
 
-import coref.inference.blocking.KeyNumbering;
+import coref.inference.subentities.KeyNumbering;
 import java.util.Arrays;
 
 /**

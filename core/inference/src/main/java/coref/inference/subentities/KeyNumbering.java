@@ -1,4 +1,4 @@
-package coref.inference.blocking;
+package coref.inference.subentities;
 
 import it.unimi.dsi.fastutil.HashCommon;
 
