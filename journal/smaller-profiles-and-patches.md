@@ -42,14 +42,17 @@ Compression finds only [13%](resident-tables.md), since most bytes are hashes. T
 - A shown attribute has the place of its term, for one byte. Before, a rival value had the home parse the shown one again, which took 1.1 µs.
 
 About 9,500 searches by name, by value, by date and for similar names gave the same hits and previews in both builds, and cost the same within the noise. Those ran in one process, without a gateway.
+`coref bench --mix analysts --query-costs` passed its checks with both builds, but could not compare them on a machine with a load of 40 to 150. The mix took 1.67 and 1.82 ms of CPU before, and 2.47 and 1.62 after. It followed how many calls were batched, also for look-ups that nothing had changed.
 
 **2. Shorter patches.** An edit took 2.6 bytes beside its new ones. The usual edits now take one, as in VCDIFF, and the index of the old row is built only when it is needed. An entity's patch fell from 257 bytes to 232, and a profile's from 83 to 74. In a loop by itself a patch is made and applied about a quarter faster, but a day's profile shows no clear gain.
 We had expected a quarter of the bytes. But two thirds of a patch are new bytes.
 
 **3. Histories without shares.** An id whose mentions have only ever arrived has one share for each view, which follows from the views' sizes. Its row now leaves them out.
 
+The small day of `WorkCountsTest` writes 6% *more* since 2 and 3. We take that for a merge of young segments that now falls on that day: six days on a corpus of its size wrote 2% less.
+
 **4. The query index is prefetched when its turn comes.** On real nodes a day [read 3.7 GB](where-the-time-goes.md) for tables of 1.15. All were asked for at the first stage, and read twice so that they would stay. But the index's half is needed a minute later, does not fit into the cache beside the search's half, and those machines page out what nobody has touched for 60 s.
-It is now asked for when `EmitIndexDeltasStage` begins, and read once. The holders of values and an old generation's assignments are left out. **This is reasoned, and was not measured here,** where the cache cannot be limited.
+It is now asked for when `EmitIndexDeltasStage` begins, and read once. The holders of values and an old generation's assignments are left out. **This is reasoned, and was not measured here,** where the cache cannot be limited. Ten real nodes then read 1.1 GB a day for 2.3, but with other changes too, among them that copies are written past the cache.
 
 ## What lost
 
