@@ -38,6 +38,9 @@ public record Watchlist(SnapshotReader reader, long from) {
   /** The entities of one request share this. One that needs less leaves the rest to the others. */
   private static final int MAX_MENTIONS = 20_000;
 
+  /** Of so many entities, each gets as much as it would alone. */
+  static final int MAX_ENTITIES_WITH_FULL_SHARES = MAX_MENTIONS / EntityLog.MAX_MENTIONS;
+
   /** So many entities are read at once, so that one request cannot fill the shards' queues. */
   private static final int BATCH = 50;
 
@@ -79,6 +82,10 @@ public record Watchlist(SnapshotReader reader, long from) {
           + lost.size()
           + revised.size()
           + (successor == null ? 0 : successor.mentions());
+    }
+
+    boolean lacksMentions() {
+      return truncated || (successor != null && successor.truncated);
     }
 
     static Change withoutEntity(long id) {

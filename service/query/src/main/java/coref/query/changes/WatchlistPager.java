@@ -33,6 +33,7 @@ public final class WatchlistPager {
   private final Result found = new Result(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
   private int examined;
   private int mentions;
+  private boolean hasShrunk;
 
   private WatchlistPager(Watchlist watchlist, List<Long> ids, int limit) {
     this.watchlist = watchlist;
@@ -57,26 +58,44 @@ public final class WatchlistPager {
   private CompletableFuture<Page> read(int batch) {
     int end = Math.min(Math.min(ids.size(), MAX_EXAMINED), examined + batch);
     if (end == examined || isFull()) {
-      return completedFuture(
-          new Page(found, examined < ids.size() ? ids.get(examined) : EntityIds.NONE));
+      return page();
     }
     return watchlist
         .read(ids.subList(examined, end))
         .thenCompose(
             result -> {
               take(result, end);
-              return read(Math.min(4 * batch, Watchlist.MAX_ENTITIES));
+              return examined < end ? shrink() : read(Math.min(4 * batch, Watchlist.MAX_ENTITIES));
             });
   }
 
+  /** Only once for a page, since the rest of the larger batch was read in vain. */
+  private CompletableFuture<Page> shrink() {
+    if (hasShrunk) {
+      return page();
+    }
+    hasShrunk = true;
+    return read(Watchlist.MAX_ENTITIES_WITH_FULL_SHARES);
+  }
+
+  private CompletableFuture<Page> page() {
+    return completedFuture(
+        new Page(found, examined < ids.size() ? ids.get(examined) : EntityIds.NONE));
+  }
+
+  /** It stops before an entity that may have been cut short for the sake of the batch's others. */
   private void take(Result batch, int end) {
     Map<Long, Change> changes = new HashMap<>();
     batch.changed().forEach(change -> changes.put(change.id(), change));
     Set<Long> unknown = new HashSet<>(batch.unknown());
+    boolean hadFullShares = end - examined <= Watchlist.MAX_ENTITIES_WITH_FULL_SHARES;
     for (; examined < end && !isFull(); examined++) {
       long id = ids.get(examined);
       Change change = changes.get(id);
       if (change != null) {
+        if (change.lacksMentions() && !hadFullShares) {
+          break;
+        }
         found.changed().add(change);
         mentions += change.mentions();
       } else if (unknown.contains(id)) {

@@ -1,5 +1,7 @@
 package coref.server.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +112,41 @@ class WatchlistsTest {
     assertThatThrownBy(() -> hers.add("third", ids(0, 1))).hasMessageContaining("in all");
     assertThatThrownBy(() -> hers.set("case-17", ids(0, 100_001))).hasMessageContaining("400");
     assertThat(hers.remove("case-17", ids(1, 10)).size()).isEqualTo(99_990);
+  }
+
+  @Test
+  void aBusyListsReportTakesMorePagesAndCutsNoEntityShort() throws Exception {
+    int companies = 300;
+    int filings = 100;
+    fileFor(companies, 0, 1);
+    List<String> followed = new ArrayList<>();
+    for (int company = 0; company < companies; company++) {
+      followed.add(service.entityOf("c" + company + "-0"));
+    }
+    hers.set("case-17", followed);
+    fileFor(companies, 1, filings);
+
+    assertThat(changes(hers, "entities"))
+        .allSatisfy(it -> assertThat(it.path("truncated").asBoolean()).isFalse())
+        .allSatisfy(it -> assertThat(it.path("gained").size()).isEqualTo(filings))
+        .extracting(it -> it.path("id").asText())
+        .containsExactlyInAnyOrderElementsOf(followed);
+  }
+
+  private void fileFor(int companies, int firstFiling, int filings) throws Exception {
+    String line =
+        "{\"id\":\"c%d-%d\",\"type\":\"company\",\"name\":\"%s Ltd\",\"identifier\":\"R%d\"}\n";
+    for (int company = 0; company < companies; company++) {
+      Random random = new Random(company);
+      String name = random.ints(12, 'a', 'z' + 1).mapToObj(Character::toString).collect(joining());
+      int number = random.nextInt(10_000_000, 100_000_000);
+      StringBuilder lines = new StringBuilder();
+      for (int filing = firstFiling; filing < firstFiling + filings; filing++) {
+        lines.append(line.formatted(company, filing, name, number));
+      }
+      service.client.ingest(lines.toString().getBytes(UTF_8));
+    }
+    service.settle();
   }
 
   @Test
