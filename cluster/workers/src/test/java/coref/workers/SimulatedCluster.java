@@ -47,9 +47,9 @@ final class SimulatedCluster {
   final int shards;
   ExchangeSettings settings = ExchangeSettings.STANDARD;
 
-  /** Is called before each task. */
   ReplicaPlan plan = ReplicaPlan.NONE;
 
+  /** Is called before each task. */
   BiConsumer<Node, ShardTask> beforeTask = (node, task) -> {};
 
   /** Where tasks find storage; or null for stages that need none. */

@@ -64,11 +64,12 @@ final class ShortEpochsTest {
         });
 
     assertThat(shapes()).startsWith("FsssFs");
-    // A short epoch that happens to settle begins the count again.
-    assertThat(
-            String.join(
-                "", snapshots.stream().map(it -> it.resolution().settled() ? "+" : "-").toList()))
-        .doesNotContain("----");
+    // A short epoch that happens to settle, an S here, begins the count again.
+    StringBuilder series = new StringBuilder();
+    for (Manifest snapshot : snapshots.subList(0, 11)) {
+      series.append(!isShort(snapshot) ? 'F' : snapshot.resolution().settled() ? 'S' : 's');
+    }
+    assertThat(series).matches("F(sssF|s{0,2}S)*s{0,3}");
     assertThat(snapshots)
         .allMatch(snapshot -> isShort(snapshot) || snapshot.resolution().settled())
         .anyMatch(snapshot -> !snapshot.resolution().settled());

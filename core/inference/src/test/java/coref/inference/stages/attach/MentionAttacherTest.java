@@ -219,7 +219,7 @@ final class MentionAttacherTest {
 
     left = carriedProbes();
     resolver.advance(send(people.mentions("many", 4900, 12_000)), false);
-    assertThat(carriedProbes()).isLessThan(left - 2048 - 4900 / 16);
+    assertThat(left - carriedProbes()).isBetween(2048L + 4900 / 9, 2048L + 4900 / 8);
     resolver.advance(send(people.mentions("last", 10, 12_000)), false);
     assertThat(carriedProbes()).isZero();
     InvariantChecker.of(resolver, corpus);
