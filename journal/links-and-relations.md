@@ -13,7 +13,7 @@ An entity's links came from 200 of its mentions, and no paging could complete th
 | a table and a channel for relations | planned first. The lists of filings already do the same job |
 | **relations in the mention's body, and for each named id a list of the mentions that name it** | chosen. The list lies among those of the filings, on the shard of the id, so the read of a mention also tells whether anybody names it |
 
-A mention without relations adds no row, message or stage, and `WorkCountsTest` is unchanged. One with relations adds a posting for each id that it names. No format number was raised for it: every release has lower ones, and so is rebuilt.
+A mention without relations adds no row, message or stage. One with relations adds a posting for each id that it names. No format number was raised for it: every release has lower ones, and so is rebuilt.
 
 The price is that a file of changes cannot change a relation without its party (`delta-forgets-relations`).
 
@@ -54,4 +54,5 @@ The first page was timed before the cache existed. The largest hub is in about o
 
 - The meter of replies was taken to bound a request's memory. It counts about a tenth of what a graph takes, so the graph is charged by its items.
 - With that, 100 requests at once beside a hub of 63,000 links got 2 answers, since nearly all were refused halfway. Three now run at a time, and 6 were answered (`burst-on-a-hub`, one run each).
+- A relation whose other mention is missing was simply ignored. So a company with an anonymous owner was called the ultimate one.
 - The oracle in `random-histories` first asked about a few linked entities, and missed a planted fault in incoming relations. It now prefers entities that have relations.

@@ -86,6 +86,21 @@ def test_the_commands_print_chains_and_cannot_steer_the_terminal(service: Servic
     assert '"on" is no date' in service.run("owners", ids["mill"], "--on", "01/02/2020", expect=2).stderr
 
 
+def test_an_owner_that_is_not_stored_is_shown_as_unknown(client: Client, service: Service) -> None:
+    owns = {"to": "lk-sub", "kind": "owns"}
+    shell = party("lk-shell", "company", "Gravesend Shell BV", None, owns, {"from": "ghost", "kind": "owns"})
+    client.ingest([shell, party("lk-sub", "company", "Wexcombe Dyes Ltd")], wait=True)
+    owned, owner = client.mention("lk-sub").entity, client.mention("lk-shell").entity
+    owners = client.owners(owned)
+    assert (owners.ultimate, owners.unknown) == (
+        [],
+        {owner: [Relation("owns", "in", "ghost", "lk-shell", date="2021-04-01")]},
+    )
+    for entity in owned, owner:
+        said = service.run("owners", entity).stdout
+        assert "the mention ghost is not stored" in said and "no owner" not in said and "No filing" not in said
+
+
 def test_an_export_has_the_links_as_a_table(service: Service, ids: dict[str, str], tmp_path: Path) -> None:
     for name in "links.csv", "links.parquet":
         service.run("export", "--links", "--max-parties", 3000, "--out", tmp_path / name)
@@ -142,13 +157,19 @@ def test_a_table_states_relations_as_lines_do(client: Client, service: Service, 
     [
         ([{"target": "x", "kind": "owns"}], '"to" or "from"'),
         ([{"to": "x"}], '"kind"'),
+        ({"to": "x", "kind": "owns"}, "a list of objects"),
+        ('[{"to": "x", "kind": "owns"}]', "a list of objects"),
+        ([None, {"to": "x", "kind": "owns"}], "a list of objects"),
+        ([{"to": "x", "kind": "owns", "end_date": "2001"}], "none of to, from"),
+        ([{"to": ["x", "y"], "kind": "owns"}], "one value"),
+        ([{"to": "x", "kind": "owns", "share_min": 75, "share_max": 25}], "is above"),
         ([{"to": "x", "kind": "owns", "share": 150}], "percentage"),
         ([{"to": "x", "kind": "owns", "start": "2020-02-30"}], '"start" is no date'),
         ([{"to": "x", "kind": "owns", "start": "2021", "end": "2020-12"}], "is after"),
         ([{"to": "x", "kind": "owns"}] * 1001, "over 1000"),
     ],
 )
-def test_a_bad_relation_is_refused(client: Client, relations: list[object], complaint: str) -> None:
+def test_a_bad_relation_is_refused(client: Client, relations: object, complaint: str) -> None:
     with pytest.raises(BadInput, match=complaint):
         client.ingest([{"id": "lk-bad", "type": "person", "name": "Bo Li", "relations": relations}])
 

@@ -209,8 +209,17 @@ class LinkChecker:
         answer = self.get(f"/v1/entities/{entity}/owners", **on)
         owners = graph.distances(entity, 32)
         self.compare_network(graph, answer, owners, owners, "owners")
-        ultimate = {owner["id"] for owner in answer["entities"] if owner["ultimate"]}
-        self.expect(ultimate == {it for it in owners if it != entity and not graph.ties[it]}, "ultimate owners", answer)
+        unknown = collections.defaultdict(set)
+        for mention in self.mentions.values():
+            for it in mention.get("relations", ()):
+                holds = overlap((on.get("on"), on.get("on")), (it.get("start"), it.get("end")))
+                if holds and it["kind"] == "owns" and it.get("from", mention["id"]) not in self.mentions:
+                    unknown[self.entity_of[mention["id"]]].add(it["from"])
+        for owner in answer["entities"]:
+            id = owner["id"]
+            right = (id != entity and not graph.ties[id] and not unknown[id], unknown[id])
+            got = (owner["ultimate"], {it["from"] for it in owner["unknown_owners"]})
+            self.expect(got == right, "ultimate and unknown owners", (owner, right))
 
     def compare_network(
         self, graph: Graph, answer: Json, listed: Mapping[str, int], followed: Iterable[str], kind: str

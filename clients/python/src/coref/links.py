@@ -105,9 +105,13 @@ class Network:
 
 @dataclass(frozen=True)
 class Owners(Network):
-    """`ultimate` are the owners of which no owner is stated."""
+    """`ultimate` are the owners of which no owner is stated.
+
+    `unknown` has, by the id of what is owned, the ownerships whose owner's mention is not stored.
+    """
 
     ultimate: list[Entity]
+    unknown: Mapping[str, list[Relation]]
 
 
 class Linking(Reader):
@@ -186,7 +190,8 @@ class Linking(Reader):
         answer = self._get(f"/v1/entities/{segment(entity)}/owners", limit=limit, **_dates(on=on))
         entities = _entities(answer)
         ultimate = [entities[owner["id"]] for owner in answer["entities"] if owner["ultimate"]]
-        return parse(Owners, _network(answer) | {"ultimate": ultimate})
+        unknown = {it["id"]: _relations(it["unknown_owners"]) for it in answer["entities"] if it["unknown_owners"]}
+        return parse(Owners, _network(answer) | {"ultimate": ultimate, "unknown": unknown})
 
 
 def _dates(**dates: Date | None) -> dict[str, str | None]:

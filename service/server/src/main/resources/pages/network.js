@@ -46,8 +46,20 @@ export async function owners({ id = "", on }) {
     h("button", {}, "Show"),
   );
   const ultimate = answer.entities.filter((entity) => entity.ultimate);
+  const withUnknown = answer.entities.filter((entity) => entity.unknown_owners.length > 0);
+  const unknown =
+    withUnknown.length > 0 &&
+    card(
+      "Owned by somebody who is not in the data",
+      h(
+        "p",
+        {},
+        withUnknown.map((it, i) => [i > 0 && ", ", entityLink(it.id, it.name)]),
+      ),
+    );
   const content = answer.links.length
     ? [
+        unknown,
         ultimate.length > 0 &&
           card(
             "At the top, with no stated owner",
@@ -62,7 +74,8 @@ export async function owners({ id = "", on }) {
           answer.entities.map((entity) => ({ ...entity, row: -entity.hops })),
         ),
       ]
-    : empty(
+    : unknown ||
+      empty(
         "No owner is stated",
         `No filing says who ${on ? "owned it on that day" : "owns it"}. Its links may still show who is behind it.`,
       );

@@ -83,7 +83,7 @@ final class JsonTable implements InputTable {
         Map<String, String> entries = JsonValues.entries(json);
         pairs.put(column, new NestedCell(true, () -> entries));
         cells[column] = String.join(" ", entries.values());
-      } else if (json.isExpectedStartArrayToken() && key.equals(RelationJson.FIELD)) {
+      } else if (json.isExpectedStartArrayToken() && key.equalsIgnoreCase(RelationJson.FIELD)) {
         String list = JsonValues.copy(json);
         cells[column] = list.startsWith("[{") ? list : JsonValues.text(list);
       } else {

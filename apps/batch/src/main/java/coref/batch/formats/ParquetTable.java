@@ -189,7 +189,7 @@ final class ParquetTable implements InputTable {
   }
 
   private String cell(ParquetText text, Group values, int column) {
-    return columns.get(column).equals(RelationJson.FIELD)
+    return columns.get(column).equalsIgnoreCase(RelationJson.FIELD)
         ? text.keepingObjects(values, column)
         : text.of(values, column);
   }

@@ -27,8 +27,8 @@ public final class BodsRegister implements RegisterFile {
 
   private final Map<String, List<BodsRelationship>> versions = new HashMap<>();
 
-  /** By the id of a statement before version 0.4. */
-  private final Map<String, BodsRelationship> replacements = new HashMap<>();
+  /** Before version 0.4: from the id of a statement to that of the one which replaces it. */
+  private final Map<String, String> replacements = new HashMap<>();
 
   private long place;
 
@@ -38,11 +38,9 @@ public final class BodsRegister implements RegisterFile {
     place++;
     if (statement.subject().equals("relationship")) {
       BodsRelationship relationship = BodsRelationship.of(statement);
-      String id = statement.id().isEmpty() ? "\n" + place : statement.id();
+      String id = statement.id().isEmpty() ? "#" + place : statement.id();
       versions.computeIfAbsent(id, absent -> new ArrayList<>(1)).add(relationship);
-      record
-          .path("replacesStatements")
-          .forEach(old -> replacements.put(old.asText(), relationship));
+      record.path("replacesStatements").forEach(old -> replacements.put(old.asText(), id));
     } else {
       relations.addRecord(statement.id(), statement.toParty().first("type"));
       newest.mergeLong(Hashes.of(statement.id()), rank(statement), Math::max);
@@ -57,24 +55,36 @@ public final class BodsRegister implements RegisterFile {
 
   @Override
   public List<String> endSurvey() {
+    for (List<BodsRelationship> all : versions.values()) {
+      all.sort(Comparator.comparing(BodsRelationship::date));
+      for (int i = 1; i < all.size(); i++) {
+        all.set(i, all.get(i).after(all.get(i - 1)));
+      }
+    }
+    replacements.keySet().retainAll(versions.keySet());
+    replacements.keySet().stream()
+        .sorted(Comparator.comparing((String id) -> first(id).date()).thenComparing(id -> id))
+        .forEach(
+            old -> {
+              String next = replacements.get(old);
+              versions.get(next).set(0, first(next).after(first(old)));
+            });
     versions.forEach(
         (id, all) -> {
-          all.sort(Comparator.comparing(BodsRelationship::date));
+          BodsRelationship successor =
+              replacements.containsKey(id) ? first(replacements.get(id)) : null;
           for (int i = 0; i < all.size(); i++) {
-            all.get(i).addTo(relations, i + 1 < all.size() ? all.get(i + 1) : replacements.get(id));
+            all.get(i).addTo(relations, i + 1 < all.size() ? all.get(i + 1) : successor);
           }
         });
-    long undisclosed =
-        versions.values().stream().filter(all -> all.get(all.size() - 1).party().isEmpty()).count();
     versions.clear();
     replacements.clear();
     place = 0;
-    List<String> notes = new ArrayList<>(relations.assign());
-    if (undisclosed > 0) {
-      notes.add(
-          "relations left out, since their interested party is not disclosed: " + undisclosed);
-    }
-    return notes;
+    return relations.assign();
+  }
+
+  private BodsRelationship first(String id) {
+    return versions.get(id).get(0);
   }
 
   @Override

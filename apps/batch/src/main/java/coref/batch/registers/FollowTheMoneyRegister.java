@@ -79,10 +79,10 @@ public final class FollowTheMoneyRegister implements RegisterFile {
     return terms.build();
   }
 
-  /** A property has an entity's id, or the entity itself. */
+  /** A property has an entity's id, or the entity itself. A missing one gives one empty id. */
   private static List<String> ids(JsonNode properties, String name) {
     JsonNode ends = properties.path(name);
-    return (ends.isArray() ? ends.valueStream() : Stream.of(ends))
+    return (ends.isArray() && !ends.isEmpty() ? ends.valueStream() : Stream.of(ends))
         .map(end -> (end.isObject() ? end.path("id") : end).asText("").strip())
         .toList();
   }

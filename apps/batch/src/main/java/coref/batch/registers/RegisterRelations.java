@@ -22,6 +22,7 @@ final class RegisterRelations {
   private final LongSet parties = new LongOpenHashSet();
   private final Set<Edge> edges = new HashSet<>();
   private final Map<String, List<Relation>> byHolder = new HashMap<>();
+  private long lackingAnEnd;
 
   /** Notes a record, which can hold relations if its type is that of a person or a company. */
   void addRecord(String id, String type) {
@@ -37,6 +38,8 @@ final class RegisterRelations {
   void add(String holder, Relation relation) {
     if (!holder.isBlank() && !relation.other().isBlank()) {
       edges.add(new Edge(holder, relation));
+    } else {
+      lackingAnEnd++;
     }
   }
 
@@ -66,6 +69,9 @@ final class RegisterRelations {
       notes.add(
           "relations with one end that is no person or company of this file, which count once that id is loaded: "
               + dangling);
+    }
+    if (lackingAnEnd > 0) {
+      notes.add("relations left out, since they lack an end: " + lackingAnEnd);
     }
     if (leftOut > 0) {
       notes.add(

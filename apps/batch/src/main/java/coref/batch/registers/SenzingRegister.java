@@ -25,7 +25,8 @@ public final class SenzingRegister implements RegisterFile {
   private static final Pattern SHARE =
       Pattern.compile("\\d[\\d.,]*(\\s*%?\\s*-\\s*\\d[\\d.,]*)?\\s*%");
   private static final Pattern OWNS =
-      Pattern.compile("owns|((ultimate_)?beneficial_)?owner(_of)?|shareholder(_of)?");
+      Pattern.compile(
+          "owns|((ultimate_)?beneficial_|majority_|minority_|sole_)?(owner|ownership|shareholder|shareholding)(_of|_of_shares)?");
   private static final Pattern OWNED =
       Pattern.compile("(is_)?(owned(_or)?(_controlled)?_by|subsidiary_of)");
   private static final Pattern DIRECTS = Pattern.compile("directs|director(_of)?");

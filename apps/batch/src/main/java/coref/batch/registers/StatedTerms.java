@@ -1,5 +1,7 @@
 package coref.batch.registers;
 
+import coref.model.dates.FilingDate;
+import coref.model.mentions.JsonValues;
 import coref.model.mentions.Relation;
 import coref.model.mentions.RelationJson;
 import coref.model.text.DateRange;
@@ -51,7 +53,9 @@ final class StatedTerms {
   StatedTerms shareBetween(String min, String max) {
     minShare = RelationJson.percent(min);
     maxShare = RelationJson.percent(max);
-    return this;
+    return minShare != null && maxShare != null && minShare > maxShare
+        ? shareBetween(max, min)
+        : this;
   }
 
   StatedTerms start(String text) {
@@ -63,7 +67,7 @@ final class StatedTerms {
   }
 
   private StatedTerms date(String text, List<String> dates, String caption) {
-    String date = DateRange.isoDate(text);
+    String date = FilingDate.ofJson(JsonValues.quoted(text));
     if (date != null) {
       dates.add(date);
     } else if (!text.isBlank()) {

@@ -169,7 +169,7 @@ final class ColumnLayout {
             used.addAll(columns);
           }
         });
-    FIELDS.stream()
+    Stream.concat(FIELDS.stream(), Stream.of(RelationJson.FIELD))
         .filter(sources::containsKey)
         .forEach(field -> fields.put(field, attributes.remove(field)));
     List<String> unused =

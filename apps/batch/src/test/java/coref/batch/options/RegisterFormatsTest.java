@@ -236,10 +236,9 @@ class RegisterFormatsTest {
         .containsExactly(
             "c [{'from':'p','kind':'directs','end':'2021-10-05','role':'boardChair'},"
                 + "{'from':'p','kind':'owns','share':100,'start':'2018-05-01','end':'2021-09-30','role':'shareholding'},"
-                + "{'from':'p','kind':'owns','share_min':25,'share_max':50,'start':'2021-10-01','end':'2023-03-03','role':'shareholding'}]");
-    assertThat(notes)
-        .anyMatch(note -> note.endsWith("is not disclosed: 1"))
-        .anyMatch(note -> note.endsWith("unnamed 1"));
+                + "{'from':'p','kind':'owns','share_min':25,'share_max':50,'start':'2021-10-01','end':'2023-03-03','role':'shareholding'},"
+                + "{'from':'undisclosed:q','kind':'interest_in'}]");
+    assertThat(notes).anyMatch(note -> note.endsWith("unnamed 1"));
   }
 
   @Test
@@ -259,6 +258,45 @@ class RegisterFormatsTest {
                 + "{'from':'p','kind':'owns','end':'2020-06-01','role':'shareholding, indirect'}]");
     assertThatThrownBy(() -> read("{\"statements\":[]}", "bods"))
         .hasMessageContaining("give a list of statements");
+  }
+
+  @Test
+  void aChangedShareBeginsWithItsStatementAndABareClosingEndsIt() throws IOException {
+    String version =
+        """
+        {"recordId":"r","recordType":"relationship","statementDate":"%s","recordStatus":"%s","recordDetails":{"subject":"c","interestedParty":"p","interests":[%s]}}
+        """;
+    String share = "{\"type\":\"shareholding\",\"share\":{\"exact\":%d},\"startDate\":\"2015\"}";
+    String statements =
+        "{\"recordId\":\"c\",\"recordType\":\"entity\",\"recordDetails\":{\"name\":\"Nib\"}}\n"
+            + String.format(version, "2019-01-01", "new", share.formatted(100))
+            + String.format(version, "2022-01-01", "updated", share.formatted(5))
+            + String.format(version, "2023-01-01", "updated", share.formatted(5))
+            + String.format(version, "2024-01-01", "closed", "");
+
+    assertThat(relations(read(statements, "bods")))
+        .containsExactly(
+            "c [{'from':'p','kind':'owns','share':100,'start':'2015','end':'2021-12-31','role':'shareholding'},"
+                + "{'from':'p','kind':'owns','share':5,'start':'2022-01-01','end':'2024-01-01','role':'shareholding'}]");
+  }
+
+  @Test
+  void aLocalDateIsReadAndAFragmentIsCounted() throws IOException {
+    String pointer =
+        """
+        {"DATA_SOURCE":"Z","RECORD_ID":"1","NAME_ORG":"Nib","REL_POINTER_DOMAIN":"Z","REL_POINTER_KEY":2,"REL_POINTER_ROLE":"shareholding 75-100%","REL_POINTER_THRU_DATE":"1/31/2001"}
+        """;
+    assertThat(relations(read(pointer, "senzing")))
+        .containsExactly(
+            "Z:1 [{'to':'Z:2','kind':'owns','share_min':75,'share_max':100,'end':'2001-01-31','role':'shareholding 75-100%'}]");
+
+    String fragment =
+        """
+        {"id":"a","schema":"Person","properties":{"name":["Ann Quill"]}}
+        {"id":"o","schema":"Ownership","properties":{"owner":["a"]}}
+        """;
+    assertThat(relations(read(fragment, "ftm"))).isEmpty();
+    assertThat(notes).anyMatch(note -> note.endsWith("lack an end: 1"));
   }
 
   private static List<String> relations(List<Mention> mentions) {

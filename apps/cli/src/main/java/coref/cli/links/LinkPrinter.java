@@ -92,7 +92,9 @@ final class LinkPrinter {
     String id = answer.path("id").asText();
     heading("Owners of " + describe(answer.path("id")));
     printOwners(id, linksTo, new HashSet<>(Set.of(id)), new HashSet<>(Set.of(id)));
-    if (linksTo.isEmpty() && answer.path("complete").asBoolean()) {
+    if (linksTo.isEmpty()
+        && entities.get(id).path("unknown_owners").isEmpty()
+        && answer.path("complete").asBoolean()) {
       line(1, "No filing states an owner.");
     }
     printSkipped();
@@ -104,6 +106,12 @@ final class LinkPrinter {
   private void printOwners(
       String owned, Map<String, List<JsonNode>> linksTo, Set<String> chain, Set<String> listed) {
     int depth = chain.size();
+    for (JsonNode relation : entities.get(owned).path("unknown_owners")) {
+      line(
+          2 * depth - 1,
+          "Unknown: the mention " + relation.path("from").asText() + " is not stored");
+      line(2 * depth, Relation.OWNS + terms(relation));
+    }
     for (JsonNode link : linksTo.getOrDefault(owned, List.of())) {
       String id = link.path("from").asText();
       JsonNode owner = entities.get(id);

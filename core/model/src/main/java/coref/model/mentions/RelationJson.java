@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -31,6 +32,9 @@ public final class RelationJson {
   public static final int MAX_KIND_LENGTH = 64;
   public static final int MAX_ROLE_LENGTH = 256;
 
+  private static final List<String> FIELDS =
+      List.of("to", "from", "kind", "share", "share_min", "share_max", "start", "end", "role");
+  private static final Pattern END = Pattern.compile("[\"'](to|from)\\\\?[\"'] ?:");
   private static final JsonFactory JSON = new JsonFactory();
   private static final Pattern LIST_OF_OBJECTS = Pattern.compile("\\[\\s*\\{");
   private static final Pattern PERCENT = Pattern.compile("\\d{1,3}(\\.\\d{1,30})?([eE]-?\\d\\d?)?");
@@ -56,6 +60,7 @@ public final class RelationJson {
           "\"relations\" is a field of the filing; put each relation on one of its two mentions, or name the field \"_relations\"");
     }
     if (!isStatedBy(mention)) {
+      mention.extra().forEach(RelationJson::requireNoNearMiss);
       return mention;
     }
     List<Relation> relations =
@@ -73,6 +78,32 @@ public final class RelationJson {
     return mention;
   }
 
+  /** Relations in another shape would be taken for evidence. */
+  private static void requireNoNearMiss(String field, String value) {
+    if (field.strip().equalsIgnoreCase(FIELD) && END.matcher(value).find()) {
+      throw new BadInputException(
+          "\"%s\" seems to hold relations; write them as \"relations\":[{\"to\":...}], a list of objects outside any quotes"
+              .formatted(field.strip()));
+    }
+  }
+
+  /** Reads the item at which the parser stands. A field that is a list or an object has null. */
+  private static Map<String, String> fieldsOf(JsonParser json) throws IOException {
+    Map<String, String> fields = new TreeMap<>();
+    if (!json.isExpectedStartObjectToken()) {
+      json.skipChildren();
+      return fields;
+    }
+    for (String key; (key = json.nextFieldName()) != null; ) {
+      boolean isNested = json.nextToken().isStructStart();
+      String text = JsonValues.text(json);
+      if (!text.isEmpty() && !key.startsWith("_")) {
+        fields.put(key, isNested ? null : text);
+      }
+    }
+    return fields;
+  }
+
   private static List<Relation> read(String list, Consumer<String> flaws) {
     List<Relation> relations = new ArrayList<>();
     try (JsonParser json = MentionJson.parserAtStartOf(list)) {
@@ -83,9 +114,7 @@ public final class RelationJson {
                   .formatted(MAX_PER_MENTION));
           break;
         }
-        Map<String, String> fields =
-            json.isExpectedStartObjectToken() ? JsonValues.entries(json) : Map.of();
-        json.skipChildren();
+        Map<String, String> fields = fieldsOf(json);
         try {
           relations.add(relationOf(fields));
         } catch (BadInputException e) {
@@ -104,23 +133,35 @@ public final class RelationJson {
       throw new BadInputException(
           "give the other mention's id in either \"to\" or \"from\", and not in both");
     }
+    fields.forEach(RelationJson::requireKnown);
     String role = fields.get("role");
     if (role != null && role.length() > MAX_ROLE_LENGTH) {
       throw new BadInputException(
           "\"role\" is over %d characters; shorten it".formatted(MAX_ROLE_LENGTH));
     }
     DateRange period = DateRange.of("start", fields.get("start"), "end", fields.get("end"));
+    Double min = share(fields, "share_min");
+    Double max = share(fields, "share_max");
+    if (min != null && max != null && min > max) {
+      throw new BadInputException("\"share_min\" is above \"share_max\"; swap them");
+    }
     return new Relation(
         MentionJson.checkId(fields.get(outgoing ? "to" : "from")),
         outgoing,
         checkKind(fields.getOrDefault("kind", "")),
-        new Relation.Terms(
-            share(fields, "share"),
-            share(fields, "share_min"),
-            share(fields, "share_max"),
-            period.from(),
-            period.to(),
-            role));
+        new Relation.Terms(share(fields, "share"), min, max, period.from(), period.to(), role));
+  }
+
+  /** An end under another name would be ignored, and a former owner taken for a present one. */
+  private static void requireKnown(String field, String value) {
+    if (!FIELDS.contains(field)) {
+      throw new BadInputException(
+          "it has a field that is none of %s; rename that, or begin its name with _"
+              .formatted(String.join(", ", FIELDS)));
+    }
+    if (value == null) {
+      throw new BadInputException("\"%s\" has to be one value".formatted(field));
+    }
   }
 
   /** The kind as relations have it. */

@@ -47,8 +47,11 @@ public final class NetworkReader {
   public record NetworkRequest(
       String entity, int hops, Mention.Type type, LinkFilter filter, int limit) {}
 
-  /** {@code isEnd} is true if all of its ties were read, and it has none that the filter takes. */
-  public record Member(EntityPreview entity, int hops, boolean isEnd) {}
+  /**
+   * @param isEnd whether all its ties were read, and the filter takes none, not even a dangling one
+   * @param dangling its relations with mentions that the snapshot lacks
+   */
+  public record Member(EntityPreview entity, int hops, boolean isEnd, Tie dangling) {}
 
   /** The tie is as {@code from} sees it. If all its relations point one way, the link does too. */
   public record Link(String from, String to, Tie tie) {}
@@ -188,7 +191,9 @@ public final class NetworkReader {
     for (EntityPreview preview : previews) {
       long id = EntityIds.parse(preview.id());
       listed.add(id);
-      network.members.add(new Member(preview, hopsTo.get(id), ends.contains(id)));
+      Tie dangling = walk.graph().danglingOf(id);
+      boolean isEnd = ends.contains(id) && dangling.relations().isEmpty();
+      network.members.add(new Member(preview, hopsTo.get(id), isEnd, dangling));
     }
     links.forEach(
         (pair, tie) -> {

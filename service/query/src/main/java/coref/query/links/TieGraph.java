@@ -50,6 +50,9 @@ final class TieGraph {
 
     /** The entities for which a relation with this one was read. */
     LongSet relatedBy;
+
+    /** Its relations with mentions that the snapshot lacks. */
+    Tie dangling;
   }
 
   private static final Node UNKNOWN = new Node();
@@ -77,6 +80,18 @@ final class TieGraph {
     theirs.relatedBy = theirs.relatedBy == null ? new LongOpenHashSet(2) : theirs.relatedBy;
     own.relations.computeIfAbsent(other, absent -> new ArrayList<>(1)).add(relation);
     theirs.relatedBy.add(entity);
+  }
+
+  void addDangling(long entity, StatedRelation relation) {
+    Node own = node(entity);
+    own.dangling = own.dangling == null ? new Tie() : own.dangling;
+    own.dangling.add(relation);
+  }
+
+  /** The entity's relations with mentions that the snapshot lacks. */
+  Tie danglingOf(long entity) {
+    Tie dangling = nodes.getOrDefault(entity, UNKNOWN).dangling;
+    return dangling == null ? new Tie() : dangling;
   }
 
   private Node node(long entity) {

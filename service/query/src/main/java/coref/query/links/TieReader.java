@@ -1,11 +1,11 @@
 package coref.query.links;
 
 import coref.inference.schema.EntityIds;
+import coref.model.dates.FilingDate;
 import coref.model.mentions.Mention;
 import coref.model.mentions.Relation;
 import coref.query.index.DocumentIndex;
 import coref.query.links.TieGraph.Filing;
-import coref.query.profile.FilingDate;
 import coref.query.shard.ConfidenceQueries.MentionIdQuery;
 import coref.query.shard.EntityOfMentionQuery;
 import coref.query.shard.ShardClient;
@@ -250,6 +250,8 @@ final class TieReader {
       for (int i = 0; i < targets.size(); i++) {
         if (targets.get(i) != EntityIds.NONE) {
           graph.addRelation(outgoing.get(i).entity, targets.get(i), outgoing.get(i).relation);
+        } else {
+          graph.addDangling(outgoing.get(i).entity, outgoing.get(i).relation);
         }
       }
     }

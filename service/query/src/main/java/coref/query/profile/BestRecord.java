@@ -1,6 +1,7 @@
 package coref.query.profile;
 
 import coref.dataflow.codec.Hashes;
+import coref.model.dates.FilingDate;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
 import coref.model.features.MentionAttributes;

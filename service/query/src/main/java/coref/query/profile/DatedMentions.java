@@ -3,6 +3,7 @@ package coref.query.profile;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.inference.schema.EntityIds;
+import coref.model.dates.FilingDate;
 import coref.model.mentions.Mention;
 import coref.model.text.DateRange;
 import coref.query.SnapshotReader;

@@ -1,5 +1,6 @@
 package coref.query.profile;
 
+import coref.model.dates.FilingDate;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package coref.query.profile;
 
 import coref.inference.schema.EntityIds;
+import coref.model.dates.FilingDate;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader.EntityListing;
 import coref.query.SnapshotReader.EntitySample;

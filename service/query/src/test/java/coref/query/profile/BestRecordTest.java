@@ -3,6 +3,7 @@ package coref.query.profile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.schema.EntityIds;
+import coref.model.dates.FilingDate;
 import coref.model.mentions.Mention;
 import coref.query.ScriptedCorpus;
 import coref.query.SnapshotReader.EntitySample;

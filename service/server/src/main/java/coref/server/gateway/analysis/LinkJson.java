@@ -105,6 +105,8 @@ record LinkJson(LongConsumer memory) {
       json.writeNumberField("hops", member.hops());
       if (ofOwners) {
         json.writeBooleanField("ultimate", member.isEnd() && member.hops() > 0);
+        json.writeFieldName("unknown_owners");
+        writeRelations(member.dangling(), json);
       }
       json.writeEndObject();
     }

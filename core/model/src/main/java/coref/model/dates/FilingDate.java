@@ -1,6 +1,5 @@
-package coref.query.profile;
+package coref.model.dates;
 
-import coref.model.dates.DateParser;
 import coref.model.mentions.JsonValues;
 import coref.model.mentions.Mention;
 import java.time.YearMonth;
