@@ -50,10 +50,12 @@ In `SuccessionTest` a real epoch runs not one task twice when only distributors 
 On 32 real nodes, the distributor's node and another were cut off. The successor was elected after 4 s and continued 12 s later, and 105 queries failed at sound nodes. The checker's `cut-distributor-and-plain-node-mid-day` showed the same 4 and 12.4 s on six nodes, when the two served the same shards.
 
 - **6 s were a wait for a worker of those shards,** until their sessions ended, although the third owner had the files. A successor that has an attempt to continue now waits only for a shard that nobody in reach can run. In `SuccessionTest` that takes an epoch from 19 simulated seconds to under 10.
-- **Queries asked only the two servers,** and went elsewhere only once both had failed, which a silent one does late. They now ask the third owner after an eighth of their deadline.
+- **Queries asked only the two servers,** and went elsewhere only once both had failed, which a silent one does late. They now ask the third owner after an eighth of their deadline. With two such nodes of five paused, 18 of 200 look-ups failed in 0.3.0, and none now; the slowest took 0.56 s.
 - 3 s pass until the second node counts as silent, and 3 s in replaying the shards. Both remain.
 
 Neither fix helps where [derived tables have two copies](two-copies-of-derived-tables.md). The real day lost 58 s, so most of its loss is not explained by this.
+With `derived-copies=2`, the checker's `split` of five nodes stopped epochs for 85 s, and 842 of 6,222 queries failed on the larger side. No promise was broken.
+In the checker's days the successor also spends 9 to 10 s before `SummarizeMentions`. We take that for the fit of a corpus that has grown many times over, and have not confirmed it.
 
 ## What stands in the way
 
