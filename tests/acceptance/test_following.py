@@ -165,6 +165,18 @@ def test_commands_and_python_keep_a_list_and_report_each_change_once(
         own.watchlist("case-17")
 
 
+@pytest.mark.parametrize("view", ["network", "owners"])
+def test_a_partial_answer_without_links_does_not_say_that_there_are_none(
+    page: Page, service: Service, client: Client, view: str
+) -> None:
+    page.route(f"**/{view}?*limit=300*", lambda route: route.continue_(url=route.request.url.replace("=300", "=1")))
+    sign_in(page, service, f"{view}?id={client.mention('deed-3/harbour').entity}")
+    expect(page.get_by_text("This is only a part.")).to_be_visible()
+    expect(page.get_by_text("No filing")).to_have_count(0)
+    page.get_by_role("link", name="its links").click()
+    expect(page.get_by_role("link", name="Quillon Holdings Ltd")).to_be_visible()
+
+
 def test_dates_narrow_a_search_and_an_entity(page: Page, service: Service, client: Client) -> None:
     ida = client.mention("deed-1/ida").entity
     wanted = ["notice-2020/ida", "notice-2021/ida"]

@@ -2,7 +2,7 @@
 
 import { get, path } from "./api.js";
 import { downloadButton, pagesOf } from "./csv.js";
-import { form, go, h } from "./dom.js";
+import { address, form, go, h } from "./dom.js";
 import { count, number } from "./format.js";
 import { drawing } from "./graph.js";
 import { card, dateRangeForm, empty, entityLink, field, heading, tabs } from "./parts.js";
@@ -102,9 +102,14 @@ function view(name, title, answer, { resource, query }, controls, content) {
         answer,
         `This is only a part. The page reads up to ${MOST_READ} entities, and the download more.`,
       ),
-      content,
+      answer.complete || answer.links.length > 0 ? content : tooLarge(own),
     ],
   };
+}
+
+function tooLarge({ id }) {
+  const links = h("a", { href: address("links", { id }) }, "its links");
+  return empty("This is too large to draw", "You can page through ", links, ".");
 }
 
 function csvRows({ entities, links }) {

@@ -62,7 +62,7 @@ export function tieList(links, entities) {
     const [near, far] = [entities.get(link.from), entities.get(link.to)];
     const filings =
       link.documents.length > 0 &&
-      h("div", { class: "muted small" }, "Named together in ", filingLinks(link, near.id, far.id));
+      h("div", { class: "muted small" }, "Filings: ", filingLinks(link, near.id, far.id));
     const names = h("div", {}, entityLink(near.id, near.name), " and ", entityLink(far.id, far.name));
     return h("li", { class: "alternative", "data-row": true }, names, relationList(link, near, far), filings);
   }
