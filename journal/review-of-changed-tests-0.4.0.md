@@ -107,3 +107,43 @@ A reader who wrote none of them read the diff of every existing test, case, orac
 | All others | Names, signatures and further rows only |
 
 `bench/day-under-faults` has larger days, and strikes later. Its figures cannot be compared with earlier ones.
+
+## The changes since `01b1a1ec8`
+
+A reader who wrote none of them read the diff of every existing test, case, checker rule and promise up to `adfcdbec1`, and one earlier reversal. No timeout or limit of time was loosened.
+
+### Made strict again
+
+| test | what it had lost | now |
+|-|-|-|
+| `ShortEpochsTest.aSteadyFeed…` | The shape of all epochs after the sixth. They could all have been full ones | A full epoch comes exactly after three short ones that did not settle |
+| `MentionAttacherTest.smallEpochsShare…` | An epoch now takes a probe for eight mentions, and the new bound allowed half of that, or any number more | Bounded on both sides |
+
+### The oracle was wrong
+
+`random-histories` (`NODES=3 STEPS=20 SEED=41 SPLITS=1 BASE=0`) once rejected a merge of entities that was `held` and `in_force` with `bound` 0. That is how a merge is listed while all its mentions are withdrawn: nothing stands against it, and it binds them when they return. The oracle demanded exactly one entity in a passing epoch, and skipped such a decision in a settled one.
+
+It now allows none, and demands two things more. A standing decision on entities has a mention in the snapshot or one that was ever withdrawn, and a settled snapshot's listing of it is judged like any other.
+`merge-of-withdrawn-entities-stands` shows the state on every run, also after a restore. Seed 41 held in one run since, which proves little, as timing cuts its epochs. The manual now says how such a merge is listed.
+
+### Weaker, because the promise has changed
+
+| test | what is no longer checked | where the product says so |
+|-|-|-|
+| P90, P129, P227 | **That epochs go on with any two nodes down,** and that every file has three copies. On dense disks the derived ones have two. Most fault tests run on roomy disks, and so with three | The changelog, the limits and docs/deploy.md. This review added the README, the API's promises, the pages on faults and upgrading, P129 and P227 |
+| `ReplicaSimulation`, in its new runs | That a derived file keeps a third copy during faults while the plan asks for three. It has to have it in the end. The old runs have only files of the record, and their seeds and bounds | |
+| `FolderFormatTest` | That an upgrade is refused with half of the stored bytes free. It needs a quarter | docs/upgrading.md |
+| `ShardTest.shardsThatFillAlike…` (deleted) | That shards merge in different small epochs. `SmallEpochMergesTest` demands the opposite. Nothing bounds how long such an epoch takes | docs/storage-format.md |
+
+### As strict, or stricter
+
+| tests | |
+|-|-|
+| `answer-made-again-is-overlooked`, `link-made-again-outruns-the-limit` | **Their workload and timing changed:** two feeds are twice as large, and they wait for cuts where they slept. A set-up that sees that it missed its moment begins again, up to five times, and a verdict never does. With the old bug planted, both fail: 6 merges were accepted, and a chain reached 10,202 decisions |
+| `BlockingStageTest.oneCommonKey…`, reversed in `c04e54d2e` | The old form demanded the saving that broke `chain-is-taken-for-a-role`. The new one is as exact, and that case holds |
+| Five cases that lose a blob | They skip one that was collected meanwhile, and are not judged if all were |
+| `random-histories` | It judges links, dates and stored watchlists too. A new action gives every seed another course, the `short-history` cases included. None of those is named as the test of a fix |
+| `IdleSearchSchedulerTest` | Its clock stands still, so a slice cannot yield by running out of time. A new test moves the clock |
+| `LinkReaderTest`, `UnsupportedFiltersTest`, `InputOptionsTest`, `RegisterFormatsTest` | Sampling is asked for, with the old bounds. A closed range is accepted, and four bad ones are refused. Relations are demanded |
+| `SearchNameTest`'s hash, the digests and the counts | They follow intended changes. The directory's format was raised, and no count has risen |
+| All others | Names, signatures and further assertions only. The checker's planted patches still apply |
