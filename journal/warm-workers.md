@@ -67,3 +67,10 @@ One cluster as above, days of 60,000 without queries, no lending and equal share
 Not built: a warm-up on a sample of real mentions, which would put text that may be erased into one more folder; and a znode for each cold worker, which we wrote and replaced by one bit in the heartbeat before it was committed.
 
 On 24 nodes this work was timed only [together with all other changes](../docs/results.md#24-nodes-on-one-machine). The share at barriers there fell from 54% with the prototype to 29%.
+
+## The servers' warm-up slowed a feed
+
+On ten real nodes, a feed's epochs took 4 to 5 s for exactly a minute after the last day, and 1.3 s from then on. In that minute each server had 30% of its core, and its packets about as much. It was this warm-up: it had waited through the load and three days, and took a feed for quiet.
+We had first taken the same load after a base for the benchmark's own queries. It may also be why queries were slower during a feed.
+
+It now asks once a second while any mention waits, and not every 20 ms. To stop altogether would leave a restarted server cold under a feed that never ends. The change was not timed on real nodes.

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * costs ten times as much, and a full load would keep the first analysts waiting for seconds.
  *
  * <p>It pauses from the arrival of many mentions to the end of their epoch, whose stages all wait
- * for the busiest node. See journal/warm-workers.md.
+ * for the busiest node, and it slows down under a feed. See journal/warm-workers.md.
  */
 final class JitWarmup implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(JitWarmup.class);
@@ -38,6 +38,10 @@ final class JitWarmup implements Runnable {
 
   private static final int QUERIES = 3_000;
   private static final long PAUSE_MILLIS = 20;
+
+  /** At full pace the warm-ups take half of each core, and a feed's epochs four times as long. */
+  private static final long FEED_PAUSE_MILLIS = 1_000;
+
   private static final long BUSY_PAUSE_MILLIS = 3_000;
   private static final int TIMEOUT_MILLIS = 30_000;
 
@@ -46,18 +50,35 @@ final class JitWarmup implements Runnable {
     long mentions() throws IOException;
   }
 
+  /** Lets time pass. */
+  interface Sleeper {
+    void sleep(long millis) throws InterruptedException;
+  }
+
   private final ObjectMapper json = new ObjectMapper();
   private final URI url;
   private final String token;
   private final LongSupplier mentions;
   private final LongSupplier queries;
   private final Backlog backlog;
+  private final Sleeper sleeper;
 
   /**
    * @param mentions how many the newest snapshot has; 0 while there is to be no warm-up
    * @param queries how many the gateway has put to shards, whoever asked
    */
   JitWarmup(URI url, String token, LongSupplier mentions, LongSupplier queries, Backlog backlog) {
+    this(url, token, mentions, queries, backlog, Thread::sleep);
+  }
+
+  JitWarmup(
+      URI url,
+      String token,
+      LongSupplier mentions,
+      LongSupplier queries,
+      Backlog backlog,
+      Sleeper sleeper) {
+    this.sleeper = sleeper;
     this.backlog = backlog;
     this.url = url;
     this.token = token;
@@ -69,7 +90,7 @@ final class JitWarmup implements Runnable {
   public void run() {
     try {
       while (mentions.getAsLong() < MIN_MENTIONS) {
-        Thread.sleep(1_000);
+        sleeper.sleep(1_000);
       }
       for (JsonNode mention : sample()) {
         if (awaitIdle()) {
@@ -86,10 +107,13 @@ final class JitWarmup implements Runnable {
   /** Returns false once the server has had enough practice. */
   private boolean awaitIdle() throws IOException, InterruptedException {
     for (long before; (before = queries.getAsLong()) < QUERIES; ) {
-      Thread.sleep(PAUSE_MILLIS);
-      if (backlog.mentions() >= LARGE_EPOCH_MENTIONS) {
-        Thread.sleep(BUSY_PAUSE_MILLIS);
-      } else if (queries.getAsLong() == before) {
+      long waiting = backlog.mentions();
+      if (waiting >= LARGE_EPOCH_MENTIONS) {
+        sleeper.sleep(BUSY_PAUSE_MILLIS);
+        continue;
+      }
+      sleeper.sleep(waiting == 0 ? PAUSE_MILLIS : FEED_PAUSE_MILLIS);
+      if (queries.getAsLong() == before) {
         return true;
       }
     }

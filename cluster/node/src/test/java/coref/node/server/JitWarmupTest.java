@@ -15,9 +15,10 @@ import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class JitWarmupTest {
+  private final AtomicLong sleptMillis = new AtomicLong();
+
   /** What is asked, after the sample, of a gateway that has one mention. */
-  private static List<String> asked(LongSupplier queries, JitWarmup.Backlog backlog)
-      throws IOException {
+  private List<String> asked(LongSupplier queries, JitWarmup.Backlog backlog) throws IOException {
     List<String> paths = new CopyOnWriteArrayList<>();
     HttpServer gateway =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -33,7 +34,7 @@ class JitWarmupTest {
     gateway.start();
     try {
       URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
-      new JitWarmup(url, "token", () -> 1_000_000, queries, backlog).run();
+      new JitWarmup(url, "token", () -> 1_000_000, queries, backlog, sleptMillis::addAndGet).run();
       return paths.subList(1, paths.size());
     } finally {
       gateway.stop(0);
@@ -45,6 +46,14 @@ class JitWarmupTest {
     assertThat(asked(() -> 0, () -> 2_000))
         .containsExactly(
             "/v1/mentions/f%231", "/v1/entities/e1?limit=10", "/v1/search?similar=true&name=Ada");
+  }
+
+  @Test
+  void aFeedSlowsTheQuestionsDown() throws IOException {
+    assertThat(asked(() -> 0, () -> 0)).hasSize(3);
+    long whenIdle = sleptMillis.getAndSet(0);
+    assertThat(asked(() -> 0, () -> 500)).hasSize(3);
+    assertThat(sleptMillis.get()).isGreaterThan(20 * whenIdle);
   }
 
   @Test
