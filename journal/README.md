@@ -71,7 +71,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Households without birth dates](households-without-dates.md)
 - [Words that look alike](words-that-look-alike.md)
 - [A new source, before its refit](a-new-source.md)
-- [Mentions in one document](mentions-in-one-document.md)
+- [Mentions in one document](mentions-in-one-document.md), and [the names of a filing's other parties](names-of-the-other-parties.md) *(not built)*
 - [A hard corpus that keeps no state](a-corpus-without-state.md)
 - [Making the rivals strong](strong-rivals.md)
 
