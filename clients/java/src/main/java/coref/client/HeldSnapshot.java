@@ -2,8 +2,10 @@ package coref.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.dataflow.Sharding;
+import coref.store.export.ExportFile;
 import coref.store.snapshot.EpochLeases;
 import java.io.IOException;
+import java.util.function.Consumer;
 
 /**
  * Keeps a snapshot from being retired until it is closed. A stream does that only while the gateway
@@ -14,15 +16,21 @@ public final class HeldSnapshot implements AutoCloseable {
   /** A stream that breaks is fetched again, so none should be long. */
   private static final long MENTIONS_PER_STREAM = 250_000;
 
+  /** The same for a stream that is read into memory. */
+  private static final long MENTIONS_PER_SHORT_STREAM = 25_000;
+
+  private static final int MAX_CONCURRENT_STREAMS = 4;
   private static final String HOLD = "?hold=true";
 
+  private final CorefClient client;
   private final JsonNode figures;
   private final Thread holder;
 
   /** The epoch is a number, or "latest". */
   public HeldSnapshot(CorefClient client, String epoch) throws IOException, InterruptedException {
+    this.client = client;
     figures = client.get("/v1/snapshots/" + CorefClient.encode(epoch) + HOLD, "epoch");
-    holder = new Thread(() -> hold(client), "export-lease");
+    holder = new Thread(this::hold, "export-lease");
     holder.setDaemon(true);
     holder.start();
   }
@@ -41,7 +49,22 @@ public final class HeldSnapshot implements AutoCloseable {
     return (int) Math.min(wanted, Sharding.BUCKETS / parts);
   }
 
-  private void hold(CorefClient client) {
+  /** Gives each line of one of the snapshot's streams, from several threads and in no order. */
+  public void forEachLine(ExportFile kind, Consumer<String> consumer)
+      throws IOException, InterruptedException {
+    long wanted = 1 + figures.path("mentions").asLong() / MENTIONS_PER_SHORT_STREAM;
+    long parts = Math.min(wanted, Sharding.BUCKETS);
+    try (ParallelTasks streams = new ParallelTasks(MAX_CONCURRENT_STREAMS)) {
+      for (int part = 0; part < parts; part++) {
+        String path =
+            "/v1/snapshots/" + epoch() + "/" + kind.label() + "?part=" + part + "&parts=" + parts;
+        streams.start(() -> client.lines(path).filter(line -> !line.isEmpty()).forEach(consumer));
+      }
+      streams.awaitAll();
+    }
+  }
+
+  private void hold() {
     try {
       while (true) {
         Thread.sleep(EpochLeases.RENEWAL_INTERVAL.toMillis());
