@@ -166,6 +166,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Links, paths and relations, worked out on request](links-and-relations.md)
 - [Screening: finding aliases without a new table](screening-aliases.md)
 - [Confidence, the review queue, strictness and learning from answers](confidence.md)
+- [Evaluating by a user's own labels](evaluating-own-labels.md)
 - [Text: more keys, many namesakes, and inflected names](namesakes-and-endings.md)
 
 **The promises**

@@ -250,6 +250,16 @@ def test_strictness_splits_entities_and_the_export_verifies(client: Client, serv
     assert abs(client.snapshot().entities - before) < (strict - before) / 4
 
 
+def test_a_table_of_answers_scores_the_service(service: Service, corpus: Path, tmp_path: Path) -> None:
+    service.run("questions", "--out", tmp_path / "q.csv", "--limit", 20)
+    answer_as_excel_saves(tmp_path / "q.csv", corpus, tmp_path / "a.csv")
+    pd.read_csv(tmp_path / "a.csv", sep=";", encoding="cp1252").to_excel(tmp_path / "a.xlsx")
+    from_csv = service.run("evaluate", "--labels", tmp_path / "a.csv", "--encoding", "cp1252", "--json").stdout
+    from_workbook = service.run("evaluate", "--labels", tmp_path / "a.xlsx", "--json").stdout
+    assert json.loads(from_csv) | {"epoch": 0} == json.loads(from_workbook) | {"epoch": 0}
+    assert 15 <= json.loads(from_csv)["pairs"] <= 19
+
+
 def test_answers_in_a_table_teach_the_service_until_that_is_undone(
     client: Client, service: Service, corpus: Path, tmp_path: Path
 ) -> None:

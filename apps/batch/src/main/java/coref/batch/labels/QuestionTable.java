@@ -122,11 +122,11 @@ public final class QuestionTable {
     return cells.stream().map(cell -> cell.strip().toLowerCase(Locale.ROOT)).toList();
   }
 
-  private static String cell(List<String> cells, int column) {
+  static String cell(List<String> cells, int column) {
     return column < cells.size() ? cells.get(column) : "";
   }
 
-  private static boolean isYes(String same) {
+  static boolean isYes(String same) {
     if (!YES.contains(same) && !NO.contains(same)) {
       throw new BadInputException(
           "\"same\" is \"%.40s\"; expected yes, no or nothing".formatted(same));

@@ -1,2 +1,2 @@
-/** The table in which questions go to analysts, and their answers come back. */
+/** The tables that analysts fill in: answers to questions, and labels to evaluate by. */
 package coref.batch.labels;

@@ -1,5 +1,10 @@
 package coref.cli.tools;
 
+import coref.cli.evaluation.LabelEvaluation;
+import coref.cli.evaluation.LabelOptions;
+import coref.cli.evaluation.LabelReport;
+import coref.cli.options.ClientOptions;
+import coref.common.BadInputException;
 import coref.tools.corpus.CorpusFolder;
 import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.evaluation.AssignmentFile;
@@ -10,26 +15,45 @@ import coref.tools.evaluation.FalseMerge;
 import coref.tools.evaluation.FileEvaluation;
 import coref.tools.evaluation.QualityScores;
 import coref.tools.evaluation.QualityScores.PrecisionRecall;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "evaluate", description = "Pairwise and B-cubed precision, recall and F1.")
-public final class EvaluateCommand implements Runnable {
+@Command(
+    name = "evaluate",
+    customSynopsis = {
+      "coref evaluate [OPTIONS] TRUTH.tsv PREDICTED.tsv",
+      "   or: coref evaluate [OPTIONS] --labels FILE [PREDICTED.tsv]"
+    },
+    description = "Precision, recall and F1, against the whole truth or your own labels.")
+public final class EvaluateCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
   @Spec CommandSpec spec;
+  @Mixin ClientOptions service;
+  @Mixin LabelOptions labels;
 
-  @Parameters(index = "0", paramLabel = "TRUTH.tsv", description = "Each mention's true entity.")
-  Path truth;
-
-  @Parameters(index = "1", paramLabel = "PREDICTED.tsv", description = "The assignment to score.")
-  Path predicted;
+  @Parameters(
+      arity = "0..2",
+      paramLabel = "FILE",
+      description = {
+        "TRUTH.tsv has each mention's true entity, and PREDICTED.tsv is the assignment to score.",
+        "With --labels and no file, the service's latest snapshot is scored."
+      })
+  List<Path> files = new ArrayList<>();
 
   // Lets a part of a corpus be scored. Off, since a prediction that lost mentions must not pass.
   // Turn it on if they were left out on purpose, as in journal/the-model.md. No gain was measured.
@@ -52,20 +76,48 @@ public final class EvaluateCommand implements Runnable {
   Integer day;
 
   @Override
-  public void run() {
+  public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
+    if (labels.file == null) {
+      compareWithTruth(out);
+    } else {
+      compareWithLabels(out);
+    }
+    out.flush();
+    return 0;
+  }
+
+  private void compareWithLabels(PrintWriter out) throws IOException, InterruptedException {
+    if (files.size() > 1 || day != null) {
+      throw new BadInputException("--labels takes the place of TRUTH.tsv, and has no --day");
+    }
+    LabelEvaluation evaluation = new LabelEvaluation(labels.read());
+    if (files.isEmpty()) {
+      evaluation.predictBy(service.client(TIMEOUT));
+    } else {
+      evaluation.predictBy(new AssignmentFile(files.get(0)));
+    }
+    LabelReport report = evaluation.report(subset);
+    out.println(json ? report.json() : report.text());
+  }
+
+  private void compareWithTruth(PrintWriter out) {
+    if (files.size() != 2) {
+      throw new BadInputException("give TRUTH.tsv and PREDICTED.tsv, or --labels FILE");
+    }
+    Path truth = files.get(0);
+    Path predicted = files.get(1);
     if (day == null) {
       ClusteringEvaluation evaluation = FileEvaluation.read(truth, predicted, subset);
       QualityScores scores = evaluation.scores();
       FalseMerge worst = evaluation.worstMerge();
       out.println(json ? json(scores, "," + json(worst)) : table(scores) + line(worst));
     } else {
-      out.println(describe(slices(), json));
+      out.println(describe(slices(truth, predicted), json));
     }
-    out.flush();
   }
 
-  private Map<EvaluationSlice, QualityScores> slices() {
+  private Map<EvaluationSlice, QualityScores> slices(Path truth, Path predicted) {
     SyntheticCorpus corpus = CorpusFolder.read(truth.toAbsolutePath().getParent());
     DayEvaluation evaluation = new DayEvaluation(corpus, day, day);
     new AssignmentFile(predicted).forEach(evaluation::add);
