@@ -168,6 +168,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Confidence, the review queue, strictness and learning from answers](confidence.md)
 - [Evaluating by a user's own labels](evaluating-own-labels.md)
 - [Text: more keys, many namesakes, and inflected names](namesakes-and-endings.md)
+- [Trying a tuning on a sample](trying-a-tuning.md)
 
 **The promises**
 

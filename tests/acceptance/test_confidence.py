@@ -279,6 +279,19 @@ def test_answers_in_a_table_teach_the_service_until_that_is_undone(
     assert client.tune(answers=answers, dry_run=True)["effect"]["answers"] == 5
 
 
+def test_a_dry_run_samples_only_for_those_who_may_export(client: Client, service: Service) -> None:
+    before = client.tuning().strictness
+    said = service.run("tune", "--strictness", 8, "--dry-run", "--sample", 1000).stdout
+    mentions, now, then = map(int, re.findall(r"sample of (\d+) mentions has (\d+) entities, .* (\d+)", said)[0])
+    assert now < then < mentions < 2000
+    service.run("user", "set", "tia", "read,admin")
+    tia = Service(service.url, service.run("token", "create", "tia").stdout.strip())
+    said = tia.run("tune", "--strictness", 8, "--dry-run").stdout
+    assert "No sample was tried" in said and " like " not in said
+    assert "needs --dry-run" in service.run("tune", "--strictness", 8, "--sample", 10, expect=2).stderr
+    assert "After the next refit" not in service.run("tune").stdout and client.tuning().strictness == before
+
+
 def test_an_administrator_answers_on_the_page_sees_the_effect_and_undoes_it(page: Page, client: Client) -> None:
     page.get_by_role("link", name="Review").click()
     page.get_by_role("link", name="Teach the model").click()

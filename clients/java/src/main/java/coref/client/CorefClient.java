@@ -311,7 +311,12 @@ public final class CorefClient {
 
   /** The lines of a short stream. */
   public Stream<String> lines(String path) throws IOException, InterruptedException {
-    return new String(download(path, ResponseReceiver.inMemory()), UTF_8).lines();
+    return new String(bytes(path), UTF_8).lines();
+  }
+
+  /** The whole of a short download. */
+  public byte[] bytes(String path) throws IOException, InterruptedException {
+    return download(path, ResponseReceiver.inMemory());
   }
 
   /** The length of an answer, of which nothing is kept. */

@@ -70,7 +70,8 @@ public final class QuestionTable {
     return side.stream().map(QuestionTable::describe).distinct().collect(joining(" | "));
   }
 
-  private static String describe(Mention mention) {
+  /** The name and the evidence, cut short if they are long. */
+  public static String describe(Mention mention) {
     List<String> parts = new ArrayList<>(List.of(mention.name()));
     MentionAttributes.of(mention).forEach((key, value) -> parts.add(key + ": " + value));
     Stream.ofNullable(mention.context()).forEach(parts::add);

@@ -23,6 +23,8 @@ import picocli.CommandLine.Parameters;
 
 /** The options of {@code coref resolve}, which the jar for {@code spark-submit} takes too. */
 public final class ResolveOptions {
+  public static final int USUAL_SHARDS = 64;
+
   @Mixin public InputOptions input;
   @Mixin public TuningOptions tuning;
 
@@ -52,7 +54,7 @@ public final class ResolveOptions {
       names = "--shards",
       paramLabel = "N",
       description = "How many workers share the entities. Default: ${DEFAULT-VALUE}.")
-  public int shards = 64;
+  public int shards = USUAL_SHARDS;
 
   @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
   public long seed;
