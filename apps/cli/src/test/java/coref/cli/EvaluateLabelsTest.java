@@ -1,5 +1,6 @@
 package coref.cli;
 
+import static coref.batch.output.SpreadsheetCells.inert;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -20,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class EvaluateLabelsTest {
   private static final String PREDICTED =
-      "a\tx\nb\tx\nc\tx\né\ty\nu\tx\nv\tz\n 7\tz\n8\tz\n8 \tz\n";
+      "a\tx\nb\tx\nc\tx\né\ty\nu\tx\nv\tz\n 7\tz\n8\tz\n8 \tz\n-5\tz\n@k;+1\tz\n'=q\tz\n";
   private static final String CLEAN = "id,entity\na,1\nb,1\nc,2\né,2\n";
 
   @TempDir Path folder;
@@ -71,6 +72,14 @@ final class EvaluateLabelsTest {
   void anIdWithSpacesAroundItIsFoundUnlessAnotherDiffersOnlyByThem() throws IOException {
     assertThat(evaluate("id,entity\n 7,1\nv,2\n", "--json").out).contains("[[\" 7\",\"v\"]]");
     assertThat(evaluate("id,entity\n8,1\n").err).contains("both \"8\" and \"8 \"");
+  }
+
+  @Test
+  void idsThatATableOfQuestionsKeepsFromBeingFormulasAreFound() throws IOException {
+    String written =
+        "first_id,second_id,same\n%s,%s,no\n%s,v,no\n"
+            .formatted(inert("-5"), inert("@k;+1"), inert("'=q"));
+    assertThat(evaluate(written, "--json").out).contains("[[\"-5\",\"@k;+1\"],[\"'=q\",\"v\"]]");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static coref.batch.labels.QuestionTable.cell;
 import coref.batch.formats.InputTable;
 import coref.batch.formats.InputTable.InputRow;
 import coref.batch.formats.TableSyntax;
+import coref.batch.output.SpreadsheetCells;
 import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
 import java.io.IOException;
@@ -68,6 +69,11 @@ public record LabelTable(SortedMap<String, String> entities, SortedMap<Pair, Boo
     return ids;
   }
 
+  /** Without what tables gain and lose: spaces around it, and an apostrophe before a formula. */
+  public static String plainId(String id) {
+    return SpreadsheetCells.unguarded(id.strip()).strip();
+  }
+
   private static List<String> names(List<String> cells) {
     return cells.stream()
         .map(cell -> cell.strip().toLowerCase(Locale.ROOT).replace(' ', '_'))
@@ -118,7 +124,7 @@ public record LabelTable(SortedMap<String, String> entities, SortedMap<Pair, Boo
   }
 
   private static String id(List<String> cells, int column) {
-    String id = cell(cells, column).strip();
+    String id = plainId(cell(cells, column));
     if (id.isEmpty()) {
       throw new BadInputException("the row has a label, but lacks an id");
     }

@@ -4,10 +4,14 @@ import java.util.regex.Pattern;
 
 /** Writes users' text into a table that a spreadsheet will open. */
 public final class SpreadsheetCells {
+  private static final String BEFORE_FORMULA = "(?=[ \"]*[-=+@－＝＋＠])";
+
   /**
    * A spreadsheet runs a cell that starts so, and one that splits at other marks finds such cells.
    */
-  private static final Pattern FORMULA_START = Pattern.compile("(?<=^|;)(?=[ \"]*[-=+@－＝＋＠])");
+  private static final Pattern FORMULA_START = Pattern.compile("(?<=^|;)" + BEFORE_FORMULA);
+
+  private static final Pattern GUARD = Pattern.compile("(?<=^|;)'" + BEFORE_FORMULA);
 
   private SpreadsheetCells() {}
 
@@ -17,5 +21,10 @@ public final class SpreadsheetCells {
     return inert.contains(",") || inert.contains("\"")
         ? '"' + inert.replace("\"", "\"\"") + '"'
         : inert;
+  }
+
+  /** The text without the apostrophes that {@link #inert} adds. */
+  public static String unguarded(String text) {
+    return text.indexOf('\'') < 0 ? text : GUARD.matcher(text).replaceAll("");
   }
 }

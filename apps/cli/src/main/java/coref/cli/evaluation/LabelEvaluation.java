@@ -50,9 +50,8 @@ public final class LabelEvaluation {
     }
   }
 
-  /** Spaces around an id count on neither side, since tables gain and lose them. */
   private void predict(String mention, String entity) {
-    String id = mention.strip();
+    String id = LabelTable.plainId(mention);
     if (ids.contains(id)) {
       String earlier = exactIds.put(id, mention);
       if (earlier != null) {

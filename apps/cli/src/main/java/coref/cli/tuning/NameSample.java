@@ -31,8 +31,8 @@ final class NameSample {
 
   /** Safe to call from several threads. */
   void offer(Mention mention) {
-    List<String> words = reader.withoutFields(mention).name().words();
-    String word = words.get(mention.type() == Mention.Type.PERSON ? words.size() - 1 : 0);
+    boolean person = mention.type() == Mention.Type.PERSON;
+    String word = reader.withoutFields(mention).name().surname(person);
     String name = mention.type().label() + " " + word;
     if ((Hashes.of(name) >>> 11) * 0x1p-53 < rate) {
       add(name, mention);
