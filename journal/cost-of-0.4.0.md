@@ -1,6 +1,6 @@
 # What 0.4.0 costs the main job
 
-0.4.0 first had only features and fixes. The question was what they cost against 0.3.0 (`1622d81b`). The speed work came later, and [is timed below](#six-small-days-after-the-speed-work).
+0.4.0 first had only features and fixes. The question was what they cost against 0.3.0 (`1622d81b`). The speed work came later, and is timed below, after its [first](#six-small-days-after-the-speed-work) and [second](#six-small-days-after-the-second-round-of-speed-work) round.
 At `037bf6ff4` the days take 3% longer and 5% more CPU time. The load's time, the queries' p99 and F1 are the same.
 The medians of the feed's delay and of the load's CPU time are 15% higher, but three runs cannot tell that from noise.
 
@@ -139,3 +139,59 @@ No expansion was left queued after the days, so this does not test the queue.
 | the load in each run, seconds | 39.5, 32.5, 28.8 | 28.9, 27.6, 29.7 | |
 | both days | 4.74, 4.78, 4.32 | 4.49, 4.41, 4.37 | |
 | the VM's CPUs waiting for the host, seconds | 19, 7, 1 | 5, 1, 2 | |
+
+## Six small days, after the second round of speed work
+
+    ./coref bench --nodes 24 --first-cpu 0 --mentions 2000000 --day-mentions 60000 --days 6 --queries 240 --seed 64409 \
+        --warm-up 3 --pace 1200 --pace-seconds 15 --set idle-search=off --json
+
+The method is the same, on another VM and with a new seed. "New" is `6f5b511b2`. Every run exited with 0, passed `verify` and had no failed query. No run is left out.
+**The first pair of runs was disturbed,** and that of 0.3.0 most: see the last row. Its loads and days are the slowest of each commit, so it widens the ranges.
+
+| | 0.3.0 | new | 0.3.0 | new | 0.3.0 | new | medians, new over old |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the load, seconds | 78.08 | 71.65 | 67.68 | 58.77 | 62.66 | 59.52 | 0.88 |
+| its CPU seconds | 1,134 | 1,185 | 1,161 | 1,018 | 1,020 | 944 | 0.90 |
+| day 1, seconds | 5.55 | 5.78 | 4.80 | 4.26 | 5.03 | 4.55 | 0.90 |
+| day 2, seconds | 5.07 | 3.91 | 4.02 | 3.61 | 3.94 | 4.09 | 0.97 |
+| day 3, seconds | 4.80 | 5.14 | 3.81 | 3.56 | 3.86 | 3.59 | 0.93 |
+| day 4, seconds | 4.32 | 4.20 | 4.20 | 3.50 | 3.83 | 3.30 | 0.83 |
+| day 5, seconds | 4.07 | 3.82 | 3.60 | 3.46 | 3.66 | 3.32 | 0.95 |
+| day 6, seconds | 4.24 | 3.79 | 3.72 | 3.19 | 3.68 | 3.30 | 0.89 |
+| all days, seconds | 28.05 | 26.64 | 24.15 | 21.58 | 24.01 | 22.15 | 0.92 |
+| their CPU seconds | 559 | 548 | 442 | 414 | 438 | 437 | 0.99 |
+| their tasks' seconds | 229 | 210 | 196 | 166 | 194 | 169 | 0.86 |
+| days 2 to 6, seconds | 22.50 | 20.86 | 19.35 | 17.32 | 18.98 | 17.60 | 0.91 |
+| their CPU seconds | 430 | 409 | 343 | 316 | 332 | 330 | 0.96 |
+| the epoch of queued expansions, seconds | | 2.60 | | 1.56 | | 1.88 | |
+| its tasks' seconds | | 10.3 | | 6.7 | | 7.8 | |
+| from day 6 until that epoch ends, seconds | | 6.35 | | 5.73 | | 6.02 | |
+| the VM's CPU seconds in that time | | 100 | | 70 | | 76 | |
+| all days and that epoch, seconds | 28.05 | 29.24 | 24.15 | 23.14 | 24.01 | 24.03 | 0.99 |
+| queries during the days, p50 in ms | 6.8 | 7.7 | 5.3 | 5.8 | 5.5 | 6.2 | 1.11 |
+| p99 | 59.3 | 43.4 | 30.3 | 31.6 | 31.6 | 32.7 | 1.03 |
+| the slowest | 182 | 153 | 95 | 72 | 174 | 123 | 0.71 |
+| the feed, acknowledged to found, p50 in seconds | 4.64 | 2.34 | 3.73 | 2.22 | 3.07 | 2.50 | 0.63 |
+| p99 | 7.39 | 3.80 | 5.55 | 3.30 | 5.10 | 3.41 | 0.61 |
+| queries during the feed, p50 in ms | 8.6 | 10.8 | 6.0 | 10.1 | 5.7 | 10.8 | 1.79 |
+| p99 | 57.9 | 58.4 | 44.2 | 64.7 | 47.4 | 60.1 | 1.27 |
+| B-cubed F1 | .9664 | .9663 | .9664 | .9663 | .9664 | .9663 | |
+| its precision | .9734 | .9741 | .9734 | .9741 | .9734 | .9741 | |
+| its recall | .9596 | .9586 | .9596 | .9586 | .9596 | .9586 | |
+| F1 on "touched" | .9733 | .9728 | .9733 | .9728 | .9733 | .9728 | |
+| on "revised" | .9037 | .9054 | .9036 | .9054 | .9036 | .9052 | |
+| recall lost to the search, in a sample | .0107 | .0121 | .0107 | .0121 | .0107 | .0121 | |
+| the whole command, seconds | 330 | 293 | 253 | 235 | 236 | 252 | 0.99 |
+| its CPU seconds, as the host counts them | 4,804 | 4,180 | 4,164 | 3,622 | 3,784 | 3,729 | 0.90 |
+| the VM's CPUs waiting for the host, seconds | 284 | 48 | 28 | 5 | 1 | 26 | |
+
+- **The days run 142 stages in place of 161,** send 541 MB in place of 862, and write 408 MB in place of 452, alike in every run.
+- **They settle 8% sooner, and take the same CPU time.** The new commit was faster in each pair, but the ranges overlap. Their tasks take 14% less time, and we have not found what uses the CPU time that this saves. The CPU time includes the queries'.
+- **This shows no gain in time over the first round,** whose days took 0.90 of 0.3.0's time and CPU, on another seed and VM. The second round mostly cut bytes, which probably cost little between nodes on one machine.
+- **With the work that is put off, the days are no faster.** The one epoch of queued expansions had 19 stages, sent 2.6 MB and wrote 0.3 MB.
+  Its own CPU time was again not measured. The 70 to 100 s are those of all processes from the end of day 6 to the start of the feed, with all background work.
+- **The load takes 12% less time and 10% less CPU time** by medians. It was faster in each pair, but both ranges overlap.
+- **The feed's mentions are found over a third sooner,** and each new run beat each old one. As before, only the new commit has a pause before the feed, which has only 150 requests.
+- **Queries during the feed are slower in every run:** by 79% at the median, and 27% at p99. During the days their median was higher in each pair, by 10 to 14%.
+  The later `298f69939` [slows the servers' warm-up under a feed](warm-workers.md#the-servers-warm-up-slowed-a-feed), which may be the cause of the first. It was not timed here.
+- **The search loses more recall,** .0121 for .0107. Precision is higher, so F1 is only .0001 lower.
