@@ -12,6 +12,7 @@ from ..record import Version, asks_for_ticket
 CONNECTION_SECONDS = 1
 """Long enough not to run out of ports. Short enough that none is left over from an earlier fault."""
 JSON_BODIES = ("/v1/decisions", "/v1/users", "/v1/tokens", "/v1/changes", "/v1/tuning", "/v1/backups", "/v1/audit")
+JSON_BODIES += ("/v1/watchlists",)
 
 
 class Api:

@@ -56,3 +56,14 @@ class Register(Subject):
         row = self._rng.choice(sorted(rows))
         self._sent.append((late, {"id": str(row), "type": "person", "name": self._names[row]}))
         self._rows = rows
+
+
+class OvertakenRegister(Register):
+    """Each replacement overtakes one that was killed, and whose request then has to be refused."""
+
+    def _replace(self, rows: set[int]) -> None:
+        killed = f"/v1/mentions?source={self._name}&load={self._caller.ticket()}"
+        killed += f"&replaces={self._name}&replacement={self._rng.getrandbits(48)}"
+        self._caller.call(killed, method="POST")
+        super()._replace(rows)
+        self._caller.call(killed, {"id": "late", "type": "person", "name": "Ann Late"}, "POST", statuses=(409,))

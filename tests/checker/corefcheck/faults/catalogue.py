@@ -20,6 +20,7 @@ from . import (
     hostile_clients,
     idle,
     impairments,
+    investigations,
     lost_ledgers,
     membership,
     merging,
@@ -34,6 +35,7 @@ from . import (
     storage,
     succession,
     tuning,
+    two_copies,
     upgrade,
     withdrawals,
     workers,
@@ -138,6 +140,31 @@ def _hangs():
     yield "freeze-two-disks", Kind(hangs.freeze_two_disks, "loop devices", "five nodes")
 
 
+def _two_copies():
+    needs = ("five nodes", "namespaces", "loop devices")
+    for name, loss, until in [
+        ("both-servers-cut-briefly", two_copies.cut, "due"),
+        ("both-servers-return-mid-rebuild", two_copies.cut, "begun"),
+        ("both-servers-return-after-rebuild", two_copies.cut, "ended"),
+        ("both-servers-destroyed", two_copies.destroyed, "ended"),
+    ]:
+        yield (
+            name,
+            Kind(partial(two_copies.lose_both_servers, loss=loss, until=until), *needs, "--set derived-copies=2"),
+        )
+    inject = two_copies.destroy_both_servers_while_idle
+    yield "both-servers-destroyed-while-idle", Kind(inject, *needs, "--set derived-copies=2")
+    for moment in ("begun", "published"):
+        inject = partial(two_copies.lose_node_in_one_copy_rebuild, moment=moment)
+        yield f"one-copy-rebuild-{moment}", Kind(inject, *needs, "--set derived-copies=2")
+    yield "switch-to-three-copies", Kind(partial(two_copies.switch_copies, copies=3), *needs, "--set derived-copies=2")
+    yield "switch-to-two-copies", Kind(partial(two_copies.switch_copies, copies=2), *needs, "--set derived-copies=3")
+    yield (
+        "links-and-lists-under-faults",
+        Kind(investigations.investigate_under_faults, *needs, "--set derived-copies=2"),
+    )
+
+
 def _purge(inject, *needs):
     return Kind(inject, "--erasures", "libzstd", *needs)
 
@@ -156,6 +183,7 @@ KINDS = {
     **dict(_successions()),
     **dict(_impairments()),
     **dict(_hangs()),
+    **dict(_two_copies()),
     "two-at-once": Kind(outages.two_at_once),
     "several-at-once": Kind(combinations.several_at_once),
     "stale-disk-among-outages": Kind(combinations.stale_disk_among_outages),
@@ -297,7 +325,9 @@ FROM_THREE = ["grow-from-three", "replaced-voter-returns", "seeds-replaced"]
 FINAL_KINDS = [
     name
     for name in KINDS
-    if name.startswith(("search-disks", "erase-m", "entity-", "sources-", "withdrawals-", "salvage-", "restore-"))
+    if name.startswith(
+        ("search-disks", "erase-m", "entity-", "sources-", "withdrawals-", "links-", "salvage-", "restore-")
+    )
 ]
 """They come after the clients have stopped, and the last snapshot was read."""
 HEAVY = ("overload", "wide-filings", "huge-entity", "idle", "long-purge")
@@ -323,6 +353,8 @@ def missing_requirement(name, injector, number):
         "a larger --backlog": cluster.backlog > operations.LARGE_EPOCH,
         "a larger --base": not cluster.newer and injector.workload.base_size >= 20 * cluster.backlog * cluster.shards,
         "--set idle-search=off": "idle-search=off" in cluster.settings,
+        "--set derived-copies=2": "derived-copies=2" in cluster.settings,
+        "--set derived-copies=3": "derived-copies=3" in cluster.settings,
         f"--set {ALWAYS_RELAYS}": ALWAYS_RELAYS in cluster.settings,
         "--old-coref": cluster.newer,
         "--failing-name": cluster.failing_name,

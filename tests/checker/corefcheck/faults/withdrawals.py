@@ -24,26 +24,26 @@ def withdraw_under_faults(injector: Injector) -> None:
     urls, clients = [node.url for node in cluster.nodes], []
     for number in range(CLIENTS + REGISTERS):
         caller = Caller(record, urls, cluster.token, injector.timeout, random.Random(injector.rng.random()))
-        subjects_of = mentions_and_filings if number < CLIENTS else partial(_register, injector)
+        subjects_of = mentions_and_filings if number < CLIENTS else partial(register, injector)
         prefix = f"{injector.workload.prefix}c{number}-"
         clients.append(spawn(record, correct_until, caller, prefix, subjects_of, over.is_set))
     try:
-        _await_epochs(injector)
+        await_epochs(injector)
         for fail, role in ((kill_node, "distributor"), (pause_node, "distributor"), (cut_node, "zookeeper-leader")):
             node = injector.node_with(role)
             with fail(injector, node, None), injector.fault([node], what=f"{fail.__name__} of the {role}"):
-                _await_epochs(injector)
+                await_epochs(injector)
             injector.expect("every node is ready", cluster.ready)
-            _await_epochs(injector)
+            await_epochs(injector)
         storage.power_loss(injector, moment="any")
         injector.expect("every node is ready", cluster.ready)
-        _await_epochs(injector)
+        await_epochs(injector)
     finally:
         over.set()
     injector.expect("the clients finish", lambda: not any(client.is_alive() for client in clients))
 
 
-def _register(injector: Injector, caller: Caller, prefix: str) -> list:
+def register(injector: Injector, caller: Caller, prefix: str, kind: type[Register] = Register) -> list:
     def run(*arguments: object, codes: tuple[int, ...]) -> None:
         """One run in three is killed, and another follows."""
         for seconds in [caller.rng.uniform(1, 5)] * (caller.rng.random() < 1 / 3) + [injector.timeout]:
@@ -51,10 +51,10 @@ def _register(injector: Injector, caller: Caller, prefix: str) -> list:
         if code not in codes:
             raise RuntimeError(f"coref {arguments} exited {code}, and printed last: {complaint[-1000:]}")
 
-    return [Register(caller, f"{prefix}register", run, injector.cluster.folder)]
+    return [kind(caller, f"{prefix}register", run, injector.cluster.folder)]
 
 
-def _await_epochs(injector: Injector) -> None:
+def await_epochs(injector: Injector) -> None:
     """Enough of them for a client's changes to be read, and then a moment, so that faults hit any stage."""
     due = injector.read("/v1/snapshots/latest")["epoch"] + 4
     injector.expect("epochs keep coming", lambda: injector.read("/v1/snapshots/latest")["epoch"] >= due)
