@@ -3,7 +3,7 @@
 [The checker](../tests/checker/README.md) ran on 10 January 2027, apart from the work on the product. Each run had five nodes on one machine of 32 cores, at a load of 45 to 190, so no speed was judged (`--stall 0`).
 
 **No acknowledged data was lost, and no answer was found to be wrong.** All three upgrades raised alarms, which [are explained below](#the-false-alarms). For four ids that explanation is an inference.
-The runtime and the read path changed after these runs, and [were checked again](#after-the-changes-to-the-runtime-and-the-read-path).
+The runtime and the read path changed after these runs, and [were checked again](#after-the-changes-to-the-runtime-and-the-read-path), and [once more](#after-two-copies-parcels-links-and-watchlists).
 
 | commit | seed | what | faults | requests | mentions acknowledged | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -177,3 +177,83 @@ It now requires the entry and its candidates. With that, the record of 9102 pass
 - Upgrades from before 0.3.0, and of a `serve` folder, an export or a backup.
 - Salvage, growth, drains, splits of shards, zones, old and full disks, wrong clocks, overload, reordered packets, Kafka, S3, Python and the pages.
 - More than six nodes or 165,000 mentions, real machines, and all times.
+
+## After two copies, parcels, links and watchlists
+
+This check covers `01b1a1ec8` to `97f3942d5`, and was made by somebody who wrote none of that. The machine's load was 100 to 140 whenever we looked, so no speed was judged. [The promises](../tests/checker/PROMISES.md#two-copies-links-and-watchlists) are P340 to P353.
+
+**No acknowledged data was lost, no answer was found to be wrong, and the service always healed by itself.** Two upgrades raised alarms about ids. One is the known false alarm. The other showed [something that the changelog had not said](#an-unchanged-entity-got-a-new-id).
+
+| commit | seed | what | faults | requests | mentions acknowledged | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `14367db7e` | 10101 | an upgrade from 0.3.0; an abandoned slice | 5 | 25,427 | 60,529 | 28 held; `entity-ids` 13 alarms, false by inference |
+| `14367db7e` | 10102 | two copies: successors, a hung disk, a split, a purge | 9 | 70,995 | 166,959 | all 29 held |
+| `14367db7e` | 10103 | two copies: both servers, rebuilds in one copy, switches | 21 | 97,136 | 37,661 | all 29 held |
+| `14367db7e` | 10104 | two copies: links and lists | 5 | 4,623 + 8,318 | 4,501 | all 29 held |
+| `adfcdbec1` | 10105 | two copies: growth, old and empty disks, a backup and a restore | 13 | 36,769 | 20,567 | all 29 held |
+| `298f69939` | 10201 | most of 10103, and 10104 | 23 | 54,434 + 9,835 | 28,366 | all 29 held |
+| `298f69939` † | 10202 | mail over two hops, small pieces, third owners, bad links | 8 | 35,197 | 114,977 | all 29 held |
+| `298f69939` | 10203 | an upgrade; a successor; withdrawals | 9 | 11,630 + 8,043 | 66,252 | all 29 held |
+| `298f69939` † | 10204 | both servers, with a large corpus's wait | 3 | 37,288 | 8,144 | all 29 held |
+| `5a7c65266` † | 10205 | a base under kills; the automatic switch; the idle search | 7 | 14,720 | 112,640 | all 29 held |
+| **`97f3942d5`** | 10301 | two copies: a successor, both servers, links and lists | 7 | 6,528 + 11,009 | 37,920 | all 29 held |
+| **`97f3942d5`** | 10302 | an upgrade; a split; a loss of power | 6 | 13,544 | 12,520 | 28 held; **`entity-ids` violated once** |
+
+The second number counts the further clients' requests. No failed run was repeated. No run had a quarantine, a salvage of the record or an overload.
+
+† With constants changed, so that a small cluster does what a large one would:
+
+- **10202:** `ExchangeSettings(2, 3, 2 << 10, 8 << 10, 2 << 20)`. All mail takes two hops, and a loan's piece has 128 KB.
+- **10204:** `RESTART_TIMEOUT` is 240 s.
+- **10205:** `DENSE` and `SPARSE` are a hundredth.
+
+### The commands of this check
+
+All have `--follow-every 2 --export-every 3600 --stall 0 --timeout 600`, and 20 to 60 mentions and 15 to 40 queries a second. "Two" is `--set derived-copies=2`, and "old" is `--backlog 10000 --old-coref` with `1622d81b`.
+
+| seed | options | `--kinds` |
+| --- | --- | --- |
+| 10101 | old, `--nodes 5 --base 20000` | `upgrade-under-kills,idle-interrupted` |
+| 10102 | two, relays for reads, `--nodes 6 --shards 8 --base 4000 --backlog 8000` | `cut-distributor-and-plain-node-mid-day,kill-two-distributors-mid-day,two-empty-disks,starved-tasks-mid-day,hung-disk-of-distributor,split,purge-and-power-loss` |
+| 10103 | two, `--nodes 5 --shards 8 --base 6000` | `both-servers-*` but the idle one, `one-copy-rebuild-*,switch-*` |
+| 10104 | two, `--nodes 6 --shards 8` | `links-and-lists-under-faults` |
+| 10105 | two, `--nodes 6 --shards 4 --base 6000` | `double-shards-and-kill-node,grow-and-lose-disks,old-disk,power-loss-and-two-empty-disks,backup-under-kills,restore-last-backup` |
+| 10201 | as 10103 | `one-copy-rebuild-*,both-servers-return-mid-rebuild,both-servers-destroyed,switch-*,links-*` |
+| 10202 | `--nodes 6 --shards 12 --base 4000 --backlog 8000` | `starved-tasks-mid-day,cut-distributor-and-plain-node-mid-day,pause-executors-at-any-stage,lossy-link-of-node,delayed-link-of-distributor,kill-executor,slow-node` |
+| 10203 | old, `--nodes 5 --base 12000 --stream-every 3` | `upgrade-under-kills,kill-node-of-distributor-mid-day,withdrawals-under-faults` |
+| 10204 | two, `--nodes 6 --shards 3 --base 4000` | `both-servers-return-mid-rebuild,both-servers-destroyed-while-idle` |
+| 10205 | `--nodes 5 --shards 4 --base 80000` | `base-under-kills,idle-kill-node,empty-disk` |
+| 10301 | two, `--nodes 5 --shards 8 --base 4000 --backlog 8000` | `cut-node-of-distributor-mid-day,both-servers-cut-briefly,links-*` |
+| 10302 | old, `--nodes 5 --base 8000 --stream-every 3` | `upgrade-under-kills,split,power-loss-on-all` |
+
+In 10103 the first form of `one-copy-rebuild-*` left room for two copies, and so missed its moment twice. We deleted more files by hand, and the second time also took room away. The kind now halves the room until the rebuild writes one copy, and 10201 needed no help.
+
+### What the record showed
+
+- **Both servers of a shard.** A rebuild began 52 to 73 s after the loss, and an epoch was 72 to 111 s late. Meanwhile 6 to 21% of the queries failed on five nodes, and ingest paused for at most 8 s. Decisions and erasures got a 503 too, which deploy.md had not said. Those 503s quote Java's exceptions.
+- **The wait for a large corpus ends.** The first distributor resigns after 20 s of failures, and its successor begins the wait anew, so we feared that four minutes would never pass. But the successor stays. In 10204 the rebuild began after 275 s, and in an idle service after 251 s.
+- **Third owners do not cover the first seconds.** In 10202, 13 of 1,291 queries failed on the larger side, all within 2.1 s of the cut. The third owner had been asked, and was late too. ZooKeeper was not answering then either. In the split of 10302, 16 of 717 failed.
+- **Links and lists.** The three runs compared 1,376 pages of links, 559 searches for a path, and 280 each of chains of owners, networks and watchlists' reports. All were right. None of 1,269 long polls went back or returned early, and all 19 late requests of a replacement got a 409.
+  To see that these judges can fail, their requests to a `serve` were spoiled. They flagged 34 comparisons with a fifth of the relations dropped, 10 with a fifth of the lists' changes dropped, 4 without `version`, and 7,662 polls without `after`. Unspoiled, they flagged none of 120.
+
+### An unchanged entity got a new id
+
+In 10302 an id of three mentions had named seven for two epochs, because of two decisions. 0.3.0 then left it with its three. In the upgrade's epoch, which also took in waiting decisions, the other four moved. The id became ambiguous, and **its three mentions got a new one.** The feed listed that, and the 300 had the right entity among its candidates.
+
+`serve` shows the same without a fault. With 0.3.0, join an entity of three to two of two, revoke both decisions, and upgrade. The id is kept, also through an unrelated epoch. Then join the two others, and it answers 300.
+
+So the upgrade itself renames nothing. [The rule](../docs/inference.md#ids) asks for a 300 here, and is applied to an inherited id only once one of its former mentions moves. We changed the changelog, and not the product or the judge. **So `unchanged_entities_keep_their_ids` can still flag a run with `--old-coref`,** and no case pins this behaviour.
+
+The 13 alarms of 10101 are 404s of one id, which no stream had shown. It had one mention, and its successor has exactly one that was revised from a stranger. That is [the third false alarm](#the-false-alarms) again.
+
+### Not judged this time
+
+- P351 and P352. Links by shared filings, their filters and cursors, hubs, and relations across merges or an erasure. Stored lists across merges, a restore, or the loss of most voters' disks.
+- A fault during the *automatic* switch. It came once, in 10205, a minute before the next fault. Faults struck only the switch by the setting. The early switch of an announced base was not reached.
+- Whether a kill fell between two pieces of a loan, or which tasks ran side by side. 10202 logged 64 loans, and the record shows no more.
+- Repeated losses of the distributor during the four minutes' wait. Each begins it anew.
+- Idle work that is abandoned while it writes, and `merges-interrupted`. The two races that are left in a killed `--replace`.
+- On the final commit: rebuilds in one copy, switches, two hops, backups and purges. The commits after `298f69939` change commands and the client, and not the service.
+- Upgrades with two copies, from before 0.3.0, and of an export or a backup. For how long a large upgrade fails queries.
+- Zones, wrong clocks, overload, reordered packets, Kafka, S3, Python and the pages.
+- More than seven nodes or 167,000 mentions, real machines, and all times.
