@@ -189,9 +189,103 @@ Ten one-core nodes held 30 million mentions (seed 30110), and each asked 10 quer
 | **the day, s** | 65 | 49 |
 | MB sent; read from the disk | 470; 2,240 | 290; 1,080 |
 
-**We had guessed that the kernel's share was sending.** About half of it is paging. These machines page out what was untouched for a minute and give free pages back to the host, so each page that is read or written anew is dear. No function has 2%.
+**We had guessed that the kernel's share was sending.** About half of it is paging. These machines page out what was untouched for a minute and give free pages back to the host, so each page that is read or written anew is dear. No function has 2%. The profiles include a few seconds after each day.
+
+| the same ten machines, one run each | `01b1a1ec8`, no reserve or idle search | `bc78444dd`, defaults | `ff489d51d`, defaults |
+| --- | --- | --- | --- |
+| the load, s | 1,026 | 984 | 973 |
+| days, s | 73, 67, 65 (after a restart, and a first day of 149) | 48, 49, 49 | 48, 44, 46 |
+| GB on a disk after the load; after three or four days | 4.85; 5.7 | 3.5; 4.0 | not noted; 4.0 |
+| a feed of 400 a second: p50, p99, s | 12, 24 | 2.6, 14.5 | 7.0, 15.4, beside [the servers' warm-up](warm-workers.md#the-servers-warm-up-slowed-a-feed) |
+
+At `bc78444dd`, a day in which the distributor's node was killed took 76 s for 55. The next, the seventh, needed two epochs and 83 s, probably since 5.2 GB on a disk left too little room beside the reserve.
 
 ## 160 nodes
 
 **The questions, written before the run.** Do the default settings hold, with the reserve for rebuilds and the idle search on? What do a load, a day, a day with three nodes lost and one slowed, the queries and a feed take once mail has two hops, with one name on 5 million? Does `verify` pass?
 Relays begin above 128 nodes, and the tail grows with their number, so no smaller cluster answers that. We can borrow no more than about 160 machines for the time that this takes.
+
+**This is a sixth of the full size,** at the same density: 480 million mentions, days of 16 million, and 300 queries a second. It is one run of `1b6345cf1` with default settings, on seed 770113. Five seeds had two cores.
+The machines differed far more than the ten had: their tasks took 0.8 to 2.2 times the median one's CPU. Two were lost for good, unplanned, at the end of the load and in the first day.
+
+| | took | must | the limit |
+| --- | --- | --- | --- |
+| the load | 2,046 s | 1,200 | 420 |
+| the second and third day | 106 and 123 s; 112 and 124 from the first client's first byte | 100 | 14 |
+| the first day | two epochs of 115 and 13 s. It then waited four minutes for the part of a lost machine | | |
+| the queued expansions of the second and third day | 37 s | | |
+| a feed of 1,200 a second for two minutes: p50, p99 | 26 s, 39 s | p99 6 | |
+| queries during the days and that wait: the median client's p50, p99 | 30, 138 ms. The client on the slowest node had a p99 of 1,891 | p99 100 | 6 |
+| failed queries | none at 14 clients. The 15th sent a third of its own to a lost machine, and a third failed | 0 | |
+| a day with three nodes killed, the distributor's among them, and one slowed tenfold | 98.9% of it after about 134 s, and all after 228 | 30 s more | |
+| 17 searches a second at sound nodes meanwhile: p50, p99; failed | 56, 478 ms; 0 of 3,383 | 100; 0 | |
+| GB on a disk after four days: the median; the fullest | 4.6; 5.2 | | |
+| B-cubed precision and recall of all 544 million; of the hot name's 5.7 million | .973, .937; .945, .822 | .97, .92 | |
+| the worst false merge | 4,356 of 10,729 mentions, of three true entities | | |
+| `verify` | **not run,** for lack of time. Every mention that was sent had exactly one entity | passes | |
+
+**We chose the three so that no two served one shard.** About one random choice in seven would have stopped the epochs, since derived tables have two copies. The successor continued 9 s after its predecessor's death. The last 1.1% came late, we think through the slowed node and a dead one's client. Their first epoch waited some 35 s before it left the slowed node behind.
+
+### The second day
+
+| phase | runs | half | 90% | last | tasks | mail | JVM | server | store | client | kernel, network | disk | stolen | idle | why the last was last, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the first stage | 1 | 6.9 | 6.9 | 6.9 | 0 | 0 | 1 | 13 | 4 | 3 | 17 | 0 | 8 | 54 |  |
+| ReadMentions | 1 | 3.0 | 3.7 | 4.7 | 16 | 4 | 14 | 3 | 5 | 1 | 29 | 1 | 10 | 17 | a shared core 1.0 |
+| between stages | 24 | 2.6 | 2.6 | 2.6 | 11 | 1 | 2 | 2 | 1 | 1 | 11 | 0 | 7 | 64 |  |
+| AdmitMentions+DetectCommonValues | 1 | 0.6 | 0.7 | 1.9 | 30 | 1 | 4 | 2 | 1 | 1 | 14 | 3 | 7 | 37 | a shared core 1.1 |
+| SummarizeMentions | 1 | 4.0 | 4.9 | 6.7 | 50 | 3 | 3 | 3 | 1 | 1 | 14 | 0 | 8 | 17 | a shared core 1.9 |
+| LookUpKeys | 1 | 2.5 | 3.4 | 4.0 | 37 | 4 | 2 | 2 | 1 | 1 | 18 | 1 | 9 | 26 | a shared core 0.6 |
+| RouteMentions+SendRevisions | 1 | 1.4 | 1.9 | 2.3 | 25 | 6 | 2 | 3 | 1 | 1 | 22 | 0 | 11 | 29 | its mail 0.3 |
+| InitialClustering | 1 | 6.5 | 8.2 | 10.7 | 50 | 2 | 5 | 2 | 1 | 1 | 15 | 0 | 7 | 18 | a shared core 2.6 |
+| Blocking | 3 | 3.8 | 4.9 | 8.8 | 43 | 2 | 2 | 2 | 1 | 0 | 15 | 1 | 7 | 27 | a shared core 3.9 |
+| SelectCandidates | 2 | 3.0 | 3.9 | 6.1 | 18 | 8 | 3 | 3 | 1 | 1 | 24 | 1 | 12 | 30 | a shared core 1.7, its host 0.5 |
+| ScoreCandidates | 2 | 3.8 | 4.7 | 7.2 | 53 | 1 | 2 | 3 | 1 | 1 | 11 | 0 | 6 | 23 | more work 2.1, a shared core 0.4 |
+| FormSuperEntities | 2 | 0.3 | 0.5 | 1.4 | 5 | 3 | 1 | 2 | 1 | 0 | 13 | 0 | 8 | 66 | its host 0.9 |
+| SampleSuperEntities | 2 | 1.6 | 2.2 | 4.3 | 37 | 3 | 1 | 2 | 1 | 1 | 14 | 0 | 7 | 34 | a shared core 1.7, its host 0.4 |
+| ClaimEntities | 1 | 0.9 | 1.2 | 1.5 | 20 | 1 | 1 | 2 | 1 | 1 | 25 | 11 | 9 | 29 | its host 0.3 |
+| ChooseIds | 1 | 0.3 | 0.5 | 1.3 | 12 | 4 | 1 | 2 | 1 | 0 | 14 | 1 | 8 | 55 | its mail 0.8 |
+| Blocking+EmitIndexDeltas+LogMentions+ReportMoves | 1 | 6.7 | 8.5 | 10.5 | 38 | 3 | 5 | 2 | 1 | 1 | 22 | 3 | 8 | 18 | a shared core 2.0 |
+| UpdateQueryIndex+LogEntities+ReportLists | 1 | 3.7 | 4.6 | 6.2 | 47 | 2 | 4 | 2 | 1 | 1 | 17 | 1 | 6 | 19 | more work 1.6 |
+| IndexSharedTerms+NoteFormerIds+WriteDirectory | 1 | 1.0 | 1.5 | 3.9 | 38 | 2 | 3 | 2 | 1 | 0 | 13 | 1 | 6 | 33 | a shared core 2.4 |
+| StoreSizes+IndexAllTerms+TrimChangeLog+WriteSegments | 1 | 4.6 | 6.3 | 11.5 | 1 | 3 | 23 | 2 | 9 | 1 | 24 | 0 | 13 | 24 | a shared core 5.2 |
+| until the clients saw it | 1 | 2.4 | 2.4 | 2.4 | 0 | 0 | 1 | 7 | 2 | 1 | 11 | 0 | 7 | 70 |  |
+| shorter ones | 2 | 0.7 | 1.1 | 1.6 | 15 | 2 | 1 | 2 | 1 | 1 | 17 | 2 | 9 | 50 | a late start 0.4, a shared core 0.2 |
+| **all** | 51 | 60.1 | 74.4 | 106.4 | 29 | 2 | 5 | 4 | 2 | 1 | 18 | 1 | 8 | 29 | a shared core 24.8, more work 3.6, its host 2.1 |
+
+### The load
+
+| phase | runs | half | 90% | last | tasks | mail | JVM | server | store | client | kernel, network | disk | stolen | idle | why the last was last, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the first stage | 1 | 263.3 | 263.3 | 263.3 | 0 | 0 | 10 | 5 | 2 | 33 | 9 | 0 | 4 | 37 |  |
+| ReadMentions | 11 | 99.3 | 123.7 | 166.3 | 13 | 5 | 8 | 9 | 8 | 3 | 23 | 0 | 12 | 19 | a shared core 36.6, a late start 3.2, its host 2.8 |
+| between stages | 228 | 55.5 | 55.5 | 55.5 | 5 | 1 | 1 | 2 | 1 | 1 | 9 | 0 | 6 | 73 |  |
+| AdmitMentions+DetectCommonValues | 13 | 13.4 | 19.6 | 38.0 | 26 | 0 | 8 | 9 | 4 | 3 | 15 | 1 | 8 | 25 | a shared core 18.3, its host 0.2 |
+| replaying a node's shards | 6 | 29.3 | 44.4 | 50.7 | 1 | 1 | 1 | 1 | 1 | 1 | 9 | 0 | 7 | 79 | its host 2.7, a late start 2.1, a shared core 1.6 |
+| SummarizeMentions+SendRevisions | 11 | 117.3 | 142.1 | 173.2 | 43 | 2 | 5 | 6 | 3 | 2 | 16 | 0 | 9 | 14 | a shared core 24.6, more work 3.3, a slow machine 3.2 |
+| InitialClustering | 13 | 108.5 | 133.2 | 171.7 | 47 | 4 | 6 | 1 | 1 | 1 | 16 | 0 | 9 | 16 | a shared core 16.9, more work 10.9, a slow machine 6.3 |
+| Blocking | 26 | 76.2 | 94.0 | 130.7 | 43 | 4 | 5 | 1 | 1 | 0 | 16 | 0 | 8 | 21 | a shared core 21.3, its host 11.0, more work 4.3 |
+| SelectCandidates | 15 | 86.2 | 107.0 | 148.5 | 17 | 10 | 6 | 1 | 1 | 1 | 27 | 0 | 15 | 23 | a shared core 29.2, its host 12.3 |
+| ScoreCandidates | 15 | 56.7 | 70.7 | 97.3 | 58 | 1 | 4 | 1 | 1 | 0 | 10 | 0 | 5 | 19 | more work 15.4, a shared core 7.3, its host 3.6 |
+| SampleSuperEntities | 14 | 56.9 | 72.1 | 95.1 | 47 | 4 | 4 | 1 | 1 | 0 | 15 | 0 | 9 | 19 | its host 10.4, a shared core 7.3, more work 5.1 |
+| UpdateQueryIndex+LogEntities+ReportLists | 8 | 31.1 | 40.7 | 58.1 | 47 | 3 | 9 | 1 | 1 | 1 | 12 | 0 | 6 | 21 | a shared core 8.7, more work 8.7 |
+| StoreSizes+IndexAllTerms+TrimChangeLog+WriteSegments | 11 | 101.0 | 133.9 | 193.5 | 1 | 3 | 26 | 1 | 9 | 1 | 22 | 0 | 13 | 24 | a shared core 59.6 |
+| between epochs | 13 | 51.6 | 51.6 | 51.6 | 0 | 1 | 1 | 7 | 3 | 2 | 11 | 0 | 7 | 69 |  |
+| Blocking+EmitIndexDeltas+LogMentions+ReportMoves | 11 | 114.2 | 141.0 | 188.7 | 47 | 4 | 4 | 1 | 1 | 1 | 17 | 1 | 9 | 16 | a shared core 24.8, more work 17.1, a slow machine 5.8 |
+| Discard+Discard+UpdateQueryIndex+LogEntities+RecordOrigins+NoteCorrections | 3 | 15.6 | 19.8 | 31.7 | 50 | 2 | 4 | 1 | 1 | 0 | 14 | 1 | 7 | 20 | more work 11.9 |
+| shorter ones | 86 | 59.7 | 82.7 | 132.2 | 24 | 3 | 7 | 1 | 1 | 1 | 14 | 1 | 7 | 40 | a shared core 18.7, its host 16.3, more work 7.7 |
+| **all** | 485 | 1335.7 | 1595.2 | 2046.0 | 25 | 3 | 8 | 3 | 2 | 6 | 16 | 0 | 8 | 28 | a shared core 274.9, more work 84.4, its host 63.5 |
+
+### 1,000 and 2,000 nodes, simulated
+
+A discrete-event model of uneven nodes and barriers was given the second day's stages, each with its median node's time. We tried three levels of noise, with three seeds each. The two that give this run's days, 108 and 124 s on 160 nodes, give **124 and 156 s on 1,000 nodes, and 133 and 161 s on 2,000.** These are not measurements.
+
+### What stands in the way
+
+1. **Waiting for the slowest machine.** Ten like machines take 46 s for a day of 90,000 mentions each. Here half of the nodes need 60 s for 100,000, and the last 46 s more. A third of the time until the 90% is idle as well. One node was last in 11 of a day's stages, and kept up to four shards throughout: it was too slow to keep up, and not slow enough to be left out. `Blocking`, `SelectCandidates` and `WriteSegments` lent no task at all.
+2. **A feed's epoch takes 8 to 17 s,** against 1.3 s on ten nodes, with about as few mentions for each. We have not taken that apart. Its 17 or more barriers each wait for the slowest of 160.
+3. **The load's epochs grew from 143 to 200 s,** against 70 on ten nodes. Its first stage came after 250 s, and its first epoch took 169 s on cold code.
+4. **The kernel, the network and the host** still have as much of a core as the tasks.
+5. **A slow first seed stopped the founding.** One machine took over a minute to start a JVM, and the other voters waited for it until we replaced it.
+
+**A wrong guess.** We had expected the gain of ten nodes to carry over. It was in work, and the tail is not work.
