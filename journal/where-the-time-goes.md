@@ -289,3 +289,7 @@ A discrete-event model of uneven nodes and barriers was given the second day's s
 5. **A slow first seed stopped the founding.** One machine took over a minute to start a JVM, and the other voters waited for it until we replaced it.
 
 **A wrong guess.** We had expected the gain of ten nodes to carry over. It was in work, and the tail is not work.
+
+## 64 nodes, to mend the tail
+
+**The question, written before the run.** Do the mends for slow machines and for a feed shorten a day and a feed's epoch? Only uneven machines with shared cores show that, and ten were too alike. We keep one cluster of 64, and run each build on the same machines. Each is built with relays from 32 nodes on, so that mail has two hops, as in a large cluster.
