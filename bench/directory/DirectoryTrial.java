@@ -20,6 +20,7 @@ import coref.query.SnapshotReader;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.query.shard.ShardQueryHandler;
+import coref.store.compaction.CompactionLimits;
 import coref.store.compaction.Compactor;
 import coref.store.local.LocalStorage;
 import coref.store.log.Cut;
@@ -120,7 +121,7 @@ public final class DirectoryTrial {
       long epoch = manifest.epoch() + 1;
       start = cpuNanos();
       Counters written =
-          workers.run(new WriteSegmentsStage(epoch, Compactor.CompactionLimits.DEFAULT));
+          workers.run(new WriteSegmentsStage(epoch, CompactionLimits.DEFAULT));
       totals.add("writing", cpuNanos() - start);
       totals.add(
           "written",
@@ -247,7 +248,7 @@ public final class DirectoryTrial {
                 .get("rows");
         long bytes =
             workers
-                .run(new WriteSegmentsStage(1, Compactor.CompactionLimits.DEFAULT))
+                .run(new WriteSegmentsStage(1, CompactionLimits.DEFAULT))
                 .get(WriteSegmentsStage.DELTA_BYTES);
         System.out.printf(
             "%s: %.2f rows and %.1f bytes a mention%n",

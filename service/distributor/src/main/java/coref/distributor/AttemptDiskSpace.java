@@ -10,7 +10,7 @@ import coref.inference.context.RefitDiskSpace;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
-import coref.store.compaction.Compactor;
+import coref.store.compaction.CompactionLimits;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.PrefetchingWorkers;
@@ -103,13 +103,13 @@ final class AttemptDiskSpace {
     return merging() == MergeTiming.DEFERRED ? mentions.getAsLong() - added : 0;
   }
 
-  Compactor.CompactionLimits limits(long mergedBytes) {
-    return Compactor.CompactionLimits.DEFAULT
+  CompactionLimits limits(long mergedBytes) {
+    return CompactionLimits.DEFAULT
         .forShards(base.sharding().shards(), factory.cores())
         .within(mergedBytes / MAX_CONCURRENT_FAMILIES, allowance().freeRatio());
   }
 
-  Compactor.CompactionLimits limits() {
+  CompactionLimits limits() {
     return limits(allowance().mergedBytes());
   }
 

@@ -33,7 +33,7 @@ import coref.query.changelog.TrimChangeLogStage;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.changelog.Publication;
-import coref.store.compaction.Compactor;
+import coref.store.compaction.CompactionLimits;
 import coref.store.log.Cut;
 import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
@@ -179,7 +179,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     long start = System.nanoTime();
     try (EpochWorkers workers = factory.begin(draft.manifest(), 0)) {
       Pipeline pipeline = disk.beginPass(workers);
-      Compactor.CompactionLimits limits = disk.limits();
+      CompactionLimits limits = disk.limits();
       PassResult same =
           new PassResult(base.resolution().afterMoves(0, 0), new Counters(), List.of());
       EpochBuilder.index(
@@ -220,7 +220,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     boolean alone = pass == PassPosition.ONLY;
     try (EpochWorkers workers = yielding.begin(draft.manifest(), 0)) {
       Pipeline pipeline = disk.beginPass(new MemoryBoundedWorkers(workers, search.taskBytes()));
-      if (disk.allowance().freeRatio() < Compactor.LOW_SPACE_RATIO
+      if (disk.allowance().freeRatio() < CompactionLimits.LOW_SPACE_RATIO
           || disk.allowance().mergedBytes() < sliceBytes) {
         throw new IdleSearchScheduler.NoDiskSpaceException();
       }
@@ -343,7 +343,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   /** Writes the segments of a pass, on which the next builds. */
   private void commit(
       PassResult outcome, Pipeline pipeline, EpochWorkers workers, boolean unhurried) {
-    Compactor.CompactionLimits limits = disk.limits();
+    CompactionLimits limits = disk.limits();
     commit(
         outcome,
         pipeline,
@@ -352,10 +352,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   }
 
   private void commit(
-      PassResult outcome,
-      Pipeline pipeline,
-      EpochWorkers workers,
-      Compactor.CompactionLimits limits) {
+      PassResult outcome, Pipeline pipeline, EpochWorkers workers, CompactionLimits limits) {
     pipeline.add(TrimChangeLogStage.after(base, publication));
     Counters written = write(pipeline, limits);
     draft.addPass(outcome, written, pipeline, workers.reports());
@@ -409,7 +406,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         () -> epochStages.resolve(pipeline, base.epoch() + 1, pass, previous, spec));
   }
 
-  private Counters write(Pipeline pipeline, Compactor.CompactionLimits limits) {
+  private Counters write(Pipeline pipeline, CompactionLimits limits) {
     return pipeline.run(new WriteSegmentsStage(base.epoch() + 1, limits));
   }
 

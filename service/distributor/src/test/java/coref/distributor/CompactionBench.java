@@ -6,7 +6,7 @@ import coref.dataflow.Table;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ResolutionState;
 import coref.store.BlobStore;
-import coref.store.compaction.Compactor;
+import coref.store.compaction.CompactionLimits;
 import coref.store.log.Cut;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.PreparedMerges;
@@ -41,7 +41,7 @@ final class CompactionBench {
   private static final Table CHURNED = new Table(63, "churned", Table.Kind.PACKED);
 
   private final LocalTestEnvironment local;
-  private final Compactor.CompactionLimits limits;
+  private final CompactionLimits limits;
   private final Random random = new Random(1);
   private Manifest manifest = Manifest.empty(1, 0);
   private int mentions;
@@ -49,15 +49,15 @@ final class CompactionBench {
   /** The milliseconds of writing each epoch of this phase, by whether it merged old segments. */
   private final Map<Boolean, LongSummaryStatistics> millis = new TreeMap<>();
 
-  private CompactionBench(LocalTestEnvironment local, Compactor.CompactionLimits limits) {
+  private CompactionBench(LocalTestEnvironment local, CompactionLimits limits) {
     this.local = local;
     this.limits = limits;
   }
 
   public static void main(String[] args) throws IOException {
-    Compactor.CompactionLimits usual = Compactor.CompactionLimits.DEFAULT;
-    Compactor.CompactionLimits limits =
-        new Compactor.CompactionLimits(
+    CompactionLimits usual = CompactionLimits.DEFAULT;
+    CompactionLimits limits =
+        new CompactionLimits(
             usual.youngBytes() / SCALE,
             usual.fileBytes() / SCALE,
             Double.parseDouble(args[1]),

@@ -16,6 +16,7 @@ import coref.dataflow.codec.ChunkReader;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.store.TestSeeds;
+import coref.store.compaction.CompactionLimits;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;
 import coref.store.lsm.LayerStack;
@@ -89,8 +90,7 @@ final class ShardTest {
     local.close();
   }
 
-  private void epoch(int stages, Compactor.CompactionLimits limits, Consumer<Shard> work)
-      throws IOException {
+  private void epoch(int stages, CompactionLimits limits, Consumer<Shard> work) throws IOException {
     try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
       for (int stage = 0; stage < stages; stage++) {
         workers.run(
@@ -117,7 +117,7 @@ final class ShardTest {
 
   @Test
   void aSmallEpochAdoptsTheMergesThatWerePreparedAndARerunMakesThemItself() throws Exception {
-    Compactor.CompactionLimits limits = limits(8 << 10, 16 << 10);
+    CompactionLimits limits = limits(8 << 10, 16 << 10);
     PreparedMerges prepared = local.environment.segments().preparedMerges();
     long[] keys = LongStream.generate(this::freshKey).limit(500).toArray();
     int adoptions = 0;
@@ -158,7 +158,7 @@ final class ShardTest {
 
   @Test
   void aSmallEpochLeavesLargeMergesOfYoungSegmentsToTheBackground() throws Exception {
-    Compactor.CompactionLimits limits = limits(64 << 10, 1 << 20);
+    CompactionLimits limits = limits(64 << 10, 1 << 20);
     PreparedMerges prepared = local.environment.segments().preparedMerges();
     int large = 0;
     for (int epoch = 0; epoch < 40; epoch++) {
@@ -181,7 +181,7 @@ final class ShardTest {
 
   @Test
   void withTwiceTheShardsADayDoesNotWriteTheLastOneAgain() throws IOException {
-    Compactor.CompactionLimits day = limits(32 << 10, 1 << 20).forShards(8, 1).forDay();
+    CompactionLimits day = limits(32 << 10, 1 << 20).forShards(8, 1).forDay();
     Set<Segment> written = new HashSet<>();
     for (int days = 0; days < 6; days++) {
       epoch(1, day, shard -> addRows(shard, 200));
@@ -199,9 +199,9 @@ final class ShardTest {
     }
   }
 
-  private static Compactor.CompactionLimits limits(long youngBytes, long fileBytes) {
-    Compactor.CompactionLimits usual = Compactor.CompactionLimits.DEFAULT;
-    return new Compactor.CompactionLimits(youngBytes, fileBytes, usual.ratio(), usual.maxGarbage());
+  private static CompactionLimits limits(long youngBytes, long fileBytes) {
+    CompactionLimits usual = CompactionLimits.DEFAULT;
+    return new CompactionLimits(youngBytes, fileBytes, usual.ratio(), usual.maxGarbage());
   }
 
   private long freshKey() {
@@ -282,7 +282,7 @@ final class ShardTest {
 
   @Test
   void aShardAgreesWithATreeMapThroughStagesEpochsAndCompaction() throws IOException {
-    Compactor.CompactionLimits limits = new Compactor.CompactionLimits(3000, 20_000, 4, 0.3);
+    CompactionLimits limits = new CompactionLimits(3000, 20_000, 4, 0.3);
     for (int i = 0; i < 120; i++) {
       int operations = random.nextInt(3) == 0 ? random.nextInt(1200) : random.nextInt(40);
       epoch(
@@ -318,7 +318,7 @@ final class ShardTest {
         new Manifest(
             firstEpoch, 0, Cut.EMPTY, ResolutionState.EMPTY, manifest.segments(), EpochReport.NONE);
     random.setSeed(1);
-    Compactor.CompactionLimits limits = limits(16_000, 200_000).withUnknownFreeSpace();
+    CompactionLimits limits = limits(16_000, 200_000).withUnknownFreeSpace();
     long[] keys = new long[10_000];
     epoch(
         1,
@@ -353,7 +353,7 @@ final class ShardTest {
 
   @Test
   void smallChangesToLargeRowsWriteLittleAndLeaveEachRowInFewPieces() throws IOException {
-    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
+    CompactionLimits unmerged = new CompactionLimits(1, 1 << 30, 1e9, 9);
     long[] keys = LongStream.generate(this::freshKey).limit(200).toArray();
     epoch(1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(1000))));
     long whole = storedBytes();
@@ -381,7 +381,7 @@ final class ShardTest {
 
   @Test
   void onAFullDiskTheRecordIsNotRewrittenForALittleGarbageAndOtherFamiliesAre() throws IOException {
-    Compactor.CompactionLimits cramped = limits(1, 1 << 30).within(1 << 30, 0);
+    CompactionLimits cramped = limits(1, 1 << 30).within(1 << 30, 0);
     long[] keys = LongStream.generate(this::freshKey).limit(4000).toArray();
     for (Table table : List.of(InferenceTables.REDIRECTS, PACKED)) {
       for (int rows : new int[] {keys.length, keys.length / 4, 0}) {
@@ -396,7 +396,7 @@ final class ShardTest {
 
   @Test
   void anEpochWithoutWritesMergesOnlyIfItIsUnhurried() throws IOException {
-    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
+    CompactionLimits unmerged = new CompactionLimits(1, 1 << 30, 1e9, 9);
     long[] keys = LongStream.generate(this::freshKey).limit(2000).toArray();
     for (int i = 0; i < 3; i++) {
       epoch(1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(100))));
@@ -410,7 +410,7 @@ final class ShardTest {
 
   @Test
   void onAFullDiskADayMergesOnlyOnceThatFreesMuch() throws IOException {
-    Compactor.CompactionLimits day = limits(1, 1 << 16).within(1 << 30, 0.1).forDay();
+    CompactionLimits day = limits(1, 1 << 16).within(1 << 30, 0.1).forDay();
     long[] keys = LongStream.generate(this::freshKey).limit(8000).toArray();
     epoch(1, day, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(100))));
     long live = storedBytes();
@@ -431,7 +431,7 @@ final class ShardTest {
   @Test
   void aTierOfTheRecordIsMergedOnlyWithTheRoomForAllOfIt() throws IOException {
     addLayers(InferenceTables.REDIRECTS, 50);
-    Compactor.CompactionLimits limits = limits(1, storedBytes() / 16);
+    CompactionLimits limits = limits(1, storedBytes() / 16);
 
     epoch(0, limits.within(storedBytes() / 4, 0.1).betweenDays(), shard -> {});
     assertThat(compactedBytes).isZero();
@@ -452,7 +452,7 @@ final class ShardTest {
   }
 
   private void addLayers(Table table, int layers) throws IOException {
-    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
+    CompactionLimits unmerged = new CompactionLimits(1, 1 << 30, 1e9, 9);
     for (int i = 0; i < layers; i++) {
       epoch(
           1,
@@ -508,7 +508,7 @@ final class ShardTest {
   @Test
   void aClearedTablesSegmentStaysWhileASegmentAboveItHoldsPatchesOnIt() throws IOException {
     Table entities = InferenceTables.of(0).entities();
-    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
+    CompactionLimits unmerged = new CompactionLimits(1, 1 << 30, 1e9, 9);
     long[] keys = LongStream.generate(this::freshKey).limit(200).toArray();
     epoch(
         1, unmerged, shard -> LongStream.of(keys).forEach(k -> shard.put(entities, k, row(1000))));
@@ -535,7 +535,7 @@ final class ShardTest {
 
   @Test
   void aRowThatIsEditedAndThenReplacedInOneStageLosesItsPatch() throws IOException {
-    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
+    CompactionLimits unmerged = new CompactionLimits(1, 1 << 30, 1e9, 9);
     Table cleared = InferenceTables.of(0).entities();
     long replaced = freshKey();
     long deleted = freshKey();
@@ -569,7 +569,7 @@ final class ShardTest {
 
   @Test
   void aHugeRowIsParsedInLittleMemoryAlsoOnceItHasBeenEdited() throws IOException {
-    Compactor.CompactionLimits unmerged = new Compactor.CompactionLimits(1, 1 << 30, 1e9, 9);
+    CompactionLimits unmerged = new CompactionLimits(1, 1 << 30, 1e9, 9);
     long key = freshKey();
     byte[] huge = row(16 << 20);
     for (byte first = 1; first <= 2; first++) {
@@ -618,8 +618,7 @@ final class ShardTest {
   @Test
   void aKeyOfAnotherShardIsRefused() {
     assertThatThrownBy(
-            () ->
-                epoch(1, Compactor.CompactionLimits.DEFAULT, shard -> shard.put(PACKED, 0, row(1))))
+            () -> epoch(1, CompactionLimits.DEFAULT, shard -> shard.put(PACKED, 0, row(1))))
         .hasMessageContaining("not on shard 2");
   }
 }

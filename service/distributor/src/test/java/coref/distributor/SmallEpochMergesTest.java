@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.dataflow.Counters;
 import coref.dataflow.Table;
 import coref.inference.schema.ResolutionState;
-import coref.store.compaction.Compactor.CompactionLimits;
+import coref.store.compaction.CompactionLimits;
 import coref.store.log.Cut;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;

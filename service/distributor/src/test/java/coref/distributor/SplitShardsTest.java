@@ -9,7 +9,7 @@ import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.store.TestSeeds;
-import coref.store.compaction.Compactor;
+import coref.store.compaction.CompactionLimits;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochWorkers;
@@ -32,8 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SplitShardsTest {
   private static final List<Table> TABLES =
       List.of(IndexTables.PROFILES, IndexTables.POSTING_HEADS);
-  private static final Compactor.CompactionLimits LIMITS =
-      new Compactor.CompactionLimits(2000, 6000, 3, 0.3);
+  private static final CompactionLimits LIMITS = new CompactionLimits(2000, 6000, 3, 0.3);
 
   @TempDir Path folder;
   private final Random random = TestSeeds.random();

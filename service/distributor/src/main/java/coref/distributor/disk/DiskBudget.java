@@ -6,7 +6,7 @@ import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.DiskReserve;
 import coref.store.RebuildReserve;
-import coref.store.compaction.Compactor;
+import coref.store.compaction.CompactionLimits;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.SegmentStacks;
 import coref.store.snapshot.TableFamily;
@@ -237,7 +237,7 @@ public final class DiskBudget {
     failuresWithoutRoom = 0;
     failedSlices = allowance.refit == RefitDiskSpace.NOT_YET ? failedSlices : 0;
     needsCompaction =
-        allowance.freeRatio < Compactor.LOW_SPACE_RATIO && merging.mayLeaveGarbage(next);
+        allowance.freeRatio < CompactionLimits.LOW_SPACE_RATIO && merging.mayLeaveGarbage(next);
     owesMerges = merging.leavesMerges(owesMerges, next);
     hasTriedMerges |= merging == MergeTiming.CATCHING_UP;
     unmergedRevisions = owesMerges ? unmergedRevisions : 0;
@@ -263,8 +263,7 @@ public final class DiskBudget {
   public boolean isCompactionDue(Manifest base) {
     boolean inherited =
         !hasTriedMerges
-            && onDisk(base, family -> true, family -> 1)
-                >= Compactor.CompactionLimits.DEFAULT.youngBytes();
+            && onDisk(base, family -> true, family -> 1) >= CompactionLimits.DEFAULT.youngBytes();
     return (needsCompaction || owesMerges || inherited) && hasPassed(GC_DELAY, builtAt);
   }
 

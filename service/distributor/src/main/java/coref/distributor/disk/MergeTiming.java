@@ -1,6 +1,6 @@
 package coref.distributor.disk;
 
-import coref.store.compaction.Compactor.CompactionLimits;
+import coref.store.compaction.CompactionLimits;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.WriteSegmentsStage;
 

@@ -13,7 +13,7 @@ import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.BlobStore;
 import coref.store.RebuildReserve;
-import coref.store.compaction.Compactor;
+import coref.store.compaction.CompactionLimits;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
@@ -148,7 +148,7 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
           WriteSegmentsStage.stacks(
               pipeline.run(
                   new WriteSegmentsStage(
-                      base.epoch() + 1, Compactor.CompactionLimits.DEFAULT.withUnknownFreeSpace())),
+                      base.epoch() + 1, CompactionLimits.DEFAULT.withUnknownFreeSpace())),
               begun.segments()));
       return result;
     } catch (IOException e) {

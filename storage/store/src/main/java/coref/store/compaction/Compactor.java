@@ -12,7 +12,6 @@ import coref.store.segment.Layer;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import java.io.IOException;
-import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -48,17 +47,9 @@ import java.util.stream.Stream;
  * </ul>
  */
 public final class Compactor {
-  /**
-   * Disks are low on space if their free space is less than this share of what the snapshot takes.
-   */
-  public static final double LOW_SPACE_RATIO = 0.15;
-
-  /** From this share on, more free space is no reason to tolerate more garbage. */
-  private static final double AMPLE_SPACE_RATIO = 2.0 / 3;
 
   private static final int SLICES = 16;
   private static final int BUDGET_IN_DELTAS = 2;
-  private static final int IDLE_BUDGET_FILES = 3;
 
   /**
    * A file keeps its space until the last of its slices is merged, and slices are merged in turn.
@@ -72,9 +63,6 @@ public final class Compactor {
   /** A small epoch's delta takes in young segments up to this share of the largest young one. */
   private static final double INLINE_SHARE = 1.0 / 8;
 
-  /** The default limits suit so many shards on one core. */
-  private static final int USUAL_SHARDS_PER_CORE = 4;
-
   /** With this many layers more than a tier has, its merges get the whole budget. */
   private static final int OVERDUE = 5;
 
@@ -84,106 +72,11 @@ public final class Compactor {
   /** Over several epochs, the record may take the free space of so many families. */
   private static final int RECORD_ROOM_FACTOR = 2;
 
-  /** A day's epoch lets a tier grow to so many times its usual number of layers. */
-  private static final int DAY_RATIO_FACTOR = 2;
-
-  /** Its limit to garbage on nearly full disks, so that none of its merges frees under a fifth. */
-  private static final double DAY_GARBAGE = 0.45;
-
   /** The share of epochs that train a new dictionary for their text, to follow its changes. */
   private static final double NEW_DICTIONARY = 1.0 / 16;
 
   /** Its fraction, in 64 bits. */
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-
-  /**
-   * @param youngBytes the size from which a segment is old
-   * @param fileBytes the size beyond which a segment is divided, if it spans several slices
-   * @param ratio a layer is merged once those above it are so many, and this many times its size
-   * @param maxGarbage the share of the old segments' bytes that is of no use when full merges get
-   *     half of their budget. They begin at half of that
-   * @param freeBytes the most that merges may write, on average
-   * @param minBudget the budget of merges however small the delta. On nearly full disks, all the
-   *     space
-   */
-  public record CompactionLimits(
-      long youngBytes,
-      long fileBytes,
-      double ratio,
-      double maxGarbage,
-      long freeBytes,
-      long minBudget)
-      implements Serializable {
-    public static final CompactionLimits DEFAULT = new CompactionLimits(2 << 20, 8 << 20, 12, 0.6);
-
-    /** With ample room. */
-    public CompactionLimits(long youngBytes, long fileBytes, double ratio, double mostGarbage) {
-      this(youngBytes, fileBytes, ratio, mostGarbage, Long.MAX_VALUE, 0);
-    }
-
-    /**
-     * The fuller the disks, the less garbage is tolerated, down to a quarter of the usual.
-     *
-     * @param slack the free space on the disks, as a share of what the snapshot takes
-     */
-    public CompactionLimits within(long room, double slack) {
-      double garbage = maxGarbage * Math.max(0.25, Math.min(1, slack / AMPLE_SPACE_RATIO));
-      return new CompactionLimits(
-          Math.min(youngBytes, room),
-          fileBytes,
-          ratio,
-          garbage,
-          room,
-          slack < LOW_SPACE_RATIO ? room : 0);
-    }
-
-    /**
-     * With more shards to a core, each has less of a day. That must not pass for a small epoch's
-     * writes, which the next epochs would write again.
-     *
-     * @param cores 0 if they are not known
-     */
-    public CompactionLimits forShards(int shards, int cores) {
-      double share = cores == 0 ? 1 : USUAL_SHARDS_PER_CORE * cores / (double) shards;
-      long young = (long) (youngBytes * Math.max(0.25, Math.min(1, share)));
-      return new CompactionLimits(young, fileBytes, ratio, maxGarbage, freeBytes, minBudget);
-    }
-
-    /** For an epoch that no mention waits for: it makes merges that a later one would have to. */
-    public CompactionLimits forIdleEpoch() {
-      return withMinBudget(IDLE_BUDGET_FILES * fileBytes);
-    }
-
-    /**
-     * For a day's epoch, which leaves its merges to those {@linkplain #betweenDays between the
-     * days}. It merges only a very deep stack, or much garbage on nearly full disks.
-     */
-    public CompactionLimits forDay() {
-      double garbage = minBudget > 0 ? DAY_GARBAGE : Double.POSITIVE_INFINITY;
-      return new CompactionLimits(
-          youngBytes, fileBytes, DAY_RATIO_FACTOR * ratio, garbage, freeBytes, 0);
-    }
-
-    /** For an epoch that merges only in proportion to what it writes, even on nearly full disks. */
-    public CompactionLimits inProportion() {
-      return new CompactionLimits(youngBytes, fileBytes, ratio, maxGarbage, freeBytes, 0);
-    }
-
-    /** For an epoch that is only there to merge. It takes little room, which a day may need. */
-    public CompactionLimits betweenDays() {
-      return withMinBudget(fileBytes);
-    }
-
-    private CompactionLimits withMinBudget(long budget) {
-      return new CompactionLimits(
-          youngBytes, fileBytes, ratio, maxGarbage, freeBytes, Math.max(minBudget, budget));
-    }
-
-    /** For a writer that has not measured the disks: half of the usual garbage is tolerated. */
-    public CompactionLimits withUnknownFreeSpace() {
-      return within(Long.MAX_VALUE, AMPLE_SPACE_RATIO / 2);
-    }
-  }
 
   /** The new stack, and the bytes written: with the young segments, and from old ones. */
   public record Result(List<Segment> stack, long deltaBytes, long compactedBytes) {}
@@ -212,12 +105,12 @@ public final class Compactor {
     this.writers = writers;
     this.epoch = epoch;
     this.limits = limits;
-    this.ratio = limits.ratio * (family == TableFamily.RECORD ? RECORD_RATIO_FACTOR : 1);
+    this.ratio = limits.ratio() * (family == TableFamily.RECORD ? RECORD_RATIO_FACTOR : 1);
     // Each of the record's files spans all slices, so a full merge holds it twice until it ends.
     this.maxGarbage =
         family == TableFamily.RECORD
-            ? Math.max(CompactionLimits.DEFAULT.maxGarbage, limits.maxGarbage)
-            : limits.maxGarbage;
+            ? Math.max(CompactionLimits.DEFAULT.maxGarbage(), limits.maxGarbage())
+            : limits.maxGarbage();
     this.sharding = sharding;
     this.shard = shard;
     this.whole = KeySlice.of(sharding, shard);
@@ -263,7 +156,7 @@ public final class Compactor {
   private Result compact(List<Segment> segments, List<Layer> layers, List<Layer> writes) {
     int old = countOld(segments);
     long writtenBytes = whole.bytesOf(writes);
-    boolean large = writtenBytes >= limits.youngBytes;
+    boolean large = writtenBytes >= limits.youngBytes();
     boolean small = !large && writtenBytes > 0;
     Optional<MergePlan> ofYoung = small ? youngMerge(segments) : Optional.empty();
     int kept = large ? old : segments.size();
@@ -274,7 +167,7 @@ public final class Compactor {
     List<Layer> delta = Stream.concat(layers.stream().skip(kept), writes.stream()).toList();
     List<Layer> joining = large ? delta : List.of();
     long deltaBytes = small ? writtenBytes : whole.bytesOf(delta);
-    long budget = Math.max(limits.minBudget, BUDGET_IN_DELTAS * deltaBytes);
+    long budget = Math.max(limits.minBudget(), BUDGET_IN_DELTAS * deltaBytes);
     List<MergePlan> merges =
         plan(segments.subList(0, old), layers.subList(0, old), joining, budget, small);
 
@@ -308,7 +201,7 @@ public final class Compactor {
     stack.addAll(merged);
     stack.addAll(segments.subList(old, ofYoung.map(it -> it.inputs().get(0)).orElse(kept)));
     stack.addAll(added);
-    if (small && limits.minBudget == 0) {
+    if (small && limits.minBudget() == 0) {
       Compactor next = new Compactor(folder, writers, epoch + 1, limits, family, sharding, shard);
       folder.preparedMerges().forecast(epoch + 1, () -> next.prepareMerges(stack, budget));
     }
@@ -324,7 +217,7 @@ public final class Compactor {
   }
 
   private boolean isYoung(Segment segment) {
-    return segment.bytes() < limits.youngBytes
+    return segment.bytes() < limits.youngBytes()
         && new KeySlice(segment.firstKey(), segment.lastKey()).contains(whole);
   }
 
@@ -347,7 +240,7 @@ public final class Compactor {
   }
 
   private long inlineBytes() {
-    return (long) (INLINE_SHARE * limits.youngBytes);
+    return (long) (INLINE_SHARE * limits.youngBytes());
   }
 
   private static List<Segment> newestWithin(List<Segment> young, long bytes) {
@@ -397,7 +290,7 @@ public final class Compactor {
 
   /** How many young segments go into the delta. The tiniest count as equal, to keep tiers few. */
   private int absorbed(List<Segment> young, long writtenBytes) {
-    long floor = limits.youngBytes / 64;
+    long floor = limits.youngBytes() / 64;
     long[] sizes = new long[young.size() + 1];
     for (int i = 0; i < sizes.length; i++) {
       sizes[i] = Math.max(floor, i < young.size() ? young.get(i).bytes() : writtenBytes);
@@ -410,7 +303,8 @@ public final class Compactor {
     double share = family == TableFamily.RECORD ? 1 : DELTA_FILE_SHARE;
     double most =
         Math.min(
-            (double) limits.fileBytes, share * Math.max(limits.fileBytes, whole.bytesOf(delta)));
+            (double) limits.fileBytes(),
+            share * Math.max(limits.fileBytes(), whole.bytesOf(delta)));
     List<KeySlice> files = new ArrayList<>();
     for (KeySlice slice : slices) {
       int end = files.size() - 1;
@@ -428,7 +322,7 @@ public final class Compactor {
   private List<MergePlan> plan(
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget, boolean small) {
     // A small epoch waits until each file is on three disks, even one that was prepared.
-    long fileBytes = small ? Math.min(limits.fileBytes, limits.youngBytes) : limits.fileBytes;
+    long fileBytes = small ? Math.min(limits.fileBytes(), limits.youngBytes()) : limits.fileBytes();
     double draw = draw(small);
     List<KeySlice> slices = whole.splitAlong(segments, SLICES);
     List<MergePlan> full =
@@ -438,7 +332,7 @@ public final class Compactor {
     List<MergePlan> merges =
         new ArrayList<>(
             withinBudget(
-                new MergeQueue(segments).byReclaimedSpace(full), budget, limits.freeBytes, draw));
+                new MergeQueue(segments).byReclaimedSpace(full), budget, limits.freeBytes(), draw));
     // The estimate reads from every file, and most small epochs could not afford to act on it.
     if (!merges.isEmpty()) {
       double garbage =
@@ -446,13 +340,13 @@ public final class Compactor {
       double urge = Math.min(1, garbage / maxGarbage - 0.5);
       int count =
           urge > 0
-              ? withinBudget(merges, (long) (urge * budget), limits.freeBytes, draw).size()
+              ? withinBudget(merges, (long) (urge * budget), limits.freeBytes(), draw).size()
               : 0;
       merges.subList(count, merges.size()).clear();
     }
     List<MergePlan> due =
         MergePlan.due(layers, joining, without(slices, merges), false, ratio, fileBytes);
-    long room = limits.freeBytes - merges.stream().mapToLong(MergePlan::bytes).sum();
+    long room = limits.freeBytes() - merges.stream().mapToLong(MergePlan::bytes).sum();
     List<MergePlan> deepestFirst = new MergeQueue(segments).deepestFirst(due);
     if (!due.isEmpty() && canFinish(due)) {
       merges.addAll(withinBudget(deepestFirst, stagger(deepestFirst.get(0), budget), room, draw));
@@ -466,7 +360,7 @@ public final class Compactor {
    */
   private boolean canFinish(List<MergePlan> due) {
     long bytes = due.stream().mapToLong(MergePlan::bytes).sum();
-    return family != TableFamily.RECORD || bytes / RECORD_ROOM_FACTOR <= limits.freeBytes;
+    return family != TableFamily.RECORD || bytes / RECORD_ROOM_FACTOR <= limits.freeBytes();
   }
 
   /**
@@ -477,12 +371,12 @@ public final class Compactor {
     double lateness = Math.max(1, deepest.inputs().size() - ratio + 1) / OVERDUE;
     return deepest.inputs().size() >= deepestTier(ratio)
         ? Math.max(budget, deepest.bytes())
-        : Math.max(limits.minBudget, (long) (Math.min(1, lateness) * budget));
+        : Math.max(limits.minBudget(), (long) (Math.min(1, lateness) * budget));
   }
 
   /** The number of layers at which a tier is merged whatever the budget. */
   public static double deepestTier(double ratio) {
-    return DAY_RATIO_FACTOR * ratio + OVERDUE;
+    return CompactionLimits.DAY_RATIO_FACTOR * ratio + OVERDUE;
   }
 
   private static List<KeySlice> without(List<KeySlice> slices, List<MergePlan> merges) {
