@@ -61,6 +61,8 @@ public enum RpcMethod {
   RELAY(37),
   /** Pass those on now. */
   FLUSH(38),
+  /** To the first worker of a row, with packets that it passes on in its next orders. */
+  ROW_MAIL(44),
   /** How much CPU has the worker used since its stage began? */
   PROGRESS(39),
   /** From the distributor to a worker, every few seconds. */

@@ -257,7 +257,7 @@ final class ResidentAttempt implements EpochWorkers {
     past.add(
         new PastStage(
             code, began, outcome.taskNanos / view.shards(), report(stage, outcome, began)));
-    mailedStage = past.size();
+    mailedStage = outcome.relays.isEmpty() ? past.size() : 0;
   }
 
   private void requireSameDigest(int number, String name, Outcome outcome) {
@@ -390,6 +390,7 @@ final class ResidentAttempt implements EpochWorkers {
             .bytes(busy.toByteArray())
             .varint(patienceMillis)
             .varint(silence.toMillis())
+            .varint(stage)
             .bytes(run)
             .toBytes();
     SilenceWatch watch = new SilenceWatch(scheduler, registry.transport, silence);

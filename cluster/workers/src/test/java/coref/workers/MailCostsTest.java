@@ -31,6 +31,20 @@ class MailCostsTest {
   }
 
   @Test
+  void lightMailTravelsInTheOrdersAndTheirAnswersAndBetweenTheRowsLeaders() {
+    int rows = 8;
+    SimulatedCluster cluster = new SimulatedCluster(1, rows * rows, 4 * rows * rows, folder);
+    EpochWorkers attempt = cluster.begin(cluster.elect());
+
+    long sent = attempt.run(new Scatter(0, 100, 0, false, false)).get("sent");
+
+    assertThat(attempt.run(new Scatter(1, 0, 0, false, false)).get("received")).isEqualTo(sent);
+    assertThat(calls(cluster, RpcMethod.ROW_MAIL)).isEqualTo(rows * (rows - 1));
+    assertThat(cluster.network.callsByMethod)
+        .doesNotContainKeys(RpcMethod.MAIL, RpcMethod.RELAY, RpcMethod.FLUSH);
+  }
+
+  @Test
   void sentMailIsSpilledCompressed() {
     SimulatedCluster cluster = new SimulatedCluster(1, NODES, NODES, folder);
     for (SimulatedCluster.Node node : cluster.nodes) {

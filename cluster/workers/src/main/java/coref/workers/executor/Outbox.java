@@ -1,10 +1,12 @@
 package coref.workers.executor;
 
+import coref.dataflow.codec.ByteWriter;
 import coref.rpc.RpcMethod;
 import coref.workers.protocol.Failure;
 import coref.workers.protocol.Mail;
 import coref.workers.protocol.Outcome;
 import coref.workers.protocol.Parcel;
+import coref.workers.protocol.ParcelPacker;
 import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.View;
 import java.util.ArrayDeque;
@@ -23,7 +25,8 @@ import java.util.stream.IntStream;
 /**
  * A node's outgoing mail of one stage, batched by the node that it is for. A full batch leaves at
  * once, while the next shard computes. What is left at the end goes through the relays. In a large
- * cluster all of it does, so that no node connects to more than its row and its column.
+ * cluster all of it does, so that no node connects to more than its row and its column. If all of
+ * it together is light, it goes to the {@linkplain RowMail row's leader} instead.
  *
  * <p>Flow control: mail stays with its shard, which can spill it, until the window of
  * unacknowledged bytes has room. No task waits for that.
@@ -41,6 +44,8 @@ final class Outbox {
   private final Set<Integer> senders = new HashSet<>();
   private final Outcome used = new Outcome();
   private final CompletableFuture<Outcome> delivered = new CompletableFuture<>();
+  private final List<Parcel> whileLight = new ArrayList<>();
+  private long parcelBytes;
   private long unacknowledgedBytes;
   private boolean closing;
   private boolean flushed;
@@ -133,11 +138,39 @@ final class Outbox {
             }
           });
     }
-    RpcMethod method = view.relaysAll() ? RpcMethod.RELAY : RpcMethod.MAIL;
-    batches.add(parcel, (full, node) -> call(node, method, full));
+    parcelBytes += parcel.bytes().length;
+    whileLight.add(parcel);
+    if (!isLight()) {
+      RpcMethod method = view.relaysAll() ? RpcMethod.RELAY : RpcMethod.MAIL;
+      whileLight.forEach(it -> batches.add(it, (full, node) -> call(node, method, full)));
+      whileLight.clear();
+    }
+  }
+
+  private boolean isLight() {
+    return view.rows() > 1 && parcelBytes <= view.settings.lightMailBytes();
+  }
+
+  private void addToAnswer() {
+    ByteWriter packets = new ByteWriter();
+    Mail.Visitor unlessLocal =
+        (shard, bytes, from, length) -> {
+          if (nextNode(shard) != Batches.NOWHERE) {
+            packets.raw(bytes, from, length);
+          }
+        };
+    whileLight.forEach(parcel -> parcel.forEachPacket(unlessLocal));
+    if (packets.size() > 0) {
+      Parcel all = new ParcelPacker(view, peers.self()).repack(packets.toBytes());
+      used.lightMail.add(Mail.message(view, order.number(), List.of(all)));
+    }
   }
 
   private void flush() {
+    if (isLight()) {
+      addToAnswer();
+      return;
+    }
     Map<Integer, List<Parcel>> byRelay = new TreeMap<>();
     // Each node begins with another, so that they do not all call the same one at once.
     for (int step = 1; step <= view.nodes.size(); step++) {

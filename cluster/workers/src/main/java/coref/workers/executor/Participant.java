@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import com.google.common.base.Suppliers;
 import coref.dataflow.Stage;
 import coref.dataflow.codec.ByteReader;
+import coref.dataflow.codec.ByteWriter;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
 import coref.workers.protocol.AttemptState;
@@ -47,6 +48,7 @@ final class Participant {
   private final Machine machine;
   private final Borrower.ShardOpener opener;
   private final Relay relay;
+  private final RowMail rowMail;
   private volatile boolean superseded;
   private volatile long renewedAt;
   private AttemptState state;
@@ -73,6 +75,7 @@ final class Participant {
     this.loop = loop;
     this.machine = machine;
     relay = new Relay(peers);
+    rowMail = new RowMail(peers);
     renewedAt = loop.nanoTime();
   }
 
@@ -118,8 +121,8 @@ final class Participant {
   CompletableFuture<Outcome> answer(RpcMethod method, ByteReader in, byte[] payload) {
     return switch (method) {
       case ROW_RUN -> runRow(in);
-      case RUN -> run(in);
-      case MAIL, RELAY -> receive(method, in, payload);
+      case RUN -> receiveAndRun(RunOrder.read(in), in);
+      case MAIL, RELAY, ROW_MAIL -> receive(method, in, payload);
       case FORECAST -> {
         if (lender != null) {
           lender.onForecast(in.count(), in.count(), in.varint());
@@ -162,28 +165,54 @@ final class Participant {
     StragglerWatch stragglers = new StragglerWatch(loop, peers, in.varint());
     SilenceWatch silence =
         new SilenceWatch(loop, peers.transport(), Duration.ofMillis(in.varint()));
+    int stage = in.count();
     byte[] order = in.bytes();
+    Map<Integer, byte[]> mail = rowMail.take(stage - 1);
     OutcomeCollector ran = new OutcomeCollector();
     for (int node : peers.ownRow().filter(busy::get).toArray()) {
-      CompletableFuture<Outcome> run = peers.call(node, RpcMethod.RUN, order);
+      byte[] own = mail.containsKey(node) ? withMail(order, mail.get(node)) : order;
+      CompletableFuture<Outcome> run = peers.call(node, RpcMethod.RUN, own);
       ran.expect(stragglers.watch(node, silence.watch(peers.view(), peers.self(), node, run)));
     }
     return ran.close()
         .applyToEither(stragglers.verdict(), first -> first)
-        .thenCompose(row -> row.failed() ? completedFuture(row) : flushRelays(row));
+        .thenComposeAsync(
+            row -> row.failed() ? completedFuture(row) : passMailOn(stage, row), loop);
   }
 
-  private CompletableFuture<Outcome> flushRelays(Outcome row) {
+  private static byte[] withMail(byte[] order, byte[] mail) {
+    return new ByteWriter().raw(order, 0, order.length).bytes(mail).toBytes();
+  }
+
+  private CompletableFuture<Outcome> passMailOn(int stage, Outcome row) {
     byte[] order = peers.view().message(0).toBytes();
     OutcomeCollector all = new OutcomeCollector();
     row.relays.stream().forEach(node -> all.expect(peers.call(node, RpcMethod.FLUSH, order)));
     row.relays.clear();
+    row.relays.set(peers.self(), !row.lightMail.isEmpty());
+    all.expect(rowMail.passOn(stage, row.lightMail.stream().map(Mail::open).toList()));
+    row.lightMail.clear();
     return all.close().thenApply(flushed -> flushed.failed() ? flushed : row);
   }
 
+  /**
+   * Light mail of the stage before may follow the order. A later view may have dropped it again.
+   */
+  private CompletableFuture<Outcome> receiveAndRun(RunOrder order, ByteReader in) {
+    if (!in.hasMore()) {
+      return run(order);
+    }
+    return deliver(order.number() - 1, Mail.open(in.bytes()))
+        .thenComposeAsync(
+            mail -> {
+              Outcome ready = superseded ? Outcome.of(ended()) : mail;
+              return ready.failed() ? completedFuture(ready) : run(order);
+            },
+            loop);
+  }
+
   /** Completes once every shard has run the stage and its mail has left. */
-  private CompletableFuture<Outcome> run(ByteReader in) {
-    RunOrder order = RunOrder.read(in);
+  private CompletableFuture<Outcome> run(RunOrder order) {
     int number = order.number();
     state = state.with(order.history());
     shards.values().forEach(shard -> shard.onOrder(number, order.fingerprint()));
@@ -339,9 +368,13 @@ final class Participant {
     if (method == RpcMethod.RELAY) {
       return relay.add(stage, in);
     }
+    return method == RpcMethod.MAIL ? deliver(stage, in) : rowMail.passOn(stage, List.of(in));
+  }
+
+  private CompletableFuture<Outcome> deliver(int stage, ByteReader parcels) {
     Supplier<Outcome> deliver =
         () -> {
-          Mail.forEachParcel(in, parcel -> parcel.forEachPacket(delivery(stage)));
+          Mail.forEachParcel(parcels, parcel -> parcel.forEachPacket(delivery(stage)));
           return new Outcome();
         };
     return supplyAsync(deliver, machine.mailThread()).exceptionally(this::failed);

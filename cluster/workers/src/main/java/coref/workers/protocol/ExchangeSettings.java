@@ -22,6 +22,7 @@ public record ExchangeSettings(
 
   private static final int MAX_BATCHES_PER_CALL = 4;
   private static final int CALLS_PER_WINDOW = 4;
+  private static final int DIRECT_CALLS_PER_LIGHT_MAIL = 4;
 
   /** A power of two, so that it seldom changes: every connection would be made anew. */
   int columns(int nodes) {
@@ -41,6 +42,14 @@ public record ExchangeSettings(
   public int callBytes(int nodes) {
     int share = windowBytes(nodes) / CALLS_PER_WINDOW;
     return Math.max(batchBytes, Math.min(MAX_BATCHES_PER_CALL * batchBytes, share));
+  }
+
+  /**
+   * If a node's mail of a stage is no larger, it goes by way of the rows' leaders. It then takes a
+   * hop more, which costs a leader about as much as the calls of a relay.
+   */
+  public int lightMailBytes() {
+    return DIRECT_CALLS_PER_LIGHT_MAIL * directBytes;
   }
 
   void writeTo(ByteWriter out) {

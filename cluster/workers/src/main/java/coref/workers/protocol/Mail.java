@@ -57,6 +57,17 @@ public final class Mail {
     return message;
   }
 
+  /** Checks a whole message, and reads it up to its first parcel. */
+  public static ByteReader open(byte[] message) {
+    ByteReader in = new ByteReader(message);
+    View.Id.read(in);
+    in.count();
+    if (in.fixed32() != checksum(message, in.position())) {
+      throw new IllegalArgumentException("mail has the wrong checksum");
+    }
+    return in;
+  }
+
   /** Reads the rest of a message, after its checksum. */
   public static void forEachParcel(ByteReader in, Consumer<Parcel> consumer) {
     while (in.hasMore()) {

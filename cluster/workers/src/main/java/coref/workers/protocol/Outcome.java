@@ -26,6 +26,9 @@ public final class Outcome {
   /** The nodes that hold mail for others. */
   public final BitSet relays = new BitSet();
 
+  /** Each node's light mail, as a {@linkplain Mail#message message} for its row's leader. */
+  public final List<byte[]> lightMail = new ArrayList<>();
+
   /** In the answer to a view: by shard, the last stage for which it has its mail, unless 0. */
   public final Map<Integer, Integer> reached = new HashMap<>();
 
@@ -102,6 +105,7 @@ public final class Outcome {
     payloads.addAll(other.payloads);
     mailed.or(other.mailed);
     relays.or(other.relays);
+    lightMail.addAll(other.lightMail);
     reached.putAll(other.reached);
     digest += other.digest;
     bytesWritten += other.bytesWritten;
@@ -137,6 +141,8 @@ public final class Outcome {
     out.varint(slowestShardNanos).varint(slowestShard).varint(nodeNanos).varint(nodesRun);
     out.varint(lastNodeNanos).varint(lastNodeCpuNanos).varint(lastNode).varint(sums.size());
     sums.forEach((name, sum) -> out.string(name).signed(sum));
+    out.varint(lightMail.size());
+    lightMail.forEach(out::bytes);
     out.varint(reached.size());
     reached.forEach((shard, stage) -> out.varint(shard).varint(stage));
     times.writeTo(out);
@@ -172,6 +178,9 @@ public final class Outcome {
     outcome.lastNode = in.count();
     for (int left = in.items(); left > 0; left--) {
       outcome.sums.put(in.internedString(), in.signed());
+    }
+    for (int left = in.items(); left > 0; left--) {
+      outcome.lightMail.add(in.bytes());
     }
     for (int left = in.items(); left > 0; left--) {
       outcome.reached.put(in.count(), in.count());

@@ -5,7 +5,8 @@ import coref.dataflow.codec.ByteWriter;
 import java.util.BitSet;
 
 /**
- * The order to run a stage. It is given only once every shard has its mail of the stage before.
+ * The order to run a stage. It is given only once every shard has its mail of the stage before, or
+ * together with the rest of that.
  *
  * @param ahead the shards that have this stage's mail already. Empty unless the stage is replayed
  */

@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 
 /**
  * Who takes part in an attempt, and who runs each shard. The nodes stand in a square grid, and are
- * named by their places in it. Orders go to the first node of each row, and light mail goes along
- * the sender's row and then down the recipient's column.
+ * named by their places in it. Orders go to the first node of each row, its leader. Relayed mail
+ * goes along the sender's row and then down the recipient's column.
  */
 public final class View {
   /**
