@@ -9,6 +9,7 @@ import coref.cli.options.NodeOptions;
 import coref.cli.options.OptionChecks;
 import coref.cli.service.ClusterUpCommand;
 import coref.common.BadInputException;
+import coref.common.DurableFiles;
 import coref.node.LocalCluster;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.TokenRole;
@@ -42,6 +43,9 @@ import picocli.CommandLine.Spec;
       "Exits with 1 if a check fails. See bench/README.md."
     })
 public final class BenchCommand implements Callable<Integer> {
+  private static final ObjectMapper JSON =
+      new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
   @Spec CommandSpec spec;
   @Mixin CorpusSpecOptions corpus;
   @Mixin NodeOptions nodeOptions;
@@ -159,6 +163,28 @@ public final class BenchCommand implements Callable<Integer> {
       description = "How many clients share the sending. Start them together.")
   int parts = 1;
 
+  @Option(
+      names = "--stand-in-since",
+      paramLabel = "MENTIONS",
+      description =
+          "Takes the place of a lost client, which began with the same options when the service"
+              + " held this many mentions.")
+  Long standInSince;
+
+  // Saves a pass over the ids of the whole corpus, which takes minutes for a billion. Off, since
+  // the
+  // loss tells the search's errors from the model's. See journal/lost-machines-in-a-run.md.
+  @Option(
+      names = "--no-search-loss",
+      description = "Does not measure the recall that the search lost.")
+  boolean withoutSearchLoss;
+
+  @Option(
+      names = "--save",
+      paramLabel = "FILE",
+      description = "Keeps the JSON of what has been measured so far in this file.")
+  Path saved;
+
   // Gives scripts all fields in a fixed form. Off, since people read the text more easily. Turn it
   // on if a program reads the output. No gain was measured, and the journal has no entry on it.
   @Option(names = "--json", description = "Prints JSON, and the tables on standard error.")
@@ -175,7 +201,7 @@ public final class BenchCommand implements Callable<Integer> {
           nodes == null
               ? new ServiceUnderTest(urls, ClientOptions.token(), totalCores, () -> Duration.ZERO)
               : startNodes(dir == null ? scratch.resolve("cluster") : dir, cleanup);
-      result = new MainJobBenchmark(service, settings, scratch, this::log).run();
+      result = new MainJobBenchmark(service, settings, scratch, this::log).run(this::save);
     }
     print(result);
     return result.failures().isEmpty() ? 0 : 1;
@@ -219,7 +245,15 @@ public final class BenchCommand implements Callable<Integer> {
         QueryMix.Name.valueOf(mix.toUpperCase(Locale.ROOT)),
         // Hundreds of clients would queue to create tokens. This one is checked in the same way.
         parts > 1 ? new AccessTokens(ClientOptions.token()).of(TokenRole.READ) : null,
-        queryCosts);
+        queryCosts,
+        part == 0 && standInSince == null && !withoutSearchLoss,
+        standInSince);
+  }
+
+  private void save(BenchResult soFar) throws IOException {
+    if (saved != null) {
+      DurableFiles.replace(saved.toAbsolutePath(), JSON.writeValueAsBytes(soFar));
+    }
   }
 
   private ServiceUnderTest startNodes(Path folder, Cleanup cleanup)
@@ -245,9 +279,7 @@ public final class BenchCommand implements Callable<Integer> {
   private void print(BenchResult result) throws IOException {
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
-      ObjectMapper mapper =
-          new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
-      out.println(mapper.writerWithDefaultPrettyPrinter().writeValueAsString(result));
+      out.println(JSON.writerWithDefaultPrettyPrinter().writeValueAsString(result));
       out.flush();
     }
     new BenchResultPrinter(json ? spec.commandLine().getErr() : out).print(result);

@@ -2,6 +2,7 @@ package coref.tools.bench;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.client.CorefClient;
 import coref.client.ParallelTasks;
@@ -41,13 +42,15 @@ final class FreshnessBenchmark {
   /**
    * Sends this client's part of {@code rate * seconds} mentions from {@code first} on. The clients
    * take turns, and each has at least one.
+   *
+   * @param late whether the others have begun long ago, so that this client sends all at once
    */
-  Percentiles run(long first, int rate, int seconds, CorpusPart part)
+  Percentiles run(long first, int rate, int seconds, CorpusPart part, boolean late)
       throws IOException, InterruptedException {
     int turns = Math.max(1, Math.min(rate, REQUESTS_PER_SECOND) * seconds / part.count());
     int requests = turns * part.count();
     long mentions = (long) rate * seconds;
-    long start = System.nanoTime();
+    long start = System.nanoTime() - (late ? SECONDS.toNanos(seconds) : 0);
     try (ParallelTasks tasks = new ParallelTasks(MAX_IN_FLIGHT)) {
       tasks.start(() -> watch(turns));
       for (int i = part.index(); i < requests; i += part.count()) {

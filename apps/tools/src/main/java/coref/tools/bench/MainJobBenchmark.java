@@ -57,6 +57,9 @@ public final class MainJobBenchmark {
    * @param quality whether to compare with resolving from scratch, and to check that ids last
    * @param analystsToken for the mix of that name; null to create a personal one
    * @param queryCosts whether to measure each kind of question by itself, after the days
+   * @param searchLoss whether to measure the recall that the search lost
+   * @param standInSince null, unless this client takes the place of one that was lost: then how
+   *     many mentions the service held when that one began
    */
   public record Settings(
       CorpusSpec corpusSpec,
@@ -69,7 +72,9 @@ public final class MainJobBenchmark {
       boolean quality,
       QueryMix.Name mix,
       String analystsToken,
-      boolean queryCosts) {
+      boolean queryCosts,
+      boolean searchLoss,
+      Long standInSince) {
     public Settings(
         CorpusSpec corpusSpec,
         CorpusPart part,
@@ -90,7 +95,13 @@ public final class MainJobBenchmark {
           quality,
           QueryMix.Name.BASIC,
           null,
-          false);
+          false,
+          part.index() == 0,
+          null);
+    }
+
+    boolean standsIn() {
+      return standInSince != null;
     }
   }
 
@@ -107,11 +118,24 @@ public final class MainJobBenchmark {
   private final int lastTimedDay;
   private final int lastDay;
   private final List<JsonNode> reports = new ArrayList<>();
+  private final List<CatchUpResult> days = new ArrayList<>();
   private JsonNode snapshot;
   private long generatingNanos;
 
-  /** Null unless the base was sent as one. */
+  // The parts of the result. Each is null until it has been measured.
+  private CatchUpResult base;
   private BenchResult.BasePreparation preparation;
+  private Map<String, Percentiles> queries;
+  private EpochBreakdown queued;
+  private BenchResult.FreshnessResult paced;
+  private List<QueryCosts.Cost> costs;
+  private List<QualityCheck.SliceScores> quality;
+  private SearchLoss searchLoss;
+
+  /** Is told what has been measured so far, after each step of a run. */
+  public interface Progress {
+    void measured(BenchResult soFar) throws IOException;
+  }
 
   /** Keeps its files in {@code scratch}, and tells {@code log} what it is doing. */
   public MainJobBenchmark(
@@ -129,8 +153,9 @@ public final class MainJobBenchmark {
     snapshot = client.latest();
     CorpusSpec corpusSpec = settings.corpusSpec;
     MentionSequence unbounded = new MentionSequence(new SyntheticCorpus(corpusSpec));
-    firstDay = unbounded.dayOf(figure("mentions")) + 1;
-    lastTimedDay = firstDay + corpusSpec.days() - 1;
+    long heldAtStart = settings.standsIn() ? settings.standInSince : figure("mentions");
+    lastTimedDay = unbounded.dayOf(heldAtStart) + corpusSpec.days();
+    firstDay = Math.min(unbounded.dayOf(figure("mentions")), lastTimedDay) + 1;
     lastDay =
         unbounded.dayOf(
             unbounded.through(lastTimedDay) + (long) settings.pace * settings.paceSeconds);
@@ -140,48 +165,58 @@ public final class MainJobBenchmark {
   }
 
   public BenchResult run() throws IOException, InterruptedException {
+    return run(soFar -> {});
+  }
+
+  public BenchResult run(Progress progress) throws IOException, InterruptedException {
     List<Path> files = writeDays();
-    CatchUpResult base = load();
+    base = load();
+    progress.measured(result());
     Path earlier = scratch.resolve("earlier.tsv");
     if (settings.quality) {
       client.download("/v1/snapshots/" + figure("epoch") + "/assignments", earlier);
     }
-    List<CatchUpResult> days = new ArrayList<>();
-    Map<String, Percentiles> queries;
-    EpochBreakdown queued;
-    BenchResult.FreshnessResult paced;
     QueryMix queryMix = new QueryMix(mentionSequence.corpus(), client, settings.mix);
     ServiceUnderTest asked =
         settings.mix == QueryMix.Name.BASIC ? service : service.forAnalysts(settings.analystsToken);
-    List<QueryCosts.Cost> costs;
     try (QueryLoadGenerator queryLoad =
         new QueryLoadGenerator(
             asked.shareOf(settings.part), queryMix, checker, settings.queriesPerSecond)) {
       queryLoad.skip(settings.part.index() * QUERIES_PER_PART);
-      warmUp(queryLoad);
-      // The end of a load has brought the clients together already.
-      if (base == null && (!files.isEmpty() || settings.pace > 0)) {
-        new StartBarrier(client, settings.part, log).await(mentionSequence.through(firstDay - 1));
+      if (!files.isEmpty() || settings.pace > 0 || settings.part.count() == 1) {
+        meetOtherClients(queryLoad);
       }
       queryLoad.start();
       for (Path file : files) {
         days.add(timeDay(firstDay + days.size(), file));
+        progress.measured(result());
       }
       queries = queryLoad.stop();
+      progress.measured(result());
       queued = days.isEmpty() ? null : awaitQueuedExpansions();
-      paced = settings.pace == 0 ? null : measureFreshness(queryLoad);
+      if (settings.pace > 0) {
+        paced = measureFreshness(queryLoad);
+        progress.measured(result());
+        finishPacedDay();
+      }
       costs = settings.queryCosts ? new QueryCosts(service, queryLoad).measure(queryMix) : null;
     }
     checker.checkAgainstAssignments(
         client, figure("mentions"), settings.part, scratch.resolve("slice.tsv"));
-    List<QualityCheck.SliceScores> quality =
-        settings.verify || settings.quality ? verify(earlier) : null;
+    quality = settings.verify || settings.quality ? verify(earlier) : null;
+    progress.measured(result());
+    searchLoss = settings.searchLoss ? measureSearchLoss() : null;
+    progress.measured(result());
+    return result();
+  }
+
+  private BenchResult result() {
     return new BenchResult(
         settings.corpusSpec,
         service.cores(),
         base,
         preparation,
-        days,
+        List.copyOf(days),
         days.isEmpty() ? null : CatchUpResult.sum("all days", days),
         queued,
         queries,
@@ -189,7 +224,7 @@ public final class MainJobBenchmark {
         days.isEmpty() ? null : EpochBreakdown.of(reports),
         paced,
         quality,
-        settings.part.index() == 0 ? measureSearchLoss() : null,
+        searchLoss,
         results.passed(),
         results.failures());
   }
@@ -202,7 +237,7 @@ public final class MainJobBenchmark {
     if (held >= (settings.part.count() == 1 ? 1 : mentionSequence.through(0))) {
       requireSameCorpus(held >= mentionSequence.through(0) ? mentionSequence.through(0) - 1 : 0);
     }
-    if (held == wanted) {
+    if (held >= wanted) {
       awaitSettled(wanted);
       return null;
     }
@@ -212,7 +247,8 @@ public final class MainJobBenchmark {
     long size = wanted - from;
     long first = from + settings.part.from(size);
     long end = from + settings.part.to(size);
-    boolean asBase = from == 0 && BaseClient.isAdvisable(client);
+    // The others are far ahead of a stand-in, so sorting its part would only delay it.
+    boolean asBase = from == 0 && !settings.standsIn() && BaseClient.isAdvisable(client);
     return time(
         "base",
         wanted - held,
@@ -279,7 +315,7 @@ public final class MainJobBenchmark {
 
   private void generateAndSend(long from, long to) throws IOException, InterruptedException {
     try (ParallelTasks requests = new ParallelTasks(parallel)) {
-      for (long next = from; next < to; next += REQUEST_MENTIONS) {
+      for (long next = from; next < to && !hasAllOfDay(next); next += REQUEST_MENTIONS) {
         long first = next;
         requests.start(
             () ->
@@ -291,6 +327,13 @@ public final class MainJobBenchmark {
       }
       requests.awaitAll();
     }
+  }
+
+  /** The client whose place this one takes may have sent the day of that mention before its end. */
+  private boolean hasAllOfDay(long mention) throws IOException, InterruptedException {
+    return settings.standsIn()
+        && client.latest().required("mentions").asLong()
+            >= mentionSequence.through(mentionSequence.dayOf(mention + 1));
   }
 
   /** Written beforehand, so that making up mentions is not on the clock. */
@@ -310,6 +353,20 @@ public final class MainJobBenchmark {
       files.add(file);
     }
     return files;
+  }
+
+  /** A stand-in that finds the others among their days has no time to lose. */
+  private void meetOtherClients(QueryLoadGenerator queryLoad)
+      throws IOException, InterruptedException {
+    boolean loadedBase = base != null && firstDay == 1;
+    if (loadedBase || !settings.standsIn()) {
+      warmUp(queryLoad);
+    }
+    // The end of a load has brought the clients together already.
+    long held = mentionSequence.through(firstDay - 1);
+    if (base == null && (!settings.standsIn() || settings.standInSince == held)) {
+      new StartBarrier(client, settings.part, log).await(held);
+    }
   }
 
   private void warmUp(QueryLoadGenerator queryLoad) throws InterruptedException {
@@ -416,26 +473,32 @@ public final class MainJobBenchmark {
     }
   }
 
-  /** Afterwards the rest of the day is sent at once, so that the checks see whole days. */
   private BenchResult.FreshnessResult measureFreshness(QueryLoadGenerator queryLoad)
       throws IOException, InterruptedException {
     log.accept(
         "sending %,d mentions a second for %d s".formatted(settings.pace, settings.paceSeconds));
     long first = mentionSequence.through(lastTimedDay);
     queryLoad.start();
+    boolean late = settings.standsIn() && figure("mentions") > first;
     Percentiles freshness =
         new FreshnessBenchmark(client, mentionSequence, TIMEOUT)
-            .run(first, settings.pace, settings.paceSeconds, settings.part);
+            .run(first, settings.pace, settings.paceSeconds, settings.part, late);
     log.accept("from acknowledged to found: " + BenchResultPrinter.summary(freshness));
-    long end = first + (long) settings.pace * settings.paceSeconds;
-    // The rest must not hold up what other clients are still timing.
-    awaitSettled(end);
-    BenchResult.FreshnessResult paced =
-        new BenchResult.FreshnessResult(settings.pace, freshness, queryLoad.stop());
+    // The rest of the day must not hold up what other clients are still timing.
+    awaitSettled(endOfFeed());
+    return new BenchResult.FreshnessResult(settings.pace, freshness, queryLoad.stop());
+  }
+
+  private long endOfFeed() {
+    return mentionSequence.through(lastTimedDay) + (long) settings.pace * settings.paceSeconds;
+  }
+
+  /** Sends the rest of that day at once, so that the checks see whole days. */
+  private void finishPacedDay() throws IOException, InterruptedException {
+    long end = endOfFeed();
     long rest = mentionSequence.through(lastDay) - end;
     generateAndSend(end + settings.part.from(rest), end + settings.part.to(rest));
     awaitSettled(mentionSequence.through(lastDay));
-    return paced;
   }
 
   private List<QualityCheck.SliceScores> verify(Path earlier)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import coref.client.CorefClient;
 import coref.client.ParallelTasks;
 import coref.common.BadInputException;
@@ -15,6 +16,7 @@ import coref.tools.corpus.CorpusPart;
 import coref.tools.corpus.spec.CorpusProfile;
 import coref.tools.corpus.spec.CorpusSpec;
 import coref.tools.evaluation.SearchLoss;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -22,10 +24,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class BenchTest {
@@ -109,7 +114,9 @@ class BenchTest {
                   false,
                   QueryMix.Name.ANALYSTS,
                   null,
-                  false));
+                  false,
+                  true,
+                  null));
 
       assertThat(result.failures()).isEmpty();
       assertThat(result.paced().queries())
@@ -144,6 +151,61 @@ class BenchTest {
 
       assertThat(service.client().latest().get("mentions").asLong()).isEqualTo(3180);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aStandInFinishesThePartOfAClientThatWasLostBeforeThisDay(int day) throws Exception {
+    ListenAddress listener = new ListenAddress("127.0.0.1", 0, null, null);
+    try (LocalService running =
+            new LocalService(
+                folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT);
+        ParallelTasks clients = new ParallelTasks(2)) {
+      ServiceUnderTest service =
+          new ServiceUnderTest(List.of(running.url()), TOKEN, 2, () -> Duration.ZERO);
+      CorpusSpec twoDays = RECIPE.withDays(2, 90);
+      MainJobBenchmark survivor = job(service, halfOf(twoDays, 0, null));
+      MainJobBenchmark lost = job(service, halfOf(twoDays, 1, null));
+      List<BenchResult> saved = new CopyOnWriteArrayList<>();
+      clients.start(() -> assertThat(survivor.run(saved::add).failures()).isEmpty());
+      if (day > 0) {
+        MainJobBenchmark.Progress dying =
+            soFar -> {
+              if (soFar.days().size() == day - 1) {
+                throw new IOException("the machine is lost");
+              }
+            };
+        assertThatThrownBy(() -> lost.run(dying)).hasMessage("the machine is lost");
+      }
+      long wholeDays = day == 0 ? 0 : 3000 + 90 * (day - 1);
+      for (JsonNode held = service.client().latest();
+          held.get("mentions").asLong() <= wholeDays; ) {
+        held = service.client().latestAfter(held.get("epoch").asLong());
+      }
+
+      assertThat(run(service, halfOf(twoDays, 1, 0L)).failures()).isEmpty();
+      clients.awaitAll();
+
+      assertThat(service.client().latest().get("mentions").asLong()).isEqualTo(3270);
+      assertThat(saved).extracting(soFar -> soFar.days().size()).startsWith(0, 1, 2);
+    }
+  }
+
+  private static MainJobBenchmark.Settings halfOf(CorpusSpec recipe, int part, Long standInSince) {
+    return new MainJobBenchmark.Settings(
+        recipe,
+        new CorpusPart(part, 2),
+        0,
+        0,
+        25,
+        1,
+        false,
+        false,
+        QueryMix.Name.BASIC,
+        null,
+        false,
+        false,
+        standInSince);
   }
 
   @Test
