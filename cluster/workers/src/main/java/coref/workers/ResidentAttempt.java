@@ -150,7 +150,7 @@ final class ResidentAttempt implements EpochWorkers {
         outcome = catchUp();
       }
       if (!outcome.failed()) {
-        BitSet busy = stage.needsMail() ? nodesWithMail() : allNodes();
+        BitSet busy = busyIn(stage);
         outcome = order(past.size(), code, busy, repeated ? 0 : stragglers.patienceMillis());
       }
       if (!outcome.failed()) {
@@ -375,9 +375,14 @@ final class ResidentAttempt implements EpochWorkers {
     return all;
   }
 
-  private BitSet nodesWithMail() {
+  /** A node without shards can only borrow tasks, and those of a light stage are not lent. */
+  private BitSet busyIn(Stage stage) {
+    if (!stage.needsMail() && !stage.isLight()) {
+      return allNodes();
+    }
     BitSet busy = new BitSet();
-    mailed.stream().forEach(shard -> busy.set(view.runner(shard)));
+    (stage.needsMail() ? mailed.stream() : IntStream.range(0, view.shards()))
+        .forEach(shard -> busy.set(view.runner(shard)));
     return busy;
   }
 

@@ -120,6 +120,9 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     sharedFault = false;
     Map<String, PeerAddress> present = awaitWorkers();
     ShardRunners runners = assign(present, base.segments().size());
+    if (mentions > 0 && mentions < EpochWorkers.MAX_LIGHT_MENTIONS * runners.shards()) {
+      runners.avoidSteal(registry::stealPercent);
+    }
     StageHistory history = StageHistory.EMPTY;
     Optional<AttemptState> inherited = predecessor.takeAttempt(runners.shards());
     if (inherited.isPresent()) {

@@ -9,10 +9,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** The nodes that are left in an attempt, and which of them runs each shard. */
 final class ShardRunners {
+  /** In percent. Below it a shard is better off where its pages are warm. */
+  private static final int STEAL_MARGIN = 8;
+
   private final List<List<PeerAddress>> holders;
   private final PeerAddress[] runners;
 
@@ -77,6 +81,21 @@ final class ShardRunners {
       }
     }
     lost.stream().forEach(this::replace);
+  }
+
+  /**
+   * For a light pass, whose stages wait for a node's pauses and not for its work. A shard goes to
+   * its second holder if that one's host is clearly less crowded. See
+   * journal/a-feed-on-160-nodes.md.
+   */
+  void avoidSteal(ToIntFunction<PeerAddress> stealPercent) {
+    for (int shard = 0; shard < runners.length; shard++) {
+      PeerAddress second = secondHolder(shard);
+      if (stealPercent.applyAsInt(runners[shard]) - stealPercent.applyAsInt(second)
+          >= STEAL_MARGIN) {
+        assign(shard, second);
+      }
+    }
   }
 
   int shards() {

@@ -148,6 +148,12 @@ final class WorkerRegistry {
     return reply != null && reply.asksToBeSpared();
   }
 
+  /** See {@link Heartbeat.Reply}. */
+  synchronized int stealPercent(PeerAddress node) {
+    Heartbeat.Reply reply = entry(node).reply;
+    return reply == null ? 0 : reply.stealPercent();
+  }
+
   /** The furthest stage that it has been ordered to run, or -1 if it holds no attempt. */
   synchronized int stageOf(PeerAddress node) {
     Heartbeat.Reply reply = entry(node).reply;

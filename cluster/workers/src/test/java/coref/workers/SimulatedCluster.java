@@ -138,6 +138,7 @@ final class SimulatedCluster {
     long mostUnacknowledgedBytes;
     int tasksBegun;
     boolean cold;
+    int stealPercent;
     int tasksRun;
     int exits;
     SimulatedNetwork.Process process;
@@ -274,6 +275,11 @@ final class SimulatedCluster {
     public LongSupplier threadCpuFromNow() {
       long before = cpuNanos;
       return () -> cpuNanos - before;
+    }
+
+    @Override
+    public int stealPercent() {
+      return stealPercent;
     }
 
     @Override

@@ -10,9 +10,12 @@ import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Table;
+import coref.dataflow.Workers;
 import coref.replication.replicas.ReplicaPlan;
 import coref.rpc.RpcMethod;
+import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochWorkers;
+import coref.store.worker.MemoryBoundedWorkers;
 import coref.workers.SimulatedCluster.Node;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,6 +65,22 @@ class StragglersTest {
     cluster.nodes.get(0).cold = true;
     assertThat(tasksOfAStage(1)).startsWith(0).allMatch(tasks -> tasks <= 5);
     cluster.nodes.get(0).cold = false;
+    assertThat(tasksOfAStage(1)).containsOnly(4);
+  }
+
+  @Test
+  void aLightPassDoesNotWaitForANodeWhoseHostIsCrowded() {
+    Node crowded = cluster.nodes.get(3);
+    crowded.stealPercent = 30;
+    cluster.network.pass(Duration.ofSeconds(2));
+    try (EpochWorkers attempt = engine.begin(Manifest.empty(SHARDS, 0), 100)) {
+      Workers light = MemoryBoundedWorkers.light(attempt, 1 << 30, 6);
+      light.run(new Scatter(0, 5, 16, true, false));
+      crowded.process.pause(Duration.ofSeconds(1));
+      light.run(new Scatter(1, 5, 16, true, false));
+      assertThat(attempt.reports().get(1).millis()).isLessThan(500);
+    }
+    assertThat(crowded.tasksRun).isZero();
     assertThat(tasksOfAStage(1)).containsOnly(4);
   }
 

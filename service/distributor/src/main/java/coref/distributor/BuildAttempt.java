@@ -58,9 +58,6 @@ import java.util.function.UnaryOperator;
  * one's snapshot is published.
  */
 final class BuildAttempt implements PassPlanner.PassRunner {
-  /** For each shard. From there on an epoch may be a day's, whose tables are read ahead. */
-  private static final long MAX_LIGHT_MENTIONS = 1000;
-
   /** What all attempts of one distributor share. */
   record Shared(
       TaskEnvironment environment,
@@ -310,8 +307,8 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         && !hasHeavyWork
         && !attempts.callsForExamining()
         && input.mentions() > 0
-        && input.mentions()
-            < Math.min(base.resolution().mentions(), MAX_LIGHT_MENTIONS * base.sharding().shards())
+        && input.mentions() < base.resolution().mentions()
+        && input.mentions() < EpochWorkers.MAX_LIGHT_MENTIONS * base.sharding().shards()
         && base.resolution().refit() == null
         && refitRequests == base.refitRequests();
   }

@@ -48,6 +48,11 @@ public interface Machine {
   /** A figure that changes whenever a task or the mail thread gets anywhere. */
   long progress();
 
+  /** How much of the time its host has lately kept it waiting, if it is a virtual machine. */
+  default int stealPercent() {
+    return 0;
+  }
+
   /** Whether it is still warming up or keeps stalling, and would rather get no shards. */
   default boolean asksToBeSpared() {
     return false;

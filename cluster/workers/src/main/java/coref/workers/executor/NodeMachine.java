@@ -3,6 +3,7 @@ package coref.workers.executor;
 import com.sun.management.OperatingSystemMXBean;
 import coref.common.ThreadPools;
 import coref.coordination.process.StallMeter;
+import coref.coordination.process.StealMeter;
 import coref.coordination.process.TaskWatchdog;
 import coref.coordination.process.WorkerPriority;
 import coref.dataflow.Packet;
@@ -31,6 +32,7 @@ final class NodeMachine implements Machine {
   private static final Duration MAX_STALLED = Duration.ofSeconds(1);
 
   private final StallMeter stalls = StallMeter.start();
+  private final StealMeter steal = StealMeter.start();
   private final TaskEnvironment environment;
   private final WorkerWarmup warmup;
   private final ModelRelay models;
@@ -122,6 +124,11 @@ final class NodeMachine implements Machine {
     long thread = Thread.currentThread().getId();
     long before = threadCpuNanos();
     return () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread) - before;
+  }
+
+  @Override
+  public int stealPercent() {
+    return steal.percent();
   }
 
   @Override

@@ -127,7 +127,8 @@ public final class Worker implements RpcServer.RpcHandler {
         attempts.isEmpty() ? 0 : machine.progress(),
         machine.asksToBeSpared(),
         machine.coreCount(),
-        attempts.values().stream().mapToInt(Participant::furthestStage).max().orElse(-1));
+        attempts.values().stream().mapToInt(Participant::furthestStage).max().orElse(-1),
+        machine.stealPercent());
   }
 
   private Optional<Participant> newest() {

@@ -28,9 +28,16 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
    * @param asksToBeSpared whether it is still warming up or keeps stalling
    * @param cores how many tasks it runs at once
    * @param stage the furthest that it has been ordered to run, or -1 if it holds no attempt
+   * @param stealPercent how much of the time its machine's host has lately kept it waiting
    */
   public record Reply(
-      String version, long term, long progress, boolean asksToBeSpared, int cores, int stage) {
+      String version,
+      long term,
+      long progress,
+      boolean asksToBeSpared,
+      int cores,
+      int stage,
+      int stealPercent) {
     public byte[] toBytes() {
       return new ByteWriter()
           .string(version)
@@ -39,6 +46,7 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
           .varint(asksToBeSpared ? 1 : 0)
           .varint(cores)
           .signed(stage)
+          .varint(stealPercent)
           .toBytes();
     }
 
@@ -50,7 +58,8 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
           in.fixed64(),
           in.count() == 1,
           in.hasMore() ? in.count() : 0,
-          in.hasMore() ? (int) in.signed() : -1);
+          in.hasMore() ? (int) in.signed() : -1,
+          in.hasMore() ? in.count() : 0);
     }
   }
 

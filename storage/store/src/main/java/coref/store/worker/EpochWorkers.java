@@ -10,6 +10,9 @@ import java.util.OptionalLong;
 
 /** The workers of one attempt at an epoch. Each stage is a {@link ShardTask} for every shard. */
 public interface EpochWorkers extends Workers, AutoCloseable {
+  /** For each shard. From there on an epoch may be a day's, whose tables are read ahead. */
+  long MAX_LIGHT_MENTIONS = 1000;
+
   /** A thread pool, or a cluster's resident workers. */
   interface Factory {
     /** Workers whose shards start as those of this snapshot, for about so many new mentions. */
