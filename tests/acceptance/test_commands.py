@@ -23,6 +23,25 @@ def shell(service: Service, script: str, **environment: str) -> subprocess.Compl
     return subprocess.run(["bash", "-c", script], env=variables | environment, capture_output=True, encoding="utf-8")
 
 
+def test_labels_and_scores_with_gaps(tmp_path: Path) -> None:
+    ours, labels = tmp_path / "ours.tsv", tmp_path / "labels.parquet"
+    ours.write_text("a\tx\nb\tx\nc\ty\nd\ty\n")
+
+    def evaluate(expect: int = 0, **columns: object) -> subprocess.CompletedProcess[str]:
+        pd.DataFrame(columns).to_parquet(labels)
+        return coref("evaluate", "--labels", labels, ours, "--json", expect=expect)
+
+    ids = list("abcd")
+    assert evaluate(id=ids, entity=[1, 1, 1, None]).stdout == evaluate(id=ids, entity=["1", "1", "1", ""]).stdout
+    for same in [True, None], [1, None]:
+        assert json.loads(evaluate(first_id=["a", "a"], second_id=["b", "c"], same=same).stdout)["pairs"] == 1
+    refusal = evaluate(2, id=ids, entity=[2**60, 2**60 + 1, 1, None]).stderr
+    assert "lost digits" in refusal and "--ignore" not in refusal
+
+    ours.write_text("a\tx\nb\ty\n")
+    assert set(json.loads(coref("evaluate", ours, ours, "--json").stdout)["pairwise"].values()) == {None}
+
+
 def test_a_later_file_of_the_same_name_displaces_no_row(service: Service, tmp_path: Path) -> None:
     table, options = tmp_path / "daily.csv", ("--type", "person", "--number-rows")
     table.write_text("name\nOdalys Verrane\n")

@@ -165,6 +165,31 @@ def test_commands_and_python_keep_a_list_and_report_each_change_once(
         own.watchlist("case-17")
 
 
+def test_nothing_is_marked_as_seen_that_was_not_reported(page: Page, service: Service, client: Client) -> None:
+    di = reader(service, client, "di")
+    own = Client(di.url, di.token)
+    bank = {"type": "company", "name": "Kestrelmoor Nominees Ltd", "attrs": {"identifier": "KN4471902"}}
+    client.ingest([bank | {"id": "nominee-0"}], wait=True)
+    seen = own.follow("following", client.mention("nominee-0").entity).seen
+    client.ingest([bank | {"id": f"nominee-{n}"} for n in range(1, 1100)], wait=True)
+
+    report = own.watchlist_changes("following")
+    assert "Nothing was marked" in di.run("watch", "changes", "following", "--mark-seen", expect=1).stderr
+    late = di.run("watch", "changes", "following", "--since", report.epoch, "--mark-seen", expect=1)
+    assert f"between epochs {seen} and {report.epoch}" in late.stderr
+    for partial in report, own.watchlist_changes("following", since=report):
+        with pytest.raises(ValueError, match="lacks changes"):
+            own.mark_seen("following", partial)
+    sign_in(page, di, "following")
+    page.evaluate("() => { window.confirm = (question) => { window.asked = question; return false; }; }")
+    page.get_by_role("button", name="Mark all as seen").click()
+    eventually(lambda: "more changes than can be listed" in page.evaluate("window.asked ?? ''"))
+    assert own.watchlists()[0].seen == seen
+
+    di.run("watch", "skip", "following", report.epoch)
+    assert own.mark_seen("following", own.watchlist_changes("following")).seen >= report.epoch
+
+
 @pytest.mark.parametrize("view", ["network", "owners"])
 def test_a_partial_answer_without_links_does_not_say_that_there_are_none(
     page: Page, service: Service, client: Client, view: str

@@ -2,6 +2,7 @@
 
 import csv
 import json
+import re
 from datetime import date
 from pathlib import Path
 
@@ -99,6 +100,25 @@ def test_an_owner_that_is_not_stored_is_shown_as_unknown(client: Client, service
     for entity in owned, owner:
         said = service.run("owners", entity).stdout
         assert "the mention ghost is not stored" in said and "no owner" not in said and "No filing" not in said
+
+
+def test_an_erased_owner_is_in_no_answer_about_links(client: Client, service: Service, tmp_path: Path) -> None:
+    hers = {"from": "lk-erased", "kind": "owns", "share": 37.25, "start": "1983", "end": "1987", "role": "heiress"}
+    trust = party("lk-trust", "company", "Yarrowby Trust AG", None, {"to": "lk-works", "kind": "owns"}, hers)
+    others = [party("lk-works", "company", "Zennor Works Ltd"), party("lk-erased", "person", "Isaura Quennell")]
+    client.ingest([trust, *others], wait=True)
+    owned, owner = client.mention("lk-works").entity, client.mention("lk-trust").entity
+    assert "heiress" in service.run("owners", owned).stdout
+    service.run("erase", "lk-erased", "--wait")
+
+    service.run("export", "--links", "--out", tmp_path / "links.csv")
+    questions = [("owners", owned), ("owners", owner), ("links", owner), ("network", owned), ("paths", owned, owner)]
+    said = [service.run(*question, *form).stdout for question in questions for form in ((), ("--json",))]
+    for text in [*said, (tmp_path / "links.csv").read_text()]:
+        assert not re.search(r"lk-erased|37\.25|\b198[37]\b|heiress|Quennell|no owner|No filing", text), text
+    for on in None, "1985", "1990":
+        owners = client.owners(owned, on=on)
+        assert (owners.ultimate, owners.unknown) == ([], {owner: []})
 
 
 def test_an_export_has_the_links_as_a_table(service: Service, ids: dict[str, str], tmp_path: Path) -> None:

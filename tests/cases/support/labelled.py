@@ -31,13 +31,17 @@ def save(file: Path, rows: list[list[str]], chance: random.Random) -> None:
 
 
 def share(part: int, whole: int) -> float:
-    return part / whole if whole else 1
+    return part / whole if whole else math.nan
 
 
 def agrees(scores: dict[str, float], precision: float, recall: float) -> bool:
-    f1 = 2 * precision * recall / (precision + recall) if precision + recall else 0
+    """What has nothing to count has to be null."""
+    f1 = 2 * precision * recall / (precision + recall) if precision and recall else 0
     wanted = {"precision": precision, "recall": recall, "f1": f1}
-    return all(math.isclose(scores[key], value, abs_tol=1e-9) for key, value in wanted.items())
+    return all(
+        scores[key] is None if math.isnan(value) else math.isclose(scores[key], value, abs_tol=1e-9)
+        for key, value in wanted.items()
+    )
 
 
 def errors(pairs: Pairs, entity_of: Assignment) -> tuple[list[list[str]], list[list[str]]]:

@@ -4,7 +4,7 @@ import collections
 import itertools
 import json
 import random
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -123,6 +123,7 @@ class LinkChecker:
     pages: Callable[..., tuple[list[Json], Json]]
     expect: Callable[[bool, str, object], bool]
     chance: random.Random
+    erased: Collection[str] = ()
 
     def __post_init__(self) -> None:
         self.sizes = collections.Counter(self.entity_of.values())
@@ -153,7 +154,8 @@ class LinkChecker:
             self.check_paths(graph, start, end, self.chance.randint(1, 5), self.chance.choice((1, 10, 200)))
         on = self.chance.choice(({}, {"on": self.chance.choice(DATES)}))
         graph = self.graph(kind="owns", direction="in", **on)
-        for entity in self.some_of(graph, entities):
+        owned_by_erased = sorted(self.missing_owners(None, self.erased.__contains__))
+        for entity in self.some_of(graph, entities) + owned_by_erased[:3]:
             self.check_owners(graph, entity, on)
 
     def check_table(self, rows: Iterable[Mapping[str, str]]) -> None:
@@ -209,17 +211,25 @@ class LinkChecker:
         answer = self.get(f"/v1/entities/{entity}/owners", **on)
         owners = graph.distances(entity, 32)
         self.compare_network(graph, answer, owners, owners, "owners")
-        unknown = collections.defaultdict(set)
-        for mention in self.mentions.values():
-            for it in mention.get("relations", ()):
-                holds = overlap((on.get("on"), on.get("on")), (it.get("start"), it.get("end")))
-                if holds and it["kind"] == "owns" and it.get("from", mention["id"]) not in self.mentions:
-                    unknown[self.entity_of[mention["id"]]].add(it["from"])
+        unknown = self.missing_owners(on.get("on"), lambda id: id not in self.erased)
+        erased = self.missing_owners(None, self.erased.__contains__)
         for owner in answer["entities"]:
             id = owner["id"]
-            right = (id != entity and not graph.ties[id] and not unknown[id], unknown[id])
-            got = (owner["ultimate"], {it["from"] for it in owner["unknown_owners"]})
+            lacks = bool(unknown[id] or erased[id])
+            right = (id != entity and not graph.ties[id] and not lacks, lacks, unknown[id])
+            got = (owner["ultimate"], owner["has_unknown_owner"], {it["from"] for it in owner["unknown_owners"]})
             self.expect(got == right, "ultimate and unknown owners", (owner, right))
+
+    def missing_owners(self, on: str | None, is_wanted: Callable[[str], bool]) -> dict[str, set[str]]:
+        """By the owned entity, the ids of its owners' mentions that the snapshot lacks."""
+        missing = collections.defaultdict(set)
+        for mention in self.mentions.values():
+            for it in mention.get("relations", ()):
+                owner = it.get("from", mention["id"])
+                holds = it["kind"] == "owns" and overlap((on, on), (it.get("start"), it.get("end")))
+                if holds and owner not in self.mentions and is_wanted(owner):
+                    missing[self.entity_of[mention["id"]]].add(owner)
+        return missing
 
     def compare_network(
         self, graph: Graph, answer: Json, listed: Mapping[str, int], followed: Iterable[str], kind: str

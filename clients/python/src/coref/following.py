@@ -74,12 +74,13 @@ class Watched:
 
 @dataclass(frozen=True)
 class Watchlist:
-    """Ask from `epoch` the next time. `unknown` has the ids that lead to no entity."""
+    """Ask from `epoch` the next time. `unknown` has the ids that lead to no entity. It began at the epoch `since`."""
 
     epoch: int
     history: str
     changed: list[Watched]
     unknown: list[str]
+    since: int = 0
 
 
 @dataclass(frozen=True)
@@ -154,6 +155,7 @@ def watchlist_of(answers: list[Json]) -> Watchlist:
         answers[0]["history"],
         [_watched(entity) for answer in answers for entity in answer["entities"]],
         [id for answer in answers for id in answer["unknown"]],
+        answers[0]["from"],
     )
 
 

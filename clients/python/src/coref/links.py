@@ -107,7 +107,8 @@ class Network:
 class Owners(Network):
     """`ultimate` are the owners of which no owner is stated.
 
-    `unknown` has, by the id of what is owned, the ownerships whose owner's mention is not stored.
+    `unknown` has, by the id of what is owned, the ownerships whose owner's mention is not stored. Those of an
+    erased mention are left out, so a list may be empty.
     """
 
     ultimate: list[Entity]
@@ -190,7 +191,7 @@ class Linking(Reader):
         answer = self._get(f"/v1/entities/{segment(entity)}/owners", limit=limit, **_dates(on=on))
         entities = _entities(answer)
         ultimate = [entities[owner["id"]] for owner in answer["entities"] if owner["ultimate"]]
-        unknown = {it["id"]: _relations(it["unknown_owners"]) for it in answer["entities"] if it["unknown_owners"]}
+        unknown = {it["id"]: _relations(it["unknown_owners"]) for it in answer["entities"] if it["has_unknown_owner"]}
         return parse(Owners, _network(answer) | {"ultimate": ultimate, "unknown": unknown})
 
 

@@ -51,9 +51,24 @@ class Watchlists(Reader):
         return watchlist_of(list(self._pages(f"{_PATH}/{segment(name)}/changes", **query)))
 
     def mark_seen(self, name: str, report: Watchlist | int) -> StoredWatchlist:
-        """The next report begins where this one has ended, or at this epoch."""
+        """The next report begins where this one has ended, or at this epoch.
+
+        A report that lacks an unseen change raises `ValueError`. Pass its `epoch` to go on without that.
+        """
+        if isinstance(report, Watchlist):
+            self._require_whole(name, report)
         epoch = report.epoch if isinstance(report, Watchlist) else report
         return parse(StoredWatchlist, self._change("PATCH", name, seen=epoch))
+
+    def _require_whole(self, name: str, report: Watchlist) -> None:
+        cut = [it.id for it in report.changed if it.truncated or (it.successor and it.successor.truncated)]
+        seen = next((it.seen for it in self.watchlists() if it.name == name), report.since)
+        if cut or report.since > seen:
+            gap = f"of {cut[0]}" if cut else f"between epochs {seen} and {report.since}"
+            raise ValueError(
+                f"The report lacks changes {gap}, so nothing was marked as seen. Read them with mention_changes, "
+                f"or go on without them by mark_seen({name!r}, {report.epoch})."
+            )
 
     def _change(self, method: str, name: str, /, **fields: object) -> Json:
         """Each try names the version that it changes, so a late one undoes nothing that came after it."""

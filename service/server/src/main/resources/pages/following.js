@@ -112,13 +112,24 @@ async function afterRestore(list, outcome) {
   return { epoch, actions: seenButton(list, { epoch }, outcome), content: [outcome, notice("warning", advice)] };
 }
 
-function seenButton({ name }, { epoch, next }, outcome) {
-  const onclick = () =>
-    (!next || confirm("The next pages may have more changes. Mark those as seen too?")) &&
-    changeList(name, { seen: epoch }).then(
-      () => go("following", { list: name }),
-      (problem) => fill(outcome, failure(problem)),
-    );
+/** What the pages up to this one have not shown, in words; or nothing. */
+async function unshown(name, { from, next }) {
+  if (next) return "The next pages may have more changes.";
+  if (from === undefined) return;
+  for await (const page of pagesOf(path`watchlists/${name}/changes`, { from, limit: 1000 })) {
+    const cut = page.entities.map(asOpened).find((change) => change.truncated);
+    if (cut) return `${cut.name ?? cut.id} has more changes than can be listed.`;
+  }
+}
+
+function seenButton({ name }, page, outcome) {
+  async function mark() {
+    const rest = await unshown(name, page);
+    if (rest && !confirm(`${rest} Mark those as seen too?`)) return;
+    await changeList(name, { seen: page.epoch });
+    go("following", { list: name });
+  }
+  const onclick = () => mark().catch((problem) => fill(outcome, failure(problem)));
   return h("button", { class: "primary", onclick }, "Mark all as seen");
 }
 

@@ -46,11 +46,11 @@ export async function owners({ id = "", on }) {
     h("button", {}, "Show"),
   );
   const ultimate = answer.entities.filter((entity) => entity.ultimate);
-  const withUnknown = answer.entities.filter((entity) => entity.unknown_owners.length > 0);
+  const withUnknown = answer.entities.filter((entity) => entity.has_unknown_owner);
   const unknown =
     withUnknown.length > 0 &&
     card(
-      "Owned by somebody who is not in the data",
+      "An owner, present or former, is not in the data",
       h(
         "p",
         {},

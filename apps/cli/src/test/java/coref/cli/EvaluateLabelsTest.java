@@ -43,6 +43,16 @@ final class EvaluateLabelsTest {
   }
 
   @Test
+  void aScoreWithoutPairsIsNoNumber() throws IOException {
+    assertThat(evaluate("id,entity\na,1\nv,2\n").out)
+        .contains("pairwise        n/a       n/a       n/a", "B-cubed      1.0000");
+    assertThat(evaluate("first_id,second_id,same\na,v,no\n", "--json").out)
+        .contains("{\"precision\":null,\"recall\":null,\"f1\":null}");
+    assertThat(evaluate("first_id,second_id,same\na,v,yes\n", "--json").out)
+        .contains("{\"precision\":null,\"recall\":0.0,\"f1\":0.0}");
+  }
+
+  @Test
   void pairsAreScoredOnceEachInEitherOrder() throws IOException {
     String pairs =
         "same,first_id,second_id\nYes,a,b\nTRUE,b,a\n0,c,a\ny,é,c\nno,a,v\n,a,unanswered\n";

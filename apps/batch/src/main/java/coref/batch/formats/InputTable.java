@@ -16,7 +16,15 @@ public interface InputTable extends Closeable {
     /** Refuses a float that is too large to be exact, since it may stand for several filings. */
     DOC,
     /** Refuses what has no one spelling, since an id must never be read otherwise. */
-    ID
+    ID,
+    /**
+     * As an id, but it only has to differ from others, so any exact float or truth value will do.
+     */
+    LABEL;
+
+    boolean isKey() {
+      return this == ID || this == LABEL;
+    }
   }
 
   /**

@@ -102,7 +102,7 @@ final class JsonTable implements InputTable {
             });
     List<String> values = Arrays.asList(cells);
     return new InputRow(
-        values, pairs, reading -> new InputRow(reading == Reading.ID ? asIds : values, pairs));
+        values, pairs, reading -> new InputRow(reading.isKey() ? asIds : values, pairs));
   }
 
   @Override

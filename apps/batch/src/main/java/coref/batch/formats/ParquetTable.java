@@ -203,8 +203,8 @@ final class ParquetTable implements InputTable {
       return conversion.apply(new ParquetText(zones, reading));
     } catch (RuntimeException e) {
       throw new BadInputException(
-          "the column \"%s\" cannot be read as text (%s); convert it, or --ignore it"
-              .formatted(name, e.getMessage()));
+          "the column \"%s\" cannot be read as text (%s); convert it%s"
+              .formatted(name, e.getMessage(), reading.isKey() ? "" : ", or --ignore it"));
     }
   }
 

@@ -61,7 +61,7 @@ record ParquetText(Map<Type, ZoneId> zones, Reading reading) {
   String of(Group parent, int field) {
     StringJoiner items = new StringJoiner("; ");
     Type type = parent.getType().getType(field);
-    if (reading == Reading.ID && parent.getFieldRepetitionCount(field) > 1) {
+    if (reading.isKey() && parent.getFieldRepetitionCount(field) > 1) {
       throw new BadInputException("an id cannot be a list");
     }
     if (type.getLogicalTypeAnnotation() instanceof VariantLogicalTypeAnnotation
@@ -168,9 +168,10 @@ record ParquetText(Map<Type, ZoneId> zones, Reading reading) {
 
   private String primitive(Group parent, int field, int i, PrimitiveType type) {
     LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
-    if (reading == Reading.DOC && isRounded(parent, field, i, type)) {
+    if ((reading == Reading.DOC || reading == Reading.LABEL) && isRounded(parent, field, i, type)) {
       throw new BadInputException(
-          "a float this large has lost digits, so filings would run together");
+          "a float this large has lost digits, so %s would run together"
+              .formatted(reading == Reading.DOC ? "filings" : "labels"));
     }
     if (reading == Reading.ID && !hasOneSpelling(type)) {
       throw new BadInputException("an id has to be text, an integer, a decimal or a date");

@@ -165,12 +165,12 @@ final class WorkbookTable implements InputTable {
           "the formula in %s has never been computed; open the workbook and save it, or --ignore the column"
               .formatted(cell.getAddress()));
     }
-    if (reading == Reading.ID && WorkbookText.isRounded(cell)) {
+    if (reading.isKey() && WorkbookText.isRounded(cell)) {
       throw new BadInputException(
           "the id in %s is a number of over 15 digits, which Excel rounds; store the column as text"
               .formatted(cell.getAddress()));
     }
-    return reading == Reading.ID ? text.asId(cell) : text.of(cell);
+    return reading.isKey() ? text.asId(cell) : text.of(cell);
   }
 
   /** The library has no one exception for a damaged file. */

@@ -51,7 +51,7 @@ public record LabelTable(SortedMap<String, String> entities, SortedMap<Pair, Boo
         if (row.cells().stream().skip(columns.size()).anyMatch(cell -> !cell.isBlank())) {
           throw new BadInputException("more values than columns; put an id with a comma in quotes");
         }
-        labels.add(row.reread().apply(InputTable.Reading.ID).cells(), wanted);
+        labels.add(row, wanted);
       }
     } catch (BadInputException e) {
       throw new BadInputException(file + place + ": " + e.getMessage());
@@ -101,8 +101,10 @@ public record LabelTable(SortedMap<String, String> entities, SortedMap<Pair, Boo
     return wanted.stream().mapToInt(columns::indexOf).toArray();
   }
 
-  private void add(List<String> cells, int[] wanted) {
-    String label = cell(cells, wanted[wanted.length - 1]).strip();
+  private void add(InputRow row, int[] wanted) {
+    List<String> cells = row.reread().apply(InputTable.Reading.ID).cells();
+    List<String> labels = row.reread().apply(InputTable.Reading.LABEL).cells();
+    String label = cell(labels, wanted[wanted.length - 1]).strip();
     if (NO_LABEL.contains(label.toLowerCase(Locale.ROOT))) {
       return;
     }

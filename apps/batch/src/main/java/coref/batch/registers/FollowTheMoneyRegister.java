@@ -61,11 +61,23 @@ public final class FollowTheMoneyRegister implements RegisterFile {
                         from, new Relation(to, /* outgoing= */ true, schema.kind, terms)));
       }
     }
+    String id = entity.path("id").asText("").strip();
+    ids(properties, "parent").stream()
+        .filter(it -> !it.isEmpty())
+        .forEach(parent -> addParent(id, parent));
+    ids(properties, "subsidiaries").stream()
+        .filter(it -> !it.isEmpty())
+        .forEach(child -> addParent(child, id));
     properties
         .valueStream()
         .flatMap(JsonNode::valueStream)
         .filter(JsonNode::isObject)
         .forEach(this::findEdges);
+  }
+
+  private void addParent(String subsidiary, String parent) {
+    Relation.Terms terms = new StatedTerms().role("parent").build();
+    relations.add(subsidiary, new Relation(parent, /* outgoing= */ false, Relation.OWNS, terms));
   }
 
   private static Relation.Terms termsOf(JsonNode properties) {

@@ -27,8 +27,12 @@ public final class SenzingRegister implements RegisterFile {
   private static final Pattern OWNS =
       Pattern.compile(
           "owns|((ultimate_)?beneficial_|majority_|minority_|sole_)?(owner|ownership|shareholder|shareholding)(_of|_of_shares)?");
+
+  /** A subsidiary points to its parents. A bare "parent" may be a relative. */
   private static final Pattern OWNED =
-      Pattern.compile("(is_)?(owned(_or)?(_controlled)?_by|subsidiary_of)");
+      Pattern.compile(
+          "(is_)?(owned(_or)?(_controlled)?_by|subsidiary_of|(directly|ultimately)_consolidated_by)|(direct|ultimate|global)_parent");
+
   private static final Pattern DIRECTS = Pattern.compile("directs|director(_of)?");
 
   private record Anchor(String domain, String key) {

@@ -299,6 +299,32 @@ class RegisterFormatsTest {
     assertThat(notes).anyMatch(note -> note.endsWith("lack an end: 1"));
   }
 
+  @Test
+  void aParentCompanyIsAnOwner() throws IOException {
+    String pointer =
+        """
+        {"DATA_SOURCE":"Z","RECORD_ID":"1","NAME_ORG":"Nib","REL_POINTER_DOMAIN":"Z","REL_POINTER_KEY":2,"REL_POINTER_ROLE":"%s"}
+        """;
+    for (String role :
+        List.of(
+            "DIRECT_PARENT", "ULTIMATE_PARENT", "Global Parent", "IS_DIRECTLY_CONSOLIDATED_BY")) {
+      assertThat(relations(read(pointer.formatted(role), "senzing")))
+          .containsExactly("Z:1 [{'from':'Z:2','kind':'owns','role':'" + role + "'}]");
+    }
+    assertThat(relations(read(pointer.formatted("PARENT"), "senzing")))
+        .containsExactly("Z:1 [{'to':'Z:2','kind':'parent','role':'PARENT'}]");
+
+    String group =
+        """
+        {"id":"a","schema":"Company","properties":{"name":["Nib Ltd"],"parent":["h"]}}
+        {"id":"h","schema":"Company","properties":{"name":["Ink AB"],"subsidiaries":["a",{"id":"b","schema":"Company","properties":{"parent":["h"]}}]}}
+        """;
+    assertThat(relations(read(group, "ftm")))
+        .containsExactly(
+            "a [{'from':'h','kind':'owns','role':'parent'}]",
+            "h [{'to':'b','kind':'owns','role':'parent'}]");
+  }
+
   private static List<String> relations(List<Mention> mentions) {
     return mentions.stream()
         .filter(it -> it.extra().containsKey("relations"))

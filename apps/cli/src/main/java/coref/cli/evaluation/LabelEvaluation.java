@@ -106,7 +106,7 @@ public final class LabelEvaluation {
   }
 
   private static double share(int right, int wrong) {
-    return wrong == 0 ? 1 : (double) right / (right + wrong);
+    return (double) right / (right + wrong);
   }
 
   /** An entity in n pieces gives n - 1 errors: each piece's first mention with the entity's. */

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.batch.labels.LabelTable.Pair;
 import coref.tools.evaluation.QualityScores.PrecisionRecall;
 import java.util.List;
-import java.util.Locale;
 import java.util.StringJoiner;
 
 /**
@@ -59,8 +58,7 @@ public record LabelReport(
   }
 
   private static String row(String name, PrecisionRecall it) {
-    return String.format(
-        Locale.ROOT, "%-9s %9.4f %9.4f %9.4f", name, it.precision(), it.recall(), it.f1());
+    return "%-9s %s".formatted(name, ScoreFormat.row(it));
   }
 
   private static String describe(Pair pair) {
@@ -76,7 +74,13 @@ public record LabelReport(
   }
 
   private static void put(PrecisionRecall it, ObjectNode json) {
-    json.put("precision", it.precision()).put("recall", it.recall()).put("f1", it.f1());
+    json.put("precision", orNull(it.precision()))
+        .put("recall", orNull(it.recall()))
+        .put("f1", orNull(it.f1()));
+  }
+
+  private static Double orNull(double score) {
+    return Double.isNaN(score) ? null : score;
   }
 
   private static void put(List<Pair> pairs, ArrayNode json) {

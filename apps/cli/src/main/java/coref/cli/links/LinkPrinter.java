@@ -93,7 +93,7 @@ final class LinkPrinter {
     heading("Owners of " + describe(answer.path("id")));
     printOwners(id, linksTo, new HashSet<>(Set.of(id)), new HashSet<>(Set.of(id)));
     if (linksTo.isEmpty()
-        && entities.get(id).path("unknown_owners").isEmpty()
+        && !entities.get(id).path("has_unknown_owner").asBoolean()
         && answer.path("complete").asBoolean()) {
       line(1, "No filing states an owner.");
     }
@@ -106,7 +106,11 @@ final class LinkPrinter {
   private void printOwners(
       String owned, Map<String, List<JsonNode>> linksTo, Set<String> chain, Set<String> listed) {
     int depth = chain.size();
-    for (JsonNode relation : entities.get(owned).path("unknown_owners")) {
+    JsonNode unknown = entities.get(owned).path("unknown_owners");
+    if (unknown.isEmpty() && entities.get(owned).path("has_unknown_owner").asBoolean()) {
+      line(2 * depth - 1, "Unknown: it has or had an owner that cannot be shown");
+    }
+    for (JsonNode relation : unknown) {
       line(
           2 * depth - 1,
           "Unknown: the mention " + relation.path("from").asText() + " is not stored");

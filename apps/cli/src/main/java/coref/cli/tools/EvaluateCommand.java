@@ -3,6 +3,7 @@ package coref.cli.tools;
 import coref.cli.evaluation.LabelEvaluation;
 import coref.cli.evaluation.LabelOptions;
 import coref.cli.evaluation.LabelReport;
+import coref.cli.evaluation.ScoreFormat;
 import coref.cli.options.ClientOptions;
 import coref.common.BadInputException;
 import coref.tools.corpus.CorpusFolder;
@@ -25,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -147,12 +149,11 @@ public final class EvaluateCommand implements Callable<Integer> {
   }
 
   private static String table(QualityScores scores) {
-    String row = "%9.4f %9.4f %9.4f";
     return format(
         scores,
         "%d mentions, %d true entities, %d predicted%n"
             + "          precision    recall        F1%npairwise  %s%nB-cubed   %s",
-        row);
+        ScoreFormat::row);
   }
 
   private static String json(QualityScores scores, String more) {
@@ -162,7 +163,7 @@ public final class EvaluateCommand implements Callable<Integer> {
             + "\"pairwise\":%s,\"b_cubed\":%s"
             + more
             + "}",
-        "{\"precision\":%.6f,\"recall\":%.6f,\"f1\":%.6f}");
+        ScoreFormat::json);
   }
 
   private static String json(FalseMerge worst) {
@@ -186,18 +187,15 @@ public final class EvaluateCommand implements Callable<Integer> {
         worst.misplaced());
   }
 
-  private static String format(QualityScores scores, String whole, String measure) {
+  private static String format(
+      QualityScores scores, String whole, Function<PrecisionRecall, String> measure) {
     return String.format(
         Locale.ROOT,
         whole,
         scores.mentions(),
         scores.trueEntities(),
         scores.predictedEntities(),
-        format(scores.pairwise(), measure),
-        format(scores.bCubed(), measure));
-  }
-
-  private static String format(PrecisionRecall measure, String layout) {
-    return String.format(Locale.ROOT, layout, measure.precision(), measure.recall(), measure.f1());
+        measure.apply(scores.pairwise()),
+        measure.apply(scores.bCubed()));
   }
 }

@@ -76,14 +76,17 @@ public final class WatchCommand {
               paramLabel = "EPOCH",
               description = "Or a time. By default the epoch that was last marked as seen.")
           String since,
-      @Option(names = "--mark-seen", description = "The next report begins where this one ends.")
+      @Option(
+              names = "--mark-seen",
+              description =
+                  "The next report begins where this one ends. It fails unless this one has every unseen change.")
           boolean marks,
       @Option(names = "--json", description = "Prints one JSON object for each changed entity.")
           boolean json)
       throws IOException, InterruptedException {
     WatchlistClient lists = lists(service);
     PrintWriter err = spec.commandLine().getErr();
-    long epoch =
+    WatchlistClient.Report report =
         lists.changes(
             name,
             since,
@@ -95,9 +98,40 @@ public final class WatchCommand {
       throw new IOException("The report could not be written. Nothing was marked as seen.");
     }
     if (marks) {
-      var unused = lists.markSeen(name, epoch);
+      requireWhole(name, report, lists);
+      var unused = lists.markSeen(name, report.epoch());
     }
-    err.printf("These are the changes up to epoch %d%s.%n", epoch, marks ? ", now seen" : "");
+    err.printf(
+        "These are the changes up to epoch %d%s.%n", report.epoch(), marks ? ", now seen" : "");
+  }
+
+  private static void requireWhole(
+      String name, WatchlistClient.Report report, WatchlistClient lists)
+      throws IOException, InterruptedException {
+    long seen = summaryOf(name, lists).seen();
+    String gap;
+    if (report.from() > seen) {
+      gap = "The report lacks the changes between epochs %d and %d".formatted(seen, report.from());
+    } else if (!report.truncated().isEmpty()) {
+      gap =
+          "The report lacks changes of %d of the entities, such as %s; `coref export --from %d` has them"
+              .formatted(report.truncated().size(), report.truncated().get(0), report.from());
+    } else {
+      return;
+    }
+    throw new IOException(
+        "%s. Nothing was marked as seen. To go on without them, run `coref watch skip %s %d`."
+            .formatted(gap, name, report.epoch()));
+  }
+
+  @Command(name = "skip", description = "Marks all up to an epoch as seen, reported or not.")
+  void skip(
+      @Mixin ClientOptions service,
+      @Parameters(paramLabel = "NAME") String name,
+      @Parameters(paramLabel = "EPOCH") long epoch)
+      throws IOException, InterruptedException {
+    long seen = having(name, service).markSeen(name, epoch).seen();
+    out().printf("The next report of %s begins at epoch %d.%n", name, seen);
   }
 
   private static String describe(JsonNode change) {
@@ -129,11 +163,19 @@ public final class WatchCommand {
   private static WatchlistClient having(String name, ClientOptions service)
       throws IOException, InterruptedException {
     WatchlistClient lists = lists(service);
-    if (lists.list().stream().noneMatch(it -> it.name().equals(name))) {
-      throw new BadInputException(
-          "You have no watchlist \"%s\"; see `coref watch list`.".formatted(name));
-    }
+    var unused = summaryOf(name, lists);
     return lists;
+  }
+
+  private static WatchlistClient.Summary summaryOf(String name, WatchlistClient lists)
+      throws IOException, InterruptedException {
+    return lists.list().stream()
+        .filter(it -> it.name().equals(name))
+        .findAny()
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "You have no watchlist \"%s\"; see `coref watch list`.".formatted(name)));
   }
 
   private static WatchlistClient lists(ClientOptions service) throws IOException {

@@ -16,10 +16,11 @@ public record QualityScores(
     PrecisionRecall pairwise,
     PrecisionRecall bCubed) {
 
-  /** Precision and recall. With nothing to get wrong, each is 1. */
+  /** Precision and recall. Either is NaN if it has nothing to count, such as no pair. */
   public record PrecisionRecall(double precision, double recall) {
+    /** It is 0 if either is, whatever the other is. */
     public double f1() {
-      return precision + recall == 0 ? 0 : 2 * precision * recall / (precision + recall);
+      return precision == 0 || recall == 0 ? 0 : 2 * precision * recall / (precision + recall);
     }
   }
 }

@@ -53,10 +53,10 @@ public record SliceSums(
   }
 
   private double pairwise() {
-    return pairs == 0 ? 1 : (double) rightPairs / (double) pairs;
+    return (double) rightPairs / (double) pairs;
   }
 
   private double bCubed() {
-    return mentions == 0 ? 1 : rightShares / (double) mentions;
+    return rightShares / (double) mentions;
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import coref.client.CorefClient;
 import coref.client.ErrorResponseException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,13 @@ public record WatchlistClient(CorefClient client) {
           json.path("name").asText(), json.path("size").asInt(), json.path("seen").asLong());
     }
   }
+
+  /**
+   * The two epochs that a report compares.
+   *
+   * @param truncated the ids that have more changes than it lists
+   */
+  public record Report(long from, long epoch, List<String> truncated) {}
 
   public List<Summary> list() throws IOException, InterruptedException {
     return client.get(PATH, "watchlists").get("watchlists").valueStream().map(Summary::of).toList();
@@ -58,18 +66,24 @@ public record WatchlistClient(CorefClient client) {
   }
 
   /**
-   * Gives each page of a report, and returns the epoch that they all lead to.
+   * Gives each page of a report.
    *
    * @param from an epoch or a time, or null for the epoch that was last marked as seen
    */
-  public long changes(String name, String from, Consumer<JsonNode> pages)
+  public Report changes(String name, String from, Consumer<JsonNode> pages)
       throws IOException, InterruptedException {
     String query = from == null ? "" : "&from=" + CorefClient.encode(from);
+    List<String> truncated = new ArrayList<>();
     while (true) {
       JsonNode page = client.get(pathOf(name) + "/changes?limit=1000" + query, "unknown");
       pages.accept(page);
+      for (JsonNode change : page.path("entities")) {
+        if (change.path("truncated").asBoolean() || change.at("/successor/truncated").asBoolean()) {
+          truncated.add(change.path("id").asText());
+        }
+      }
       if (!page.hasNonNull("next")) {
-        return page.path("epoch").asLong();
+        return new Report(page.path("from").asLong(), page.path("epoch").asLong(), truncated);
       }
       query = "&cursor=" + page.get("next").asText();
     }

@@ -32,9 +32,12 @@ public record LinkFilter(String kind, Direction direction, DateRange on, DateRan
 
   boolean accepts(StatedRelation relation) {
     Relation.Terms terms = relation.terms();
+    return acceptsOnSomeDay(relation) && on.overlaps(new DateRange(terms.start(), terms.end()));
+  }
+
+  boolean acceptsOnSomeDay(StatedRelation relation) {
     return (kind == null || kind.equals(relation.kind()))
         && (direction == null || relation.outgoing() == (direction == Direction.OUT))
-        && on.overlaps(new DateRange(terms.start(), terms.end()))
         && filed.overlaps(relation.date());
   }
 }

@@ -49,9 +49,11 @@ public final class NetworkReader {
 
   /**
    * @param isEnd whether all its ties were read, and the filter takes none, not even a dangling one
-   * @param dangling its relations with mentions that the snapshot lacks
+   * @param namesMissing whether it states a relation with a mention that the snapshot lacks
+   * @param dangling those relations, but none with an erased mention
    */
-  public record Member(EntityPreview entity, int hops, boolean isEnd, Tie dangling) {}
+  public record Member(
+      EntityPreview entity, int hops, boolean isEnd, boolean namesMissing, Tie dangling) {}
 
   /** The tie is as {@code from} sees it. If all its relations point one way, the link does too. */
   public record Link(String from, String to, Tie tie) {}
@@ -191,9 +193,10 @@ public final class NetworkReader {
     for (EntityPreview preview : previews) {
       long id = EntityIds.parse(preview.id());
       listed.add(id);
-      Tie dangling = walk.graph().danglingOf(id);
-      boolean isEnd = ends.contains(id) && dangling.relations().isEmpty();
-      network.members.add(new Member(preview, hopsTo.get(id), isEnd, dangling));
+      boolean namesMissing = walk.graph().namesMissing(id);
+      boolean isEnd = ends.contains(id) && !namesMissing;
+      network.members.add(
+          new Member(preview, hopsTo.get(id), isEnd, namesMissing, walk.graph().danglingOf(id)));
     }
     links.forEach(
         (pair, tie) -> {

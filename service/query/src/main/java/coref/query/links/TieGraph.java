@@ -51,8 +51,10 @@ final class TieGraph {
     /** The entities for which a relation with this one was read. */
     LongSet relatedBy;
 
-    /** Its relations with mentions that the snapshot lacks. */
+    /** Its relations with mentions that the snapshot lacks, and that are not erased. */
     Tie dangling;
+
+    boolean namesErased;
   }
 
   private static final Node UNKNOWN = new Node();
@@ -88,7 +90,18 @@ final class TieGraph {
     own.dangling.add(relation);
   }
 
-  /** The entity's relations with mentions that the snapshot lacks. */
+  /** Notes that the entity states a relation with an erased mention, and nothing about it. */
+  void addErased(long entity) {
+    node(entity).namesErased = true;
+  }
+
+  /** Whether the entity states a relation with a mention that the snapshot lacks, erased or not. */
+  boolean namesMissing(long entity) {
+    Node node = nodes.getOrDefault(entity, UNKNOWN);
+    return node.namesErased || node.dangling != null;
+  }
+
+  /** The entity's relations with mentions that the snapshot lacks, and that are not erased. */
   Tie danglingOf(long entity) {
     Tie dangling = nodes.getOrDefault(entity, UNKNOWN).dangling;
     return dangling == null ? new Tie() : dangling;

@@ -161,7 +161,7 @@ final class TieReader {
         named.put(own.id(), entity);
       }
       for (StatedRelation relation : relationsIn(own)) {
-        if (isFirstSlice && filter.accepts(relation)) {
+        if (isFirstSlice && filter.acceptsOnSomeDay(relation)) {
           outgoing.add(new Outgoing(entity, relation, otherEnd(relation)));
         }
       }
@@ -246,12 +246,21 @@ final class TieReader {
       }
     }
 
-    private void addOutgoing(List<Long> targets) {
+    private void addOutgoing(List<TieQueries.Named> targets) {
       for (int i = 0; i < targets.size(); i++) {
-        if (targets.get(i) != EntityIds.NONE) {
-          graph.addRelation(outgoing.get(i).entity, targets.get(i), outgoing.get(i).relation);
+        addOutgoing(outgoing.get(i), targets.get(i));
+      }
+    }
+
+    /** An erased mention counts on every day, or else asking for each would give away its dates. */
+    private void addOutgoing(Outgoing own, TieQueries.Named target) {
+      if (target.isErased()) {
+        graph.addErased(own.entity);
+      } else if (filter.accepts(own.relation)) {
+        if (target.entity() == EntityIds.NONE) {
+          graph.addDangling(own.entity, own.relation);
         } else {
-          graph.addDangling(outgoing.get(i).entity, outgoing.get(i).relation);
+          graph.addRelation(own.entity, target.entity(), own.relation);
         }
       }
     }

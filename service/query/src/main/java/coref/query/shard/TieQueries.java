@@ -152,8 +152,11 @@ public final class TieQueries {
     }
   }
 
-  /** The entity of the mention that a relation names, or {@link EntityIds#NONE}. */
-  public record EntityOfNamed(String id) implements ShardQuery.ByMentionId<Long> {
+  /** {@code entity} is {@link EntityIds#NONE} if the snapshot lacks the mention. */
+  public record Named(long entity, boolean isErased) {}
+
+  /** What has become of the mention that a relation names. */
+  public record EntityOfNamed(String id) implements ShardQuery.ByMentionId<Named> {
     @Override
     public Kind kind() {
       return Kind.ENTITY_OF_NAMED;
@@ -166,13 +169,14 @@ public final class TieQueries {
     @Override
     public void answer(ShardLookup shard, ByteWriter out) {
       long handle = shard.handleOf(id);
-      out.fixed64(
-          Assignment.entityOf(shard.isQuarantined(handle) ? null : shard.assignment(handle)));
+      long entity =
+          Assignment.entityOf(shard.isQuarantined(handle) ? null : shard.assignment(handle));
+      out.fixed64(entity).varint(entity == EntityIds.NONE && shard.isErased(handle) ? 1 : 0);
     }
 
     @Override
-    public Long readAnswer(ByteReader in) {
-      return in.fixed64();
+    public Named readAnswer(ByteReader in) {
+      return new Named(in.fixed64(), in.count() == 1);
     }
   }
 

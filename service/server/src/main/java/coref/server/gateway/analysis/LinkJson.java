@@ -105,6 +105,7 @@ record LinkJson(LongConsumer memory) {
       json.writeNumberField("hops", member.hops());
       if (ofOwners) {
         json.writeBooleanField("ultimate", member.isEnd() && member.hops() > 0);
+        json.writeBooleanField("has_unknown_owner", member.namesMissing());
         json.writeFieldName("unknown_owners");
         writeRelations(member.dangling(), json);
       }
