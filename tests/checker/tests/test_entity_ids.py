@@ -3,7 +3,7 @@
 from corefcheck.analysis import answers, entity_ids, successors
 
 from .test_analysis import AnalysisTest
-from .valid_record import B
+from .valid_record import A, B, C, ndjson
 
 
 def change(epoch, kind, entity, *into):
@@ -92,3 +92,42 @@ class EntityIds(AnalysisTest):
         self.assign(6, "e3 e4 e2")
         self.assign(7, "e3 e7 e2")
         self.assertFalse(list(entity_ids.unchanged_entities_keep_their_ids(self.record.history())))
+
+
+class IdsThatAnEarlierVersionRetired(AnalysisTest):
+    """It showed e2 for c in epoch 2, and merged it into e1 in epoch 3. After the upgrade e2 answers 404."""
+
+    def setUp(self):
+        super().setUp()
+        self.record.stream("mentions 1", "mentions", 1, ndjson(A, B))
+        self.record.stream("assignments 2", "assignments", 2, "a\te1\nb\te1\nc\te2\n")
+        self.record.stream("mentions 2", "mentions", 2, ndjson(A, B, C))
+        self.revise_c(name="Ana", revision=1)
+        self.record["batch of write c"]["texts"] = [[C["name"], None]]
+        self.record.events["upgrade"] = {"event": "upgrade", "end": self.record.now + 9, "epoch": 4}
+        self.record.feed(5, [change(3, "merged", "e2", "e1")])
+        self.record.read("asked", "entity", 5, 404, id="e2")
+
+    def revise_c(self, **fields):
+        self.record.write("revise c", C | fields)
+        self.record["batch of revise c"]["texts"] = [[(C | fields)["name"], None]]
+
+    def test_a_404_is_right_if_its_mentions_were_revised_to_strangers(self):
+        self.assertFalse(list(successors.ids_answer_as_the_feed_says(self.record.history())))
+
+    def test_a_revision_that_keeps_the_name_or_does_not_win(self):
+        for fields in [{"revision": 1}, {"name": "Ana"}]:
+            self.revise_c(**fields)
+            self.noticed_by(successors.ids_answer_as_the_feed_says)
+
+    def test_a_revision_after_the_upgrade(self):
+        self.record["upgrade"]["end"] = self.record["revise c"]["start"]
+        self.noticed_by(successors.ids_answer_as_the_feed_says)
+
+    def test_another_mention_that_it_once_named(self):
+        self.record.stream("assignments 1", "assignments", 1, "a\te1\nb\te2\n")
+        self.noticed_by(successors.ids_answer_as_the_feed_says)
+
+    def test_an_epoch_that_was_not_read(self):
+        del self.record.events["assignments 1"]
+        self.noticed_by(successors.ids_answer_as_the_feed_says)

@@ -8,8 +8,9 @@ import functools
 from collections.abc import Iterator
 from typing import Any
 
-from ..id_feed import FOLLOWING, IdFeed
+from ..id_feed import FOLLOWING, RETIRING, IdFeed
 from ..id_oracle import Answer
+from ..record import Version
 from .explanations_and_changes import whole_changes
 from .history import History, Violation
 
@@ -51,19 +52,45 @@ def ids_answer_as_the_feed_says(history: History) -> Iterator[Violation]:
 
 
 def _ended_by_upgrade(history: History, entity_id: str, epoch: int) -> bool:
-    """An earlier version led an id after mentions that were corrected to others. The upgrade ends that, unlisted."""
+    """An earlier version led an id after mentions that were corrected to others. The upgrade ends that, unlisted.
+
+    Every epoch in which the id can have been shown has to be in the record.
+    """
     feed, upgraded = feed_of(history), history.upgraded_epoch
-    if not feed.is_retired(entity_id, upgraded) or feed.last_told(entity_id, upgraded) != feed.last_told(
-        entity_id, epoch
-    ):
+    entries = [change for change in feed.changes if change["entity"] == entity_id and change["epoch"] <= epoch]
+    if not feed.is_retired(entity_id, upgraded) or entries[-1]["epoch"] > upgraded:
         return False
-    streams = (stream for stream in history.streams if stream.op == "assignments")
-    named = {line.id for stream in streams for line in history.read(stream) if line.entity == entity_id}
-    names = collections.defaultdict(set)
-    for version, sent in history.first_sent.items():
-        if version.id in named and sent < history.of("upgrade")[0]["end"]:
-            names[version.id].add(history.texts[version][0])
-    return bool(named) and all(len(names[mention_id]) > 1 for mention_id in named)
+    retired = max(change["epoch"] for change in entries if change["kind"] in RETIRING)
+    named = [_named_by_ids(history, earlier) for earlier in range(1, retired)]
+    if None in named:
+        return False
+    versions = {version for by_id in named for version in by_id.get(entity_id, ())}
+    return bool(versions) and all(_is_revised_to_a_stranger(history, version) for version in versions)
+
+
+@functools.lru_cache(maxsize=64)
+def _named_by_ids(history: History, epoch: int) -> dict[str, list[Version]] | None:
+    """The bodies of each entity's mentions, or None unless both streams of the epoch were read."""
+    streams = {stream.op: stream for stream in history.streams if stream.epoch == epoch}
+    if len(streams) < 2:
+        return None
+    bodies = {line.id: line.version for line in history.read(streams["mentions"])}
+    named = collections.defaultdict(list)
+    for line in history.read(streams["assignments"]):
+        named[line.entity].append(bodies.get(line.id))
+    return named
+
+
+def _is_revised_to_a_stranger(history: History, shown: Version | None) -> bool:
+    """Whether a higher revision with another name was sent to the earlier version."""
+    upgrade = history.of("upgrade")[0]["end"]
+    return shown in history.texts and any(
+        version.id == shown.id
+        and version.revision > shown.revision
+        and sent < upgrade
+        and history.texts[version][0] != history.texts[shown][0]
+        for version, sent in history.first_sent.items()
+    )
 
 
 def no_entry_of_the_feed_is_needless(history: History) -> Iterator[Violation]:

@@ -84,6 +84,7 @@ class Workload:
         self._threads = []
         self._first_epoch = 0
         self._next_epoch = 0
+        self._next_old_epoch = 1
         self._share = 1
         self._due = None
 
@@ -104,6 +105,7 @@ class Workload:
         for url in urls:
             self.add_node(url)
         self._repeat("epochs", 1, self._read_every_epoch)
+        self._repeat("old epochs", 1, self._stream_every_old_epoch)
         self._repeat("merges", 3, lambda rng: self._is_current and self.readers.follow_merges(rng))
         self._repeat(
             "wait", 1, lambda rng: self._may_inspect() and self.writers.send_and_wait(rng, rng.choice(self.urls))
@@ -316,6 +318,13 @@ class Workload:
             if self.readers.snapshot(rng.choice(self.urls), self._next_epoch)["status"] not in (200, 404, 410):
                 return
             self._next_epoch += 1
+
+    def _stream_every_old_epoch(self, rng: random.Random) -> None:
+        """Only these streams tell whom an id of the earlier version has named."""
+        while not self._is_current and self._next_old_epoch <= self.readers.newest:
+            if not all(self.readers.stream(rng, what, self._next_old_epoch) for what in ("assignments", "mentions")):
+                return
+            self._next_old_epoch += 1
 
     def _stream(self, rng):
         epoch = max(0, self.readers.newest - rng.choice([0, 0, 0, 1, 3]))
