@@ -36,8 +36,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A target from before there were catalogs. The fixture is in src/test/resources/backups, with the
- * script that made it. Its first backup has 60 mentions, and its second 79.
+ * A target of 0.2.0, from before there were catalogs, and one of 0.3.0. The fixtures are in
+ * src/test/resources/backups, with the script that made them. The first backup of each has 60
+ * mentions, and the second 79.
  */
 @Timeout(600)
 @Tag("slow")
@@ -99,11 +100,7 @@ class BackupUpgradeTest {
       fresh.restore(target, null);
 
       ExportContents restored = fresh.export();
-      for (ExportFile kind : ExportFile.values()) {
-        if (kind != ExportFile.FORMER_IDS && kind != ExportFile.ID_HISTORIES) {
-          assertThat(restored.lines(kind)).as(kind.label()).isEqualTo(export.lines(kind));
-        }
-      }
+      assertHasTheLinesOf(export, restored);
       assertThat(restored.lastingLines(ExportFile.FORMER_IDS))
           .as("from the log of changes")
           .containsExactly("m2\te0d4d6e576");
@@ -113,6 +110,33 @@ class BackupUpgradeTest {
           .contains("read", "export");
     }
     assertThat(BackupFixture.filesIn(target)).isEqualTo(files);
+  }
+
+  @Test
+  void aBackupWithACatalogOfRelease030IsRestoredWholeAndToATime() throws Exception {
+    Path later = folder.resolve("later");
+    ExportContents old =
+        UpgradeTest.unpack(Path.of("src/test/resources/backups/format-2.zip"), later);
+    String time = Files.readString(later.resolve("answers/time")).strip();
+
+    try (BackupFixture then = emptyService();
+        BackupFixture now = emptyService()) {
+      now.restore(later.resolve("backup"), null);
+      assertHasTheLinesOf(old, now.export());
+      assertThat(now.client.get("/v1/users").findValuesAsText("name")).containsExactly("ana");
+      assertThat(then.restore(later.resolve("backup"), time).path("mentions").asLong())
+          .isEqualTo(69);
+    }
+  }
+
+  /** An upgrade converts the notes of ids. */
+  private static void assertHasTheLinesOf(ExportContents old, ExportContents restored)
+      throws IOException {
+    for (ExportFile kind : ExportFile.values()) {
+      if (kind != ExportFile.FORMER_IDS && kind != ExportFile.ID_HISTORIES) {
+        assertThat(restored.lines(kind)).as(kind.label()).isEqualTo(old.lines(kind));
+      }
+    }
   }
 
   @Test
