@@ -244,6 +244,8 @@ In 10302 an id of three mentions had named seven for two epochs, because of two 
 
 So the upgrade itself renames nothing. [The rule](../docs/inference.md#ids) asks for a 300 here, and is applied to an inherited id only once one of its former mentions moves. We changed the changelog, and not the product or the judge. **So `unchanged_entities_keep_their_ids` can still flag a run with `--old-coref`,** and no case pins this behaviour.
 
+**Mended since:** the judge was right, and [such an id now stays with its entity](one-rule-for-ids.md#ids-that-the-old-rule-left-with-a-smaller-part).
+
 The 13 alarms of 10101 are 404s of one id, which no stream had shown. It had one mention, and its successor has exactly one that was revised from a stranger. That is [the third false alarm](#the-false-alarms) again.
 
 ### Not judged this time

@@ -82,3 +82,16 @@ A changed id only redirects, and a 300 needs a person, so we kept the rule.
 ## The upgrade
 
 The old sides of merges become snapshots at negative epochs, and a retired id's last members one at epoch 0. The 30 days' log of changed mentions gives true periods. It says when a body was replaced, and the superseded bodies say whether that one named another party. At first we let such mentions count as living, which seemed only cautious. But an entity whose first filing had been corrected away then lost its id at its next change, with the stranger for a candidate. For a `same` of 0.2.0 without a log, each of its two mentions becomes a snapshot.
+
+### Ids that the old rule left with a smaller part
+
+Those histories can condemn an id that is in use. In 0.3.0 an id named three mentions, then seven by two decisions, and then its three again. The upgrade renamed nothing, but an id is judged whenever a mention that it has named moves. So when the other four were merged, the unchanged three got a new id. [The checker found that](checks-of-0.4.0.md#an-unchanged-entity-got-a-new-id).
+
+| option | |
+| --- | --- |
+| Rename at the upgrade | Breaks the promise that it keeps every id |
+| An unchanged entity is not judged | One more condition in each epoch, and the id would still go with the entity's next erasure |
+| Every id in use begins a new history | Forgets whom the ids named before the merges that still stand, so a revocation would mislead |
+| **An id in use that its history does not let open its entity forgets the mentions that are elsewhere** | Chosen: `InheritedIds`. From then on every id in use obeys the rule, as in a service that was never upgraded |
+
+Whoever saved that id for the four is led to the three, as 0.3.0 already led them. The histories are counted a second time if any id has forgotten a mention. In `inherited-id-leaves-its-entity` all 12 people lost their id, in a folder and in a backup, and now none does.

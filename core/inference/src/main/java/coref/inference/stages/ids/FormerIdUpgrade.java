@@ -48,6 +48,9 @@ public final class FormerIdUpgrade {
       inferFromMerges(workers, generation);
     }
     IdHistoryRecount.run(workers, generation, loggedSince.orElse(IdHistoryRecount.NO_LOG));
+    if (InheritedIds.keepWithTheirEntities(workers, generation)) {
+      IdHistoryRecount.run(workers, generation);
+    }
   }
 
   /**
