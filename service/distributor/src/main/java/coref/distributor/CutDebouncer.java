@@ -41,6 +41,9 @@ final class CutDebouncer {
 
   static final int MAX_WINDOWS = 40;
 
+  /** What has not become a burst in so many windows is a feed, however unevenly it arrives. */
+  private static final int WINDOWS_TO_BECOME_BURST = 6;
+
   /** Nearly all that the gateways take. */
   private static final double LOAD_EPOCHS = 1.75;
 
@@ -282,7 +285,7 @@ final class CutDebouncer {
   private Cut awaitPause(Cut published, long held, Cut cut, int shards, int wanted)
       throws IOException, InterruptedException {
     long steady = steady(shards);
-    while (wanted > 0 && windowsLeft-- > 0) {
+    for (int windows = 1; wanted > 0 && windowsLeft-- > 0; windows++) {
       Thread.sleep(window.toMillis());
       Cut before = cut;
       cut = log.cut(before);
@@ -296,7 +299,8 @@ final class CutDebouncer {
       }
       wasBurst |= arrived > steady;
       wanted = quiet ? wanted - 1 : QUIET_WINDOWS;
-      if (search.isFull(waiting, shards)) {
+      if (search.isFull(waiting, shards)
+          || (windows >= WINDOWS_TO_BECOME_BURST && waiting <= steady)) {
         break;
       }
       if (wanted == QUIET_WINDOWS - 1 && isDay(waiting, held, shards) && tentativeCutsLeft-- > 0) {

@@ -118,6 +118,15 @@ class CutDebouncerTest {
   }
 
   @Test
+  void anUnevenFeedThatFindsALargeClusterIdleIsNotWaitedOut() throws Exception {
+    CutDebouncer debouncer = over(LongStream.iterate(600, last -> 600 - last));
+
+    Cut cut = debouncer.awaitCut(Cut.EMPTY, 500_000_000, cutAt(200), 640, true);
+
+    assertThat(cut).isEqualTo(cutAt(2_000));
+  }
+
+  @Test
   void aFeedDoesNotWaitAfterAnEpochThatWasShorterThanAWindow() throws Exception {
     CutDebouncer debouncer = over(LongStream.generate(() -> 300));
     taken(debouncer, 300);
