@@ -271,7 +271,7 @@ public final class EpochLoop implements AutoCloseable {
     if (unfinished.isPresent()) {
       Manifest next = epochs.resume(published, unfinished.get(), refitRequests);
       publisher.publish(next);
-      endTurn(next);
+      endTurn(published, next);
       return true;
     }
     // A salvage's base skips what is lost of the log.
@@ -282,7 +282,7 @@ public final class EpochLoop implements AutoCloseable {
                 epochs.build(published, base, cut, refitRequests, erasures));
     Manifest next = task.isPresent() ? task.get().step(turn, epoch) : epoch.buildOn(published);
     publisher.publish(erasures.countedIn(next));
-    endTurn(next);
+    endTurn(published, next);
     if (next.sharding().shards() != published.sharding().shards()) {
       idle.restartPass();
     }
@@ -304,10 +304,11 @@ public final class EpochLoop implements AutoCloseable {
     return published;
   }
 
-  private void endTurn(Manifest published) throws InterruptedException, DeposedException {
+  private void endTurn(Manifest base, Manifest published)
+      throws InterruptedException, DeposedException {
     debouncer.published(Duration.ofMillis(published.report().millis()));
     idle.epochPublished();
-    expansions.epochPublished(published);
+    expansions.epochPublished(base, EpochStarter.waiting(base, published.cut()), published);
     justPublished = true;
     NANOSECONDS.sleep(rate.published());
   }

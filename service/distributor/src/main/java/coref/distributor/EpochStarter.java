@@ -82,7 +82,7 @@ final class EpochStarter {
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, cut.mentionsSince(base.cut()));
   }
 
-  private static Waiting waiting(Manifest base, Cut cut) {
+  static Waiting waiting(Manifest base, Cut cut) {
     if (LogMentionInput.between(base.cut(), cut).isEmpty()) {
       return Waiting.NOTHING;
     }

@@ -112,7 +112,7 @@ record IdleWork(
       @Override
       public void finished(Optional<Manifest> published) throws DeposedException {
         search.epochPublished();
-        expansions.epochPublished(published.orElseThrow());
+        expansions.epochPublished(base, Waiting.NOTHING, published.orElseThrow());
       }
 
       @Override

@@ -138,6 +138,16 @@ final class QueuedExpansionsTest {
   }
 
   @Test
+  void notWithTheLateRequestsOfADay() throws Exception {
+    appendStrangers(450);
+    assertThat(hasExpanded(turn(Duration.ofMinutes(3)))).isFalse();
+    appendStrangers(5);
+    assertThat(hasExpanded(turn(Duration.ofSeconds(1)))).isFalse();
+    appendStrangers(5);
+    assertThat(hasExpanded(turn(Duration.ofMinutes(2)))).isTrue();
+  }
+
+  @Test
   void withinTenMinutesIfDaysFollowEachOther() throws Exception {
     for (int day = 1; day <= 2; day++) {
       appendStrangers(450);

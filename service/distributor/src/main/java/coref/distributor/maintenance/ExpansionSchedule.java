@@ -15,6 +15,7 @@ public final class ExpansionSchedule {
   public enum Waiting {
     /** Counted from the last epoch, since more work is likely to follow that soon. */
     NOTHING(Duration.ofSeconds(5)),
+    /** Counted from the last burst too, whose late requests are no feed. */
     FEED(Duration.ofMinutes(2)),
     /** A day, or more. Days that follow each other share one expansion of each entity. */
     BURST(Duration.ofMinutes(10));
@@ -32,7 +33,9 @@ public final class ExpansionSchedule {
   /** When the queue was last known to be empty, or was last taken up. */
   private long takenAt;
 
-  private boolean wasEmpty;
+  /** The same, or when the last burst was published if that is later. */
+  private long feedSince;
+
   private boolean hasFailedAlone;
 
   /** The clock is monotonic, in nanoseconds. */
@@ -40,14 +43,15 @@ public final class ExpansionSchedule {
     this.clock = clock;
     publishedAt = clock.getAsLong();
     takenAt = publishedAt;
+    feedSince = publishedAt;
   }
 
   /** Whether the epoch after this snapshot is to take up the queue. */
   public boolean isDue(Manifest published, Waiting waiting) {
-    wasEmpty = published.resolution().queuedExpansions() == 0;
     long now = clock.getAsLong();
-    return !wasEmpty
-        && (now - takenAt >= Math.max(waiting.nanos, Waiting.FEED.nanos)
+    return published.resolution().queuedExpansions() > 0
+        && (now - takenAt >= Waiting.BURST.nanos
+            || (waiting != Waiting.BURST && now - feedSince >= Waiting.FEED.nanos)
             || (waiting == Waiting.NOTHING && now - publishedAt >= waiting.nanos));
   }
 
@@ -60,12 +64,16 @@ public final class ExpansionSchedule {
     return hasFailedAlone;
   }
 
-  /** Call it for each epoch that {@link #isDue} was asked about. */
-  public void epochPublished(Manifest published) {
+  /**
+   * @param taken what the epoch after this base has taken up
+   */
+  public void epochPublished(Manifest base, Waiting taken, Manifest published) {
     hasFailedAlone = false;
     publishedAt = clock.getAsLong();
-    if (wasEmpty || published.report().totals().getOrDefault(CounterNames.QUEUES_TAKEN, 0L) > 0) {
+    if (base.resolution().queuedExpansions() == 0
+        || published.report().totals().getOrDefault(CounterNames.QUEUES_TAKEN, 0L) > 0) {
       takenAt = publishedAt;
     }
+    feedSince = taken == Waiting.BURST || takenAt == publishedAt ? publishedAt : feedSince;
   }
 }
