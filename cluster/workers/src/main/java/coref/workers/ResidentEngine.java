@@ -409,6 +409,13 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     return List.copyOf(usable.values());
   }
 
+  /** How much of the time that node's host keeps it waiting, if its worker answers. */
+  public Optional<Integer> stealPercent(NodeAddress node) {
+    return Optional.of(Transport.workerAt(node))
+        .filter(registry::isUsable)
+        .map(registry::stealPercent);
+  }
+
   /** Says which nodes have a slow link or disk now. They leave the attempt under way. */
   public void setImpaired(Map<NodeAddress, Impairment> nodes) {
     registry.setImpaired(nodes);

@@ -147,10 +147,10 @@ public final class PlacementController {
     return planned;
   }
 
-  /** Returns once a serving copy of each shard has loaded the segments, or none can. */
-  public void loadBeforePublish(Manifest next) throws InterruptedException {
+  /** Has the serving copies begin to load the segments. */
+  public PrePublishLoader loadBeforePublish(Manifest next) {
     noteBuilt(next);
-    PrePublishLoader.await(servers, current.forShards(builtShards), next, LOAD_TIMEOUT);
+    return new PrePublishLoader(servers, current.forShards(builtShards), next, LOAD_TIMEOUT);
   }
 
   /**

@@ -14,22 +14,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The step before publishing: a serving copy of each shard loads the new segments. */
-final class PrePublishLoader {
+public final class PrePublishLoader {
   private static final Logger LOG = LoggerFactory.getLogger(PrePublishLoader.class);
 
-  private PrePublishLoader() {}
+  private final BlockingQueue<Set<Integer>> loaded = new LinkedBlockingQueue<>();
+  private final BitSet missing = new BitSet();
+  private final long epoch;
+  private final long deadline;
+  private final int asked;
 
-  /**
-   * Tells every replica to load, and returns once one replica of each shard has. It also returns
-   * when none is left that could, or at the timeout: the segments are durable, a server fetches
-   * what it lacks when it is asked, and an epoch that waited would help nobody.
-   */
-  static void await(
-      SegmentLoadClient servers, ShardPlacement placement, Manifest next, Duration timeout)
-      throws InterruptedException {
-    long deadline = System.nanoTime() + timeout.toNanos();
+  /** Tells every replica to load. */
+  PrePublishLoader(
+      SegmentLoadClient servers, ShardPlacement placement, Manifest next, Duration timeout) {
+    epoch = next.epoch();
+    deadline = System.nanoTime() + timeout.toNanos();
+    missing.set(0, placement.shards());
     Map<String, Set<Integer>> held = placement.byNode(Replicas::holders);
-    BlockingQueue<Set<Integer>> loaded = new LinkedBlockingQueue<>();
+    asked = held.size();
     held.forEach(
         (node, shards) -> {
           var unused =
@@ -37,9 +38,15 @@ final class PrePublishLoader {
                   .load(node, shards, next)
                   .whenComplete((done, failure) -> loaded.add(failure == null ? shards : Set.of()));
         });
-    BitSet missing = new BitSet();
-    missing.set(0, placement.shards());
-    for (int waiting = held.size(); waiting > 0 && !missing.isEmpty(); waiting--) {
+  }
+
+  /**
+   * Returns once one replica of each shard has loaded. It also returns when none is left that
+   * could, or at the timeout: the segments are durable, a server fetches what it lacks when it is
+   * asked, and an epoch that waited would help nobody.
+   */
+  public void await() throws InterruptedException {
+    for (int waiting = asked; waiting > 0 && !missing.isEmpty(); waiting--) {
       long left = Duration.ofNanos(deadline - System.nanoTime()).toMillis();
       Set<Integer> shards = loaded.poll(left, MILLISECONDS);
       if (shards == null) {
@@ -48,7 +55,7 @@ final class PrePublishLoader {
       shards.forEach(missing::clear);
     }
     if (!missing.isEmpty()) {
-      LOG.warn("No server has loaded shards {} of epoch {}; going on", missing, next.epoch());
+      LOG.warn("No server has loaded shards {} of epoch {}; going on", missing, epoch);
     }
   }
 }

@@ -54,8 +54,9 @@ class PrePublishLoaderTest {
 
   private void await(Duration timeout) {
     try {
-      PrePublishLoader.await(
-          (node, shards, next) -> loads.get(node), PLACEMENT, Manifest.empty(2, 0), timeout);
+      new PrePublishLoader(
+              (node, shards, next) -> loads.get(node), PLACEMENT, Manifest.empty(2, 0), timeout)
+          .await();
     } catch (InterruptedException e) {
       throw new AssertionError(e);
     }

@@ -1,12 +1,11 @@
 package coref.node.election;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.coordination.health.ImpairedNodes;
 import coref.coordination.health.Impairment;
 import coref.coordination.placement.PlacementController;
+import coref.coordination.placement.PrePublishLoader;
 import coref.coordination.process.DiskProbe;
 import coref.coordination.process.StallMeter;
 import coref.coordination.process.ThreadPriority;
@@ -191,7 +190,7 @@ final class DistributorTerm {
         LOG.warn("The impaired nodes are now {}", logged);
       }
       // Every node reads each new placement, so a large cluster changes it less often.
-      MILLISECONDS.sleep(MAINTENANCE_INTERVAL.toMillis() * node.timeoutFactor());
+      loop.join(MAINTENANCE_INTERVAL.toMillis() * node.timeoutFactor());
     }
     LOG.warn("Resigning: {}", status());
   }
@@ -244,8 +243,9 @@ final class DistributorTerm {
   }
 
   private void beforePublishing(Manifest next) throws IOException, InterruptedException {
-    placementController.loadBeforePublish(next);
+    PrePublishLoader loading = placementController.loadBeforePublish(next);
     replicas.beforePublishing(next);
+    loading.await();
     policy.onEpochBuilt();
     if (!hasPublished) {
       hasPublished = true;
@@ -256,10 +256,22 @@ final class DistributorTerm {
 
   private void runEpochs() {
     try {
-      epochs.run();
+      epochs.runWhile(() -> !isHostCrowded());
     } catch (DeposedException e) {
       LOG.warn("Deposed: {}", e.getMessage());
     }
+  }
+
+  private boolean isHostCrowded() {
+    Optional<String> reason =
+        policy.reasonToLeaveHost(
+            engine.stealPercent(node.address()).orElse(0),
+            members.get().voters().stream()
+                .map(engine::stealPercent)
+                .flatMap(Optional::stream)
+                .toList());
+    reason.ifPresent(LOG::warn);
+    return reason.isPresent();
   }
 
   private DistributorStatus status() {

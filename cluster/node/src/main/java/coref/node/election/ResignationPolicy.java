@@ -3,6 +3,7 @@ package coref.node.election;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
@@ -25,12 +26,21 @@ final class ResignationPolicy {
   /** About what a change of distributor costs, apart from the epoch under way. */
   private static final Duration HANDOVER = Duration.ofSeconds(3);
 
+  /** With this much steal time, each call and each step of a publish takes several times longer. */
+  private static final int CROWDED_PERCENT = 35;
+
+  private static final int QUIET_PERCENT = 10;
+
+  /** A successor has to learn the nodes' speeds again, so a passing crowd is sat out. */
+  private static final Duration MAX_CROWDED = Duration.ofMinutes(2);
+
   private final Duration retention;
   private final LongSupplier nanoTime;
   private volatile boolean predecessorFailed;
   private volatile boolean hasBuilt;
   private volatile long epochBeganAt;
   private long healthyAt;
+  private Long crowdedSince;
   private boolean sharedFault;
 
   /**
@@ -84,6 +94,25 @@ final class ResignationPolicy {
     return hasBuilt && stalled.compareTo(HANDOVER) > 0 && stalled.compareTo(worked) > 0
         ? Optional.of("This node keeps stalling, which has cost " + stalled.toSeconds() + " s")
         : Optional.empty();
+  }
+
+  /**
+   * Ask between two epochs, where no work is lost. The next in line may be no better off, but then
+   * it leaves too. See journal/a-feed-on-160-nodes.md.
+   *
+   * @param ofCandidates the steal time of each, in percent
+   */
+  Optional<String> reasonToLeaveHost(int stealPercent, List<Integer> ofCandidates) {
+    long now = nanoTime.getAsLong();
+    if (stealPercent < CROWDED_PERCENT
+        || ofCandidates.stream().allMatch(it -> it > QUIET_PERCENT)) {
+      crowdedSince = null;
+    } else if (crowdedSince == null) {
+      crowdedSince = now;
+    } else if (now - crowdedSince >= MAX_CROWDED.toNanos()) {
+      return Optional.of("This machine's host steals " + stealPercent + "% of its time");
+    }
+    return Optional.empty();
   }
 
   /** For how long it has been in an epoch that a successor would have to begin again. */

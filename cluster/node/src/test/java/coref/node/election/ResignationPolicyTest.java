@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ResignationPolicyTest {
@@ -27,6 +28,20 @@ class ResignationPolicyTest {
     pass(Duration.ofHours(3));
     assertThat(policy.reasonToResign(Duration.ofSeconds(45), 0, false, false)).isEmpty();
     assertThat(policy.reasonToResign(Duration.ofSeconds(61), 0, false, false)).isPresent();
+  }
+
+  @Test
+  void aHostThatStaysCrowdedIsLeftIfAnotherCandidateHasAQuietOne() {
+    ResignationPolicy policy = after(0);
+    for (int minute = 0; minute < 10; minute++) {
+      assertThat(policy.reasonToLeaveHost(60, List.of(60, 20, 50))).isEmpty();
+      pass(Duration.ofMinutes(1));
+    }
+    for (int own : List.of(60, 60, 20, 60, 60)) {
+      assertThat(policy.reasonToLeaveHost(own, List.of(own, 5, 50))).isEmpty();
+      pass(Duration.ofMinutes(1));
+    }
+    assertThat(policy.reasonToLeaveHost(60, List.of(60, 5, 50))).isPresent();
   }
 
   @Test
