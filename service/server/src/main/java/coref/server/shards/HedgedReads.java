@@ -24,8 +24,9 @@ import java.util.function.Supplier;
  *
  * <p>A node that lost is suspected, and asked last for a while, so that few reads wait for a paused
  * one. The suspicion ends if its own answer follows soon: a busy core stalls often, but not for
- * long. Hedges are rate-limited, since in an overload every read is late, and asking twice would
- * double the load.
+ * long. It doubles for a node that loses again, since in a large cluster a gateway asks each node
+ * only every few seconds. Hedges are rate-limited, since in an overload every read is late, and
+ * asking twice would double the load.
  *
  * <p>A <em>standby</em> has the shard's files but none of it in memory. It is asked only when all
  * the others are very late, as when both are cut off.
@@ -49,6 +50,9 @@ public final class HedgedReads {
 
   /** A node is no longer suspected if it answers within this part of the time of the suspicion. */
   private static final int RECOVERY_FRACTION = 25;
+
+  /** The longest suspicion is so many times the first. */
+  private static final int MAX_SUSPICION_FACTOR = 16;
 
   /**
    * One hedge is allowed for this many reads. A read that gets none waits this many times as long.
@@ -75,11 +79,15 @@ public final class HedgedReads {
     CompletableFuture<byte[]> at(String node);
   }
 
+  private record Suspicion(long since, long nanos) {}
+
   private final EventLoop loop;
   private final String self;
   private final Duration slowNodeBackoff;
   private final LongSupplier clock;
-  private final Map<String, Long> slowSince = new HashMap<>();
+
+  /** The last one of each node that has not answered in time since. */
+  private final Map<String, Suspicion> suspicions = new HashMap<>();
 
   /** In reads. */
   private int hedgeBudget = MAX_HEDGE_BURST * READS_PER_HEDGE;
@@ -109,6 +117,19 @@ public final class HedgedReads {
     return race.result;
   }
 
+  private boolean isSuspected(String node, long now) {
+    Suspicion last = suspicions.get(node);
+    return last != null && now - last.since < last.nanos;
+  }
+
+  private void suspect(String node) {
+    long now = clock.getAsLong();
+    long first = slowNodeBackoff.toNanos();
+    Suspicion last = suspicions.get(node);
+    long nanos = last == null ? first : isSuspected(node, now) ? last.nanos : 2 * last.nanos;
+    suspicions.put(node, new Suspicion(now, Math.min(nanos, MAX_SUSPICION_FACTOR * first)));
+  }
+
   /** One read. Used on the event loop only. */
   private final class HedgedRead {
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
@@ -136,10 +157,9 @@ public final class HedgedReads {
     }
 
     void start() {
-      slowSince.values().removeIf(lost -> began - lost >= slowNodeBackoff.toNanos());
       hedgeBudget = Math.min(hedgeBudget + 1, MAX_HEDGE_BURST * READS_PER_HEDGE);
       nodes.sort(
-          Comparator.<String, Boolean>comparing(slowSince::containsKey)
+          Comparator.<String, Boolean>comparing(node -> isSuspected(node, began))
               .thenComparing(node -> !node.equals(self)));
       if (nodes.isEmpty()) {
         giveUp("no node holds it yet");
@@ -199,14 +219,15 @@ public final class HedgedReads {
       if (result.isDone()) {
         if (failure == null
             && clock.getAsLong() - began < slowNodeBackoff.toNanos() / RECOVERY_FRACTION) {
-          slowSince.remove(nodes.get(index));
+          suspicions.remove(nodes.get(index));
         }
         return;
       }
       busy |= failure != null && BusyException.is(failure);
       if (failure == null) {
         loop.vertx().cancelTimer(timer);
-        nodes.subList(0, index).forEach(loser -> slowSince.put(loser, clock.getAsLong()));
+        nodes.subList(0, index).forEach(HedgedReads.this::suspect);
+        suspicions.remove(nodes.get(index));
         result.complete(reply);
       } else if (++failed == nodes.size() && (busy || !addStandby())) {
         giveUp(

@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.rpc.BusyException;
 import coref.rpc.EventLoop;
+import coref.server.shards.HedgedReads.ReplicaRead;
 import coref.server.shards.HedgedReads.Timeouts;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -96,6 +98,31 @@ class HedgedReadsTest {
     nanos.addAndGet(NEVER.toNanos());
     stalled.complete("stalled".getBytes(UTF_8));
     assertThat(read(new Timeouts(NEVER, NEVER), "stalled", "b")).isEqualTo("stalled");
+  }
+
+  @Test
+  void aNodeThatKeepsLosingIsTriedLessAndLessOften() throws Exception {
+    List<Integer> tried = new ArrayList<>();
+    for (int turn = 0; turn < 50; turn++) {
+      asked.clear();
+      read(new Timeouts(SOON, NEVER), "paused", "b");
+      if (asked.contains("paused")) {
+        tried.add(turn);
+      }
+      nanos.addAndGet(NEVER.toNanos());
+    }
+    assertThat(tried).containsExactly(0, 1, 3, 7, 15, 31, 47);
+  }
+
+  @Test
+  void anAnswerInTimeMakesTheNextSuspicionShortAgain() throws Exception {
+    for (boolean answers : List.of(false, true, false, true)) {
+      ReplicaRead attempt = node -> ask(node.equals("a") && !answers ? "dead" : node);
+      byte[] winner =
+          reads.read(List.of("a", "b"), new Timeouts(NEVER, NEVER), attempt).get(1, MINUTES);
+      assertThat(winner).asString(UTF_8).isEqualTo(answers ? "a" : "b");
+      nanos.addAndGet(NEVER.toNanos());
+    }
   }
 
   private String readWithStandby(Duration deadline, String... nodes) throws Exception {
