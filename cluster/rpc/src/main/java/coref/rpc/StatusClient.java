@@ -23,19 +23,22 @@ public final class StatusClient {
   /** Every process of every node asks the five voters, but most ask seldom. */
   private static final Duration MAX_IDLE = Duration.ofSeconds(5);
 
+  /** A query that finds its relay or a voter late has no time for a handshake with the next. */
+  private static final Duration MAX_REGISTER_IDLE = Duration.ofMinutes(1);
+
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final EventLoop LOOP = new EventLoop();
   private static final Map<NodeConfig, StatusClient> BY_NODE = new HashMap<>();
 
   private final NodeConfig self;
   private final RpcClient client;
-  private final RpcClient voterClient;
+  private final RpcClient registerClient;
   private volatile String cluster = "";
 
   private StatusClient(NodeConfig node) throws IOException {
     self = node;
     client = new RpcClient(LOOP, node, MAX_SILENCE, MAX_IDLE);
-    voterClient = new RpcClient(LOOP, node, MAX_SILENCE.multipliedBy(2), MAX_IDLE);
+    registerClient = new RpcClient(LOOP, node, MAX_SILENCE.multipliedBy(2), MAX_REGISTER_IDLE);
   }
 
   /** The thread on which all answers arrive. */
@@ -95,14 +98,13 @@ public final class StatusClient {
   }
 
   /**
-   * A call that only a voter of this cluster answers. It may take any time, as long as the voter
-   * answers pings.
+   * A call about the registers, which only a voter or relay of this cluster answers. It may take
+   * any time, as long as that node answers pings.
    */
-  public CompletableFuture<byte[]> callVoter(NodeAddress voter, RpcMethod method, byte[] payload) {
-    return voterClient.call(
-        new PeerAddress(voter.host(), voter.port(NodePort.VOTER_STATUS)),
-        method,
-        inCluster(payload));
+  public CompletableFuture<byte[]> callRegister(
+      NodeAddress node, NodePort port, RpcMethod method, byte[] payload) {
+    return registerClient.call(
+        new PeerAddress(node.host(), node.port(port)), method, inCluster(payload));
   }
 
   /** The payload as a handler takes it that {@link StatusServer#forOwnCluster} guards. */

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Stores the table of users, their watchlists and the audit trail, as bytes that the gateway
@@ -98,6 +99,14 @@ public interface AccessStore {
 
   /** A table at least as new as any that was stored before this call began. */
   Versioned readUsers() throws IOException;
+
+  /**
+   * The same, for a caller that begins further reads meanwhile. It may block, or else complete on a
+   * thread that must not.
+   */
+  default CompletableFuture<Versioned> readUsersAsync() throws IOException {
+    return CompletableFuture.completedFuture(readUsers());
+  }
 
   /** The same, but one that will last. It fails while the newest cannot be made durable. */
   default Versioned readDurableUsers() throws IOException {

@@ -46,7 +46,7 @@ public final class Register {
   private final Source source;
   private final RegisterTransport transport;
   private final Set<NodeAddress> fetchingFrom = new HashSet<>();
-  private final SharedCall<Void> loads = new SharedCall<>(this::load);
+  private final SharedCall<Void> loads = new SharedCall<>(letNextBegin -> load());
   private volatile Held held = new Held(RegisterValue.EMPTY, 0);
 
   Register(Source source, RegisterTransport transport) {

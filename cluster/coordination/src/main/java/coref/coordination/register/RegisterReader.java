@@ -11,6 +11,7 @@ import coref.config.NodeAddress;
 import coref.coordination.register.RegisterValue.Version;
 import coref.coordination.zookeeper.VoterEnsemble;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -82,6 +83,10 @@ public final class RegisterReader {
   private final SharedCall<RegisterValue> reads = new SharedCall<>(this::readOnce);
   private final PacedRounds pacedRounds;
   private final Set<NodeAddress> lateRelays = new HashSet<>();
+
+  /** The reads that wait for a relay, and for which the voters have not been asked. */
+  private final Set<RelayedRead> leftToRelays = new LinkedHashSet<>();
+
   private final EvictingQueue<RegisterValue> fetched = EvictingQueue.create(VALUES_CACHED);
   private final Multiset<NodeAddress> unanswered = HashMultiset.create();
   private final Set<NodeAddress> fetchingFrom = new HashSet<>();
@@ -89,6 +94,9 @@ public final class RegisterReader {
   private volatile RegisterValue lastRead = RegisterValue.EMPTY;
   private volatile RelayChoice relays = List::of;
   private int failedRounds;
+  private long readsBegun;
+  private long lastReadNumber;
+  private NodeAddress lastLateRelay;
 
   /** The majority that answered first in the last round. The next asks the others only if late. */
   private List<NodeAddress> quickest = List.of();
@@ -108,7 +116,7 @@ public final class RegisterReader {
 
   /**
    * A value at least as new as any that was read or announced, anywhere, before this call.
-   * Concurrent calls share a round.
+   * Concurrent calls share a round. Of two that overlap, the later to end may find the older value.
    */
   public CompletableFuture<RegisterValue> read() {
     return CompletableFuture.supplyAsync(this::nextRead, transport).thenCompose(read -> read);
@@ -124,7 +132,7 @@ public final class RegisterReader {
     return completedFuture(gateway).thenComposeAsync(pacedRounds::next, transport);
   }
 
-  /** What the last {@link #read} to succeed has found. */
+  /** Of the {@link #read}s that have succeeded, what the last to begin has found. */
   public RegisterValue lastRead() {
     return lastRead;
   }
@@ -144,26 +152,44 @@ public final class RegisterReader {
     return read;
   }
 
-  /** These run one at a time, so {@link #lastRead} never goes back. */
-  private CompletableFuture<RegisterValue> readOnce() {
-    return relays.forNextRead().stream()
-        .filter(relay -> !lateRelays.contains(relay))
-        .findFirst()
-        .map(relay -> relay.equals(self) ? pacedRounds.next(self) : new RelayedRead().start(relay))
+  private CompletableFuture<RegisterValue> readOnce(Runnable letNextBegin) {
+    long number = ++readsBegun;
+    return chooseRelay()
+        .map(relay -> readThrough(relay, letNextBegin))
         .orElseGet(() -> new Round(false).start())
         .thenApply(
             value -> {
-              lastRead = value;
+              if (number > lastReadNumber) {
+                lastReadNumber = number;
+                lastRead = value;
+              }
               return value;
             });
+  }
+
+  /**
+   * A gateway stays with one of its first two relays until that one is late. So it mostly uses the
+   * quicker machine, and the quickest of all gets at most twice its share of the calls.
+   */
+  private Optional<NodeAddress> chooseRelay() {
+    return relays.forNextRead().stream()
+        .filter(relay -> !lateRelays.contains(relay))
+        .min(Comparator.comparing(relay -> relay.equals(lastLateRelay)));
+  }
+
+  /** If the next read waited for this one's answer, it would miss the relay's next round too. */
+  private CompletableFuture<RegisterValue> readThrough(NodeAddress relay, Runnable letNextBegin) {
+    Runnable cancel = transport.schedule(relays.intervalMillis() / 2, letNextBegin);
+    return (relay.equals(self) ? pacedRounds.next(self) : new RelayedRead().start(relay))
+        .whenComplete((value, failure) -> cancel.run());
   }
 
   /** Takes the relay's answer, or once that is late or of no use, whichever of two comes first. */
   private final class RelayedRead {
     private final CompletableFuture<RegisterValue> result = new CompletableFuture<>();
-    private boolean hasAskedVoters;
 
     CompletableFuture<RegisterValue> start(NodeAddress relay) {
+      leftToRelays.add(this);
       Runnable cancelHedge =
           transport.schedule(
               relays.intervalMillis() + RELAY_MILLIS, () -> askVotersInPlaceOf(relay));
@@ -186,6 +212,7 @@ public final class RegisterReader {
     }
 
     private void accept(RegisterValue value) {
+      leftToRelays.remove(this);
       if (!result.isDone()) {
         confirmed = valueOf(value.version()).orElse(value);
         failedRounds = 0;
@@ -193,14 +220,19 @@ public final class RegisterReader {
       }
     }
 
+    /** The round begins after all reads that are under way, so it serves them all. */
     private void askVotersInPlaceOf(NodeAddress relay) {
-      if (!hasAskedVoters && !result.isDone()) {
-        hasAskedVoters = true;
+      if (leftToRelays.contains(this)) {
+        List<RelayedRead> served = List.copyOf(leftToRelays);
+        leftToRelays.clear();
         lateRelays.add(relay);
+        lastLateRelay = relay;
         var unused =
             new Round(false)
                 .start()
-                .whenComplete((value, failure) -> SharedCall.complete(result, value, failure));
+                .whenComplete(
+                    (value, failure) ->
+                        served.forEach(read -> SharedCall.complete(read.result, value, failure)));
       }
     }
   }

@@ -161,14 +161,15 @@ public final class RpcRegisters implements RegisterTransport {
     out.bytes(known.version().hash().asBytes()).varint(known.version().zxid());
     parts.keySet().forEach(hash -> out.bytes(hash.asBytes()));
     return client
-        .call(
-            relay, NodePort.SHARD_SERVER, RpcMethod.REGISTER_READ, client.inCluster(out.toBytes()))
+        .callRegister(relay, NodePort.SHARD_SERVER, RpcMethod.REGISTER_READ, out.toBytes())
         .thenApply(
             reply -> reply.length == 0 ? known : RegisterValue.read(new ByteReader(reply), parts));
   }
 
   private CompletableFuture<ByteReader> call(NodeAddress voter, RpcMethod call, ByteWriter out) {
-    return client.callVoter(voter, call, out.toBytes()).thenApply(ByteReader::new);
+    return client
+        .callRegister(voter, NodePort.VOTER_STATUS, call, out.toBytes())
+        .thenApply(ByteReader::new);
   }
 
   @Override

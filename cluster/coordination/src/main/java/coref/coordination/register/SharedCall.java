@@ -1,18 +1,30 @@
 package coref.coordination.register;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
- * Runs one call at a time. Whoever arrives during a call shares the next, since the one under way
- * began too early for them. Not thread-safe.
+ * Runs one call at a time, unless a call lets the next begin. Whoever arrives during a call shares
+ * the next, since the one under way began too early for them. Not thread-safe.
  */
 final class SharedCall<T> {
-  private final Supplier<CompletableFuture<T>> call;
-  private boolean running;
+  interface Call<T> {
+    /** It may run {@code letNextBegin} later, while it is still under way. */
+    CompletableFuture<T> start(Runnable letNextBegin);
+  }
+
+  private final Call<T> call;
+
+  /** Oldest first. */
+  private final Deque<CompletableFuture<T>> underWay = new ArrayDeque<>();
+
+  /** The one of those that the next has to wait for, or null. */
+  private CompletableFuture<T> blocking;
+
   private CompletableFuture<T> waiting;
 
-  SharedCall(Supplier<CompletableFuture<T>> call) {
+  SharedCall(Call<T> call) {
     this.call = call;
   }
 
@@ -35,19 +47,38 @@ final class SharedCall<T> {
   }
 
   private void startIfDue() {
-    if (running || waiting == null) {
+    if (blocking != null || waiting == null) {
       return;
     }
     CompletableFuture<T> outcome = waiting;
     waiting = null;
-    running = true;
+    blocking = outcome;
+    underWay.add(outcome);
     var unused =
-        call.get()
+        call.start(() -> unblock(outcome))
             .whenComplete(
                 (value, failure) -> {
-                  running = false;
-                  complete(outcome, value, failure);
-                  startIfDue();
+                  end(outcome, value, failure);
+                  unblock(outcome);
                 });
+  }
+
+  /** A value also serves those who wait for an earlier call. */
+  @SuppressWarnings("CollectionUndefinedEquality") // Identity is what is meant.
+  private void end(CompletableFuture<T> outcome, T value, Throwable failure) {
+    if (failure != null) {
+      underWay.remove(outcome);
+      outcome.completeExceptionally(failure);
+    }
+    while (underWay.contains(outcome)) {
+      underWay.remove().complete(value);
+    }
+  }
+
+  private void unblock(CompletableFuture<T> outcome) {
+    if (outcome.equals(blocking)) {
+      blocking = null;
+      startIfDue();
+    }
   }
 }

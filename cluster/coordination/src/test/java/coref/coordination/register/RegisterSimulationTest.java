@@ -3,6 +3,7 @@ package coref.coordination.register;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.config.NodeAddress;
+import coref.coordination.register.RegisterReader.RelayChoice;
 import coref.coordination.register.SimulatedRegisters.Bug;
 import coref.coordination.register.SimulatedRegisters.Host;
 import coref.coordination.zookeeper.VoterEnsemble;
@@ -21,6 +22,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 class RegisterSimulationTest {
   private static final int SEEDS = Integer.getInteger("seeds", 300);
 
+  /** That of a large cluster. */
+  private static final int RELAY_INTERVAL_MILLIS = 20;
+
   @Test
   void readsNeverGoBackAndNeedNoLeader() {
     for (long seed = 0; seed < SEEDS; seed++) {
@@ -32,6 +36,15 @@ class RegisterSimulationTest {
   void readsThroughRelaysNeverGoBackAndNeedNoLeader() {
     for (long seed = 0; seed < SEEDS; seed++) {
       assertThat(new Run(seed, Bug.NONE, 2).violations()).as("seed %d", seed).isEmpty();
+    }
+  }
+
+  @Test
+  void readsThatOverlapAtOneGatewayNeverGoBack() {
+    for (long seed = 0; seed < SEEDS; seed++) {
+      Run run = new Run(seed, Bug.NONE, 2);
+      run.bursts = true;
+      assertThat(run.violations()).as("seed %d", seed).isEmpty();
     }
   }
 
@@ -56,6 +69,26 @@ class RegisterSimulationTest {
     }
   }
 
+  @Test
+  void aBusyGatewaysReadsWaitForOneOfTheRelaysRoundsAndNotForTwo() {
+    Run run = new Run(2, Bug.NONE, 2, 6);
+    List<Long> waits = run.waitsOfBusyGateways();
+    assertThat(waits.get(waits.size() / 2)).isLessThanOrEqualTo(RELAY_INTERVAL_MILLIS);
+    assertThat(run.cluster.questions).as("three for each of 250 rounds").isLessThan(800);
+  }
+
+  @Test
+  void gatewaysLeaveARelayThatOftenStalls() {
+    Run run = new Run(2, Bug.NONE, 2, 6);
+    Host stalling = run.gateways.get(0);
+    for (int at = 0; at < 5000; at += 200) {
+      run.cluster.after(at, () -> stalling.suspend(60));
+    }
+    List<Long> waits = run.waitsOfBusyGateways();
+    assertThat(waits.get(waits.size() * 99 / 100)).isLessThan(2 * RELAY_INTERVAL_MILLIS);
+    assertThat(run.cluster.relayed.count(stalling.address)).isLessThan(waits.size() / 10);
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void aPlantedBugIsFound(Bug bug) {
@@ -72,6 +105,8 @@ class RegisterSimulationTest {
     private final List<RegisterReader> readers = new ArrayList<>();
     private final List<String> violations = new ArrayList<>();
     private final Set<Long> lost = new HashSet<>();
+
+    private boolean bursts;
 
     /** The newest transaction that has been read or announced. */
     private long floor;
@@ -111,6 +146,43 @@ class RegisterSimulationTest {
       return cluster.questions - before;
     }
 
+    /** Sorted. All but the two relays read 67 times a second, for five seconds. */
+    List<Long> waitsOfBusyGateways() {
+      cluster.faulty = false;
+      List<Long> waits = new ArrayList<>();
+      for (RegisterReader reader : readers) {
+        reader.useRelays(pacedAsInALargeCluster(2));
+      }
+      for (RegisterReader reader : readers.subList(2, readers.size())) {
+        for (int at = cluster.random.nextInt(15); at < 5000; at += 15) {
+          cluster.after(
+              at,
+              () -> {
+                long began = cluster.now;
+                var unused = reader.read().thenRun(() -> waits.add(cluster.now - began));
+              });
+        }
+      }
+      cluster.run(5200);
+      assertThat(waits).hasSizeGreaterThanOrEqualTo(333 * (readers.size() - 2));
+      Collections.sort(waits);
+      return waits;
+    }
+
+    private RelayChoice pacedAsInALargeCluster(int relays) {
+      return new RelayChoice() {
+        @Override
+        public List<NodeAddress> forNextRead() {
+          return gateways.stream().limit(relays).map(it -> it.address).toList();
+        }
+
+        @Override
+        public long intervalMillis() {
+          return RELAY_INTERVAL_MILLIS;
+        }
+      };
+    }
+
     List<String> violations() {
       for (int step = 0; step < 400; step++) {
         step();
@@ -134,8 +206,34 @@ class RegisterSimulationTest {
           write();
           check(any(readers).announce(), cluster.newest().version().zxid());
         }
-        default -> check(any(readers).read(), floor);
+        default -> {
+          if (bursts) {
+            readInABurst(any(readers));
+          } else {
+            check(any(readers).read(), floor);
+          }
+        }
       }
+    }
+
+    /** So that one gateway's reads overlap. */
+    private void readInABurst(RegisterReader reader) {
+      for (int i = 0; i < 5; i++) {
+        cluster.after(
+            cluster.random.nextInt(100),
+            () -> {
+              CompletableFuture<RegisterValue> read = reader.read();
+              check(read, floor);
+              check(read.thenCompose(value -> lastReadSoon(reader)), floor);
+            });
+      }
+    }
+
+    /** A request that has had its token checked goes by that for its epoch. */
+    private CompletableFuture<RegisterValue> lastReadSoon(RegisterReader reader) {
+      CompletableFuture<RegisterValue> value = new CompletableFuture<>();
+      cluster.after(cluster.random.nextInt(100), () -> value.complete(reader.lastRead()));
+      return value;
     }
 
     private void check(CompletableFuture<RegisterValue> round, long atLeast) {

@@ -3,6 +3,8 @@ package coref.coordination.register;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Longs;
 import coref.config.NodeAddress;
 import coref.coordination.register.RegisterValue.Version;
@@ -48,6 +50,9 @@ final class SimulatedRegisters {
   /** How often a register was asked for its version. */
   int questions;
 
+  /** The calls that each relay was sent. */
+  final Multiset<NodeAddress> relayed = HashMultiset.create();
+
   /** What ZooKeeper has committed, oldest first. */
   final List<RegisterValue> history = new ArrayList<>();
 
@@ -60,7 +65,7 @@ final class SimulatedRegisters {
   private final Bug bug;
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(comparingLong(Event::at).thenComparingLong(Event::order));
-  private long now;
+  long now;
   private long order;
   private long zxid;
 
@@ -178,6 +183,7 @@ final class SimulatedRegisters {
     @Override
     public CompletableFuture<RegisterValue> readAt(NodeAddress relay, RegisterValue known) {
       RegisterReader reader = readers.get(relay);
+      relayed.add(relay);
       return call(
           gateways.get(relay),
           () ->

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.Op;
@@ -65,6 +66,11 @@ final class ClusterAccessStore implements AccessStore {
   }
 
   @Override
+  public CompletableFuture<Versioned> readUsersAsync() {
+    return latest.readRegistersAsync().thenApply(value -> usersIn(value).document());
+  }
+
+  @Override
   public Versioned readDurableUsers() throws IOException {
     while (true) {
       recent.catchUp();
@@ -98,7 +104,10 @@ final class ClusterAccessStore implements AccessStore {
   }
 
   private ChunkedZnode readNewest() throws IOException {
-    RegisterValue value = latest.readRegisters();
+    return usersIn(latest.readRegisters());
+  }
+
+  private ChunkedZnode usersIn(RegisterValue value) {
     UsersRead read = lastRead;
     if (!read.from.equals(value)) {
       read = new UsersRead(value, ChunkedZnode.in(value, USERS));

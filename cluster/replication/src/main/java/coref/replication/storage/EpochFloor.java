@@ -48,7 +48,15 @@ final class EpochFloor {
     saved = floor;
   }
 
-  /** Call it with the outcome of each quorum round, before the next begins. */
+  /** Whether this epoch passes, and no refusal stands that an outdated read could lift. */
+  boolean wouldAdmit(long epoch) {
+    return epoch >= floor && refusal.isEmpty();
+  }
+
+  /**
+   * Call it on one thread. Unless it {@link #wouldAdmit} the epoch, that must be from a round that
+   * began after the last call.
+   */
   void admit(long epoch) throws IOException {
     if (epoch < floor) {
       String why =

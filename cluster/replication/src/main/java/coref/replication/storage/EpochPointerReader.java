@@ -1,5 +1,8 @@
 package coref.replication.storage;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.config.NodeConfig;
@@ -65,20 +68,31 @@ final class EpochPointerReader implements AutoCloseable {
     this.floor = new EpochFloor(node);
   }
 
-  /** Concurrent calls share a round. Only a changed value has to pass the floor, on its thread. */
   PointerRead read() throws IOException {
-    PointerRead known = lastAdmitted;
-    if (known != null
-        && readRegisters().equals(known.from())
-        && floor.isSavedAt(known.pointer().epoch())) {
-      return known;
-    }
-    return LedgerClient.await(nextRound());
+    return LedgerClient.await(readAsync());
+  }
+
+  /** Concurrent calls share a round. Only a changed value has to pass the floor, on its thread. */
+  CompletableFuture<PointerRead> readAsync() {
+    return readRegistersAsync()
+        .thenCompose(
+            value -> {
+              PointerRead known = lastAdmitted;
+              return known != null
+                      && value.equals(known.from())
+                      && floor.isSavedAt(known.pointer().epoch())
+                  ? completedFuture(known)
+                  : completedFuture(value).thenComposeAsync(this::admitOrReadAgain, thread);
+            });
   }
 
   /** All that the registers hold, as new as in a {@link #read}. */
   RegisterValue readRegisters() throws IOException {
-    return LedgerClient.await(registers.read());
+    return LedgerClient.await(readRegistersAsync());
+  }
+
+  CompletableFuture<RegisterValue> readRegistersAsync() {
+    return registers.read();
   }
 
   /** The epoch in the last read of the registers, unless it has yet to pass the {@link #floor}. */
@@ -144,19 +158,39 @@ final class EpochPointerReader implements AutoCloseable {
       nextRound = null;
     }
     try {
-      RegisterValue value = readRegisters();
-      EpochPointerState pointer =
-          EpochPointerState.fromBytes(value.part(EpochPointerState.ZNODE).orElseThrow());
-      Manifest manifest =
-          manifests.get(
-              pointer.epoch(),
-              at -> parse(at, value.part(EpochPointerState.outlineZnode(at)).orElseThrow()));
-      floor.admit(pointer.epoch());
-      lastAdmitted = new PointerRead(pointer, manifest, value);
-      result.complete(lastAdmitted);
+      result.complete(admit(readRegisters()));
     } catch (IOException | RuntimeException e) {
       result.completeExceptionally(e);
     }
+  }
+
+  /**
+   * A value below the floor may only have been overtaken by a concurrent read. A round that begins
+   * now tells whether the voters have gone back.
+   */
+  private CompletableFuture<PointerRead> admitOrReadAgain(RegisterValue value) {
+    try {
+      return floor.wouldAdmit(pointerIn(value).epoch())
+          ? completedFuture(admit(value))
+          : nextRound();
+    } catch (IOException e) {
+      return failedFuture(e);
+    }
+  }
+
+  private PointerRead admit(RegisterValue value) throws IOException {
+    EpochPointerState pointer = pointerIn(value);
+    Manifest manifest =
+        manifests.get(
+            pointer.epoch(),
+            at -> parse(at, value.part(EpochPointerState.outlineZnode(at)).orElseThrow()));
+    floor.admit(pointer.epoch());
+    lastAdmitted = new PointerRead(pointer, manifest, value);
+    return lastAdmitted;
+  }
+
+  private static EpochPointerState pointerIn(RegisterValue value) throws IOException {
+    return EpochPointerState.fromBytes(value.part(EpochPointerState.ZNODE).orElseThrow());
   }
 
   ThreeDisks disks() {

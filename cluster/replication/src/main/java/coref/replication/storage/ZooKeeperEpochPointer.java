@@ -27,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
@@ -105,6 +106,13 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     }
     hasAnnounced = true;
     return latest.read().manifest();
+  }
+
+  @Override
+  public CompletableFuture<Manifest> latestAsync() throws IOException {
+    return znodes.leaderZnode().isEmpty()
+        ? latest.readAsync().thenApply(EpochPointerReader.PointerRead::manifest)
+        : EpochPointer.super.latestAsync();
   }
 
   @Override

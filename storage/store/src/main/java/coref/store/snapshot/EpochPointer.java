@@ -4,11 +4,20 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Which snapshot is the newest, and which older ones are retained. */
 public interface EpochPointer {
   /** A snapshot at least as new as any that was published before this call began. */
   Manifest latest() throws IOException;
+
+  /**
+   * The same, for a caller that begins further reads meanwhile. It may block, or else complete on a
+   * thread that must not.
+   */
+  default CompletableFuture<Manifest> latestAsync() throws IOException {
+    return CompletableFuture.completedFuture(latest());
+  }
 
   /** The same, if it is known without waiting for anything. */
   default Optional<Manifest> latestIfKnown() {

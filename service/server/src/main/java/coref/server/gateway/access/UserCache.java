@@ -1,6 +1,7 @@
 package coref.server.gateway.access;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -119,9 +120,11 @@ public final class UserCache implements AutoCloseable {
       return scheduleRead().copy().orTimeout(READ_TIMEOUT_SECONDS, SECONDS);
     }
     // The distributor of this process changes it too, for a restore.
-    CompletableFuture<UserTable> result = new CompletableFuture<>();
-    readInto(result);
-    return result;
+    try {
+      return completedFuture(read().table);
+    } catch (IOException | RuntimeException e) {
+      return failedFuture(e);
+    }
   }
 
   /** As {@link #newest}, to be shown: whoever sees a change takes it for saved. */
@@ -174,16 +177,37 @@ public final class UserCache implements AutoCloseable {
     readInto(result);
   }
 
+  /** The next read does not wait for this one. */
   private void readInto(CompletableFuture<UserTable> result) {
     try {
-      result.complete(read().table);
+      var unused =
+          store
+              .readUsersAsync()
+              .whenCompleteAsync((stored, failure) -> end(result, stored, failure), reader);
+    } catch (IOException | RuntimeException e) {
+      result.completeExceptionally(e);
+    }
+  }
+
+  private void end(
+      CompletableFuture<UserTable> result, AccessStore.Versioned stored, Throwable failure) {
+    try {
+      if (failure == null) {
+        result.complete(keep(stored).table);
+      } else {
+        result.completeExceptionally(failure);
+      }
     } catch (IOException | RuntimeException e) {
       result.completeExceptionally(e);
     }
   }
 
   private Copy read() throws IOException {
-    Copy now = copyOf(store.readUsers());
+    return keep(store.readUsers());
+  }
+
+  private Copy keep(AccessStore.Versioned stored) throws IOException {
+    Copy now = copyOf(stored);
     copy = now;
     return now;
   }

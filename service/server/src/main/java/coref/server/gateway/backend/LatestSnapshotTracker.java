@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.base.Throwables;
+import coref.common.ThreadPools;
 import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.FormatVersions;
@@ -17,6 +18,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -24,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the promise that epochs go forward only. A request gets the result of a read of the pointer
- * that began after the request did, never of one that was already under way. All requests that
- * arrive during one read share the next.
+ * that began after the request did, never of one that was already under way. Requests that arrive
+ * together share a read.
  */
 final class LatestSnapshotTracker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LatestSnapshotTracker.class);
@@ -44,6 +47,11 @@ final class LatestSnapshotTracker implements AutoCloseable {
 
   private final LongConsumer waitedNanos;
   private final Thread reader = new Thread(this::readLoop, "newest-snapshot");
+
+  /** Goes on with the requests whose read has ended. */
+  private final ExecutorService finisher =
+      Executors.newSingleThreadExecutor(ThreadPools.background("newest-snapshot"));
+
   private final AtomicReference<Manifest> lastSeen = new AtomicReference<>();
   private final Set<CompletableFuture<?>> inFlight = ConcurrentHashMap.newKeySet();
 
@@ -206,18 +214,29 @@ final class LatestSnapshotTracker implements AutoCloseable {
 
   private void read(CompletableFuture<Manifest> waiting) {
     try {
-      waiting.complete(recordSnapshot(pointer.latest()));
-      lastReadFailed = false;
+      var unused =
+          pointer
+              .latestAsync()
+              .whenCompleteAsync((snapshot, failure) -> end(waiting, snapshot, failure), finisher);
     } catch (IOException | RuntimeException e) {
-      LOG.debug("Could not read the epoch pointer", e);
-      lastReadFailed = true;
+      end(waiting, null, e);
+    }
+  }
+
+  private void end(CompletableFuture<Manifest> waiting, Manifest snapshot, Throwable failure) {
+    lastReadFailed = failure != null;
+    if (failure == null) {
+      waiting.complete(recordSnapshot(snapshot));
+    } else {
+      LOG.debug("Could not read the epoch pointer", failure);
       inFlight.forEach(outcome -> outcome.completeExceptionally(unavailable()));
-      waiting.completeExceptionally(e);
+      waiting.completeExceptionally(failure);
     }
   }
 
   @Override
   public void close() {
     reader.interrupt();
+    finisher.shutdown();
   }
 }
