@@ -1,5 +1,6 @@
 package coref.workers.executor;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import coref.dataflow.TableSet;
 import coref.dataflow.codec.ByteReader;
@@ -10,7 +11,6 @@ import coref.workers.protocol.Outcome;
 import coref.workers.protocol.OutcomeCollector;
 import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.View;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -30,8 +30,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a node's tasks of one stage, and lends those that have yet to begin to idle {@link
- * Borrower}s. One that is starved is lent while it runs, and the first result counts. Thread-safe.
- * See journal/stragglers.md and journal/lending-a-running-task.md.
+ * Borrower}s. One that is starved is lent while it runs. A core that has nothing else left runs a
+ * lent task too, so it never waits for a borrower. The first result counts. Thread-safe. See
+ * journal/stragglers.md, journal/lending-a-running-task.md and journal/the-last-node.md.
  *
  * <p>A shard keeps its runner, which stores a returned result as if it were its own, so views and
  * recovery know nothing of loans. No failure of a loan is reported: the task is then run here.
@@ -44,9 +45,6 @@ final class Lender {
 
   /** A loan has to promise so much, since both times are guesses. */
   private static final double MIN_SPEEDUP = 1.25;
-
-  private static final int TIMEOUT_FACTOR = 4;
-  private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
 
   /** Tasks overlap only if together they hold no more of the heap than one for each core may. */
   private static final int OVERLAP_HEAP_DIVISOR = 4;
@@ -107,12 +105,16 @@ final class Lender {
 
   // Guarded by this.
   private final List<Task> waiting = new ArrayList<>();
-  private final Map<Integer, Task> lent = new HashMap<>();
 
-  /** By shard. One that was lent while it ran is in {@link #raced} instead. */
+  /** Those that only a borrower has, with the one that will be back last in front. */
+  private final List<Task> lent = new ArrayList<>();
+
+  /** By shard, those that only this node runs. */
   private final Map<Integer, Running> running = new HashMap<>();
 
-  private final Map<Integer, Task> raced = new HashMap<>();
+  /** By shard, those whose results a borrower may bring. */
+  private final Map<Integer, Task> awaited = new HashMap<>();
+
   private int begun;
 
   /** By shard: what its borrower expects to use, for the tasks that were lent and not recalled. */
@@ -172,7 +174,7 @@ final class Lender {
   }
 
   private void runNext(Executor threads) {
-    for (Task task : leastWorthLendingFirst(nextFew())) {
+    for (Task task : Iterables.concat(leastWorthLendingFirst(nextFew()), lent())) {
       if (begin(task)) {
         Outcome outcome = runner.apply(task.shard);
         end(task);
@@ -180,7 +182,7 @@ final class Lender {
         break;
       }
     }
-    if (!nextFew().isEmpty()) {
+    if (hasUnbegunTasks()) {
       threads.execute(() -> runNext(threads));
     }
   }
@@ -225,19 +227,27 @@ final class Lender {
     return new ArrayList<>(waiting);
   }
 
+  private synchronized List<Task> lent() {
+    return List.copyOf(lent);
+  }
+
+  private synchronized boolean hasUnbegunTasks() {
+    return !waiting.isEmpty() || !lent.isEmpty();
+  }
+
   /** Called on the thread that runs it. */
   private synchronized boolean begin(Task task) {
-    boolean first = waiting.remove(task);
-    if (first) {
-      begun++;
-      running.put(task.shard.index, new Running(task, loop.nanoTime(), machine.threadCpuFromNow()));
+    if (!waiting.remove(task)) {
+      return waiting.isEmpty() && lent.remove(task);
     }
-    return first;
+    begun++;
+    running.put(task.shard.index, new Running(task, loop.nanoTime(), machine.threadCpuFromNow()));
+    return true;
   }
 
   private synchronized void end(Task task) {
     running.remove(task.shard.index);
-    raced.remove(task.shard.index);
+    awaited.remove(task.shard.index);
   }
 
   private boolean isFor(Request request, Task task) {
@@ -246,8 +256,7 @@ final class Lender {
 
   /** Whether a task is left that might be lent to this borrower later. */
   synchronized boolean mayLendLater(Request request) {
-    return !order.stage().waitsForStorage()
-        && Stream.concat(waiting.stream(), running.values().stream().map(Running::task))
+    return Stream.concat(waiting.stream(), running.values().stream().map(Running::task))
             .anyMatch(task -> isFor(request, task));
   }
 
@@ -258,12 +267,10 @@ final class Lender {
       Optional<Loan> loan = copyIfWorthIt(request, task, nanosLeft, request.nanos);
       if (loan.isPresent() && markLent(task)) {
         lentCpuNanos.put(task.shard.index, request.cpuNanos);
-        loop.schedule(
-            MIN_TIMEOUT.plusNanos(TIMEOUT_FACTOR * nanosLeft), () -> recall(task.shard.index));
         return loan;
       }
     }
-    return order.stage().waitsForStorage() ? Optional.empty() : lendRunning(request);
+    return lendRunning(request);
   }
 
   /** A heavy task would take the borrower as long, so only one that gets little CPU is worth it. */
@@ -303,12 +310,8 @@ final class Lender {
     if (running.remove(task.shard.index) == null) {
       return false;
     }
-    raced.put(task.shard.index, task);
+    awaited.put(task.shard.index, task);
     return true;
-  }
-
-  private synchronized Task endRace(int shard) {
-    return raced.remove(shard);
   }
 
   /** At the pace so far, if the task under way is half done. */
@@ -321,20 +324,24 @@ final class Lender {
     if (!waiting.remove(task)) {
       return false;
     }
-    lent.put(task.shard.index, task);
+    lent.add(0, task);
+    awaited.put(task.shard.index, task);
     return true;
   }
 
+  /** Null if this node's own run has ended. */
   private synchronized Task endLoan(int shard) {
-    return lent.remove(shard);
+    Task task = awaited.remove(shard);
+    lent.remove(task);
+    return task;
   }
 
-  /** Runs the task here after all, unless its result has come. */
-  void recall(int shard) {
-    Task task = endLoan(shard);
-    if (task != null) {
-      lentCpuNanos.remove(shard);
-      machine.cores().execute(() -> task.outcome.complete(runner.apply(task.shard)));
+  /** No result will come, so the task is like any other that waits here. */
+  synchronized void recall(int shard) {
+    lentCpuNanos.remove(shard);
+    Task task = awaited.remove(shard);
+    if (lent.remove(task)) {
+      waiting.add(task);
     }
   }
 
@@ -346,11 +353,6 @@ final class Lender {
     if (result.isRefusal()) {
       recall(result.shard());
       return;
-    }
-    Task racing = endRace(result.shard());
-    if (racing != null && racing.shard.storeResult(order, result)) {
-      LOG.info("A borrower has overtaken this node's task of shard {}", result.shard());
-      racing.outcome.complete(runner.apply(racing.shard));
     }
     Task task = endLoan(result.shard());
     if (task != null) {

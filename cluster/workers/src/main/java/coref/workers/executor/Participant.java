@@ -26,7 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -217,7 +217,7 @@ final class Participant {
     state = state.with(order.history());
     shards.values().forEach(shard -> shard.onOrder(number, order.fingerprint()));
     boolean needsMail = order.stage().needsMail();
-    boolean light = order.stage().isLight();
+    boolean waits = order.stage().isLight() || order.stage().waitsForStorage();
     List<ResidentShard> busy =
         shards.values().stream().filter(shard -> !needsMail || shard.mayHaveMail(number)).toList();
     long began = loop.nanoTime();
@@ -226,7 +226,7 @@ final class Participant {
     Outbox out = new Outbox(peers, order, delivery(number), machine.mailThread());
     outbox = out;
     cpuAtStart = machine.processCpuNanos();
-    AtomicLong cpu = new AtomicLong();
+    Map<Integer, Long> cpu = new ConcurrentHashMap<>();
     stopBorrowing();
     transfers = new LoanTransfers(peers, number, machine.mailThread());
     Borrower next = new Borrower(peers, loop, machine, opener, transfers, order, stage);
@@ -239,20 +239,21 @@ final class Participant {
             machine,
             shard -> {
               Outcome task = run(shard, order, stage, out, cpu);
-              if (!light) {
+              if (!waits) {
                 next.forecast(task.taskNanos, busy.size());
               }
               return task;
             });
     tasks = lender.run(busy);
     CompletableFuture<Outcome> ran = tasks;
-    if (order.stage().waitsForStorage() || light) {
+    if (waits) {
       Lender current = lender;
       machine.mailThread().execute(() -> current.overlap(busy));
       ran = ran.thenApply(own -> countingOverlapsOnce(own, began));
     }
     // A light task waits for the disk, and a borrower would have even less of its shard in memory.
-    if (order.ahead().isEmpty() && !light) {
+    // One that stores files takes as many bytes to lend as to store.
+    if (order.ahead().isEmpty() && !waits) {
       var unused =
           ran.thenAccept(
               own -> next.start(own, busy.stream().mapToLong(it -> it.cpuNanos(number)).sum()));
@@ -263,7 +264,7 @@ final class Participant {
         ran.thenApply(
             own -> {
               log.onTasksDone();
-              return finish(own, out, cpu.get());
+              return finish(own, out, cpu.values().stream().mapToLong(Long::longValue).sum());
             }));
     return all.close()
         .thenApply(
@@ -273,8 +274,11 @@ final class Participant {
             });
   }
 
+  /**
+   * @param cpu is given what the task has used, by its shard
+   */
   private Outcome run(
-      ResidentShard shard, RunOrder order, Supplier<Stage> stage, Outbox out, AtomicLong cpu) {
+      ResidentShard shard, RunOrder order, Supplier<Stage> stage, Outbox out, Map<Integer, Long> cpu) {
     if (superseded || hasExpired()) {
       return Outcome.of(ended());
     }
@@ -288,13 +292,13 @@ final class Participant {
     }
     if (outcome.times.hasLent()) {
       // Or else this node would seem to have been starved for that time.
-      cpu.addAndGet(outcome.taskNanos);
+      cpu.put(shard.index, outcome.taskNanos);
       shard.noteCpu(order.number(), outcome.taskNanos);
       return outcome;
     }
     outcome.exchangeNanos = Math.max(0, loop.nanoTime() - began - outcome.taskNanos);
     long cpuNanos = machine.threadCpuNanos() - cpuBefore;
-    cpu.addAndGet(cpuNanos);
+    cpu.merge(shard.index, cpuNanos, Math::max);
     shard.noteCpu(order.number(), cpuNanos);
     outcome.times.add(shard.index, outcome.taskNanos + outcome.exchangeNanos, cpuNanos);
     return outcome;
