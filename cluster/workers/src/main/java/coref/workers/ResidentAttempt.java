@@ -28,6 +28,7 @@ import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.SilenceWatch;
 import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.View;
+import coref.workers.stragglers.GridSeats;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -333,9 +334,9 @@ final class ResidentAttempt implements EpochWorkers {
   }
 
   private Outcome announce() {
-    List<PeerAddress> nodes = registry.seat(runners.nodes());
+    GridSeats.Grid grid = registry.seats.seat(runners.nodes(), settings);
     Map<PeerAddress, Integer> places = new HashMap<>();
-    nodes.forEach(node -> places.put(node, places.size()));
+    grid.nodes().forEach(node -> places.put(node, places.size()));
     int[] byShard = new int[runners.shards()];
     Arrays.setAll(byShard, shard -> places.get(runners.runner(shard)));
     int[] secondHolders = new int[runners.shards()];
@@ -344,7 +345,8 @@ final class ResidentAttempt implements EpochWorkers {
     view =
         new View(
             new View.Id(registry.term, id, version),
-            nodes,
+            grid.nodes(),
+            grid.rows(),
             byShard,
             secondHolders,
             sharding().keyParts(),

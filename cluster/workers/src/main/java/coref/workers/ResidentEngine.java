@@ -60,8 +60,8 @@ public final class ResidentEngine implements EpochWorkers.Factory {
 
   private static final Duration FIRST_WORKER_TIMEOUT = Duration.ofMinutes(3);
 
-  /** Where all mail is relayed, a node whose shards cost so much slows its whole row and column. */
-  private static final double MAX_COST_OF_RELAY = 2;
+  /** In a grid, a slower node delays the barriers by more than the one shard that it could run. */
+  private static final double MAX_SLOWNESS_IN_GRID = 2.5;
 
   private final WorkerRegistry registry;
   private final Scheduler scheduler;
@@ -127,8 +127,10 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     Optional<AttemptState> inherited = predecessor.takeAttempt(runners.shards());
     if (inherited.isPresent()) {
       runners.continueFrom(inherited.get().view(), Set.copyOf(present.values()));
-      registry.inheritSeats(inherited.get().view().nodes);
+      registry.seats.inherit(inherited.get().view());
       history = inherited.get().history();
+    } else {
+      registry.seats.arrange(runners.nodes(), settings, this::costAsRelay);
     }
     ResidentAttempt attempt =
         new ResidentAttempt(registry, runners, base, settings, input, history);
@@ -272,7 +274,7 @@ public final class ResidentEngine implements EpochWorkers.Factory {
                 (first, others) -> Stream.concat(first.stream(), others.stream()).distinct())
             .map(ids -> ids.map(present::get).filter(Objects::nonNull).toList())
             .toList();
-    // A slow node would be a slow relay too.
+    // Each order would wait for a slow node's answer.
     List<PeerAddress> nodes =
         present.values().stream()
             .filter(
@@ -311,15 +313,24 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   private Set<PeerAddress> slowOrCold(Collection<PeerAddress> nodes) {
     // A few warm workers would take as long for twice their share as the cold ones for theirs.
     boolean fewAsk = 2 * nodes.stream().filter(registry::asksToBeSpared).count() <= nodes.size();
-    double maxCost = nodes.size() > settings.directNodes() ? MAX_COST_OF_RELAY : Double.MAX_VALUE;
     return nodes.stream()
-        .filter(
-            node ->
-                registry.drops.isSlow(node)
-                    || registry.impaired().containsKey(node)
-                    || registry.speeds.cost(registry.nameOf(node)) >= maxCost
-                    || (fewAsk && registry.asksToBeSpared(node)))
+        .filter(node -> isSlow(node, nodes.size()) || (fewAsk && registry.asksToBeSpared(node)))
         .collect(Collectors.toSet());
+  }
+
+  private boolean isSlow(PeerAddress node, int nodes) {
+    return registry.drops.isSlow(node)
+        || registry.impaired().containsKey(node)
+        || (nodes > settings.oneRowNodes() && slownessOf(node) >= MAX_SLOWNESS_IN_GRID);
+  }
+
+  private double slownessOf(PeerAddress node) {
+    return registry.speeds.slowness(registry.nameOf(node));
+  }
+
+  /** Others wait for each of its pauses, so the time that its host takes counts twice. */
+  private double costAsRelay(PeerAddress node) {
+    return slownessOf(node) * (1 + registry.stealPercent(node) / 100.0);
   }
 
   /** An attempt that tells the status what it is doing. */
@@ -399,13 +410,8 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   /** Those of them that get no tasks for now. */
   public List<String> slow() {
     Map<PeerAddress, String> usable = registry.usable();
-    usable
-        .keySet()
-        .removeIf(
-            it ->
-                !registry.drops.isSlow(it)
-                    && !registry.drops.isBackingOff(it)
-                    && !registry.impaired().containsKey(it));
+    int nodes = usable.size();
+    usable.keySet().removeIf(it -> !isSlow(it, nodes) && !registry.drops.isBackingOff(it));
     return List.copyOf(usable.values());
   }
 

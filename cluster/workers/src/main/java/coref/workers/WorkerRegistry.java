@@ -7,13 +7,11 @@ import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
 import coref.workers.protocol.Heartbeat;
 import coref.workers.protocol.Transport;
+import coref.workers.stragglers.GridSeats;
 import coref.workers.stragglers.NodeSpeeds;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,13 +59,13 @@ final class WorkerRegistry {
   final Transport transport;
   final DropHistory drops;
   final NodeSpeeds speeds = new NodeSpeeds();
+  final GridSeats seats = new GridSeats();
   private final Supplier<Map<PeerAddress, String>> liveNodes;
   private final Map<PeerAddress, Entry> workers = new HashMap<>();
 
   /** The nodes that take part in each open attempt. */
   private final Map<Long, Set<PeerAddress>> attempts = new TreeMap<>();
 
-  private final List<PeerAddress> seats = new ArrayList<>();
   private Map<PeerAddress, Impaired> impaired = Map.of();
   private long nextAttempt;
   private int nextInTurn;
@@ -266,27 +264,5 @@ final class WorkerRegistry {
 
   synchronized void close(long attempt) {
     attempts.remove(attempt);
-  }
-
-  /** Takes over a predecessor's grid, whose connections are open. */
-  synchronized void inheritSeats(List<PeerAddress> nodes) {
-    seats.clear();
-    seats.addAll(nodes);
-  }
-
-  /**
-   * These nodes in their places in the grid. A newcomer or the last node fills a gap, so that all
-   * others keep their rows and columns, and with them their connections.
-   */
-  synchronized List<PeerAddress> seat(Set<PeerAddress> nodes) {
-    Set<PeerAddress> seated = new HashSet<>(seats);
-    nodes.stream().filter(node -> !seated.contains(node)).forEach(seats::add);
-    for (int seat = seats.size() - 1; seat >= 0; seat--) {
-      if (!nodes.contains(seats.get(seat))) {
-        Collections.swap(seats, seat, seats.size() - 1);
-        seats.remove(seats.size() - 1);
-      }
-    }
-    return List.copyOf(seats);
   }
 }

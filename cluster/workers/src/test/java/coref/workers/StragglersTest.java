@@ -134,6 +134,21 @@ class StragglersTest {
   }
 
   @Test
+  void aNodeWhoseSmallTasksHardlyGetOnLeavesWithinSeconds() {
+    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofMillis(5).toNanos());
+    Node slow = cluster.nodes.get(3);
+    slow.slowness = 2000;
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      // Its pings and mail take more CPU than the others' tasks.
+      cluster.network.after(Duration.ofMillis(500), () -> slow.cpuNanos += 50_000_000);
+      attempt.run(new Scatter(0, 5, 16, true, false));
+
+      assertThat(attempt.reports().get(0).millis()).isLessThan(4000);
+    }
+    assertThat(engine.slow()).containsExactly("n3");
+  }
+
+  @Test
   void aSlowerNodeGetsFewerShardsUntilItHasRecovered() {
     cluster.nodes.get(0).taskNanos *= 2;
     tasksOfAStage(20);
@@ -141,6 +156,24 @@ class StragglersTest {
     cluster.nodes.get(0).taskNanos /= 2;
     tasksOfAStage(40);
     assertThat(tasksOfAStage(1)).containsOnly(4);
+  }
+
+  @Test
+  void aFarSlowerNodeOfAGridIsListedAndNotTriedAgainInTheNextPasses() {
+    cluster = new SimulatedCluster(1, 32, 128, folder);
+    engine = cluster.elect();
+    cluster.nodes.forEach(node -> node.taskNanos = Duration.ofMillis(200).toNanos());
+    cluster.nodes.get(0).taskNanos *= 3;
+    tasksOfAStage(30);
+    for (int pass = 0; pass < 4; pass++) {
+      assertThat(tasksOfAStage(20)).startsWith(0);
+    }
+    assertThat(engine.slow()).containsExactly("n0");
+
+    cluster.nodes.get(0).taskNanos /= 3;
+    tasksOfAStage(20);
+    assertThat(tasksOfAStage(1).get(0)).isPositive();
+    assertThat(engine.slow()).isEmpty();
   }
 
   @Test
@@ -376,6 +409,24 @@ class StragglersTest {
     start();
     assertThat(longTaskGetting(0.9)).isEqualTo(Duration.ofSeconds(3));
     assertThat(cluster.network.callsByMethod).doesNotContainKey(RpcMethod.RETURN);
+  }
+
+  @Test
+  void aLenderDoesNotWaitForASlowBorrower() {
+    Node lender = cluster.nodes.get(0);
+    lender.slowness = 2;
+    cluster.beforeTask =
+        (node, task) -> {
+          if (!node.equals(lender) && node.tasksBegun == SHARDS / NODES) {
+            cluster.network.after(Duration.ZERO, () -> node.slowness = 20);
+          }
+        };
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      attempt.run(new Scatter(0, 5, 16, true, false));
+
+      assertThat(cluster.network.callsByMethod).containsKey(RpcMethod.LOAN);
+      assertThat(attempt.reports().get(0).millis()).isLessThan(9 * 200);
+    }
   }
 
   @Test

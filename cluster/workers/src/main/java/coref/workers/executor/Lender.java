@@ -257,7 +257,7 @@ final class Lender {
   /** Whether a task is left that might be lent to this borrower later. */
   synchronized boolean mayLendLater(Request request) {
     return Stream.concat(waiting.stream(), running.values().stream().map(Running::task))
-            .anyMatch(task -> isFor(request, task));
+        .anyMatch(task -> isFor(request, task));
   }
 
   /** A task that the borrower would finish sooner than this node. Called on the mail thread. */

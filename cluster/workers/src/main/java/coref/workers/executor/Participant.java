@@ -57,6 +57,11 @@ final class Participant {
   private Borrower borrower;
   private LoanTransfers transfers;
   private long cpuAtStart;
+  private long stageBegan;
+
+  /** Whether the stage stores files, so that its time is that of other nodes' disks. */
+  private boolean waitsForOthers;
+
   private CompletableFuture<Outcome> tasks = completedFuture(new Outcome());
 
   Participant(
@@ -139,6 +144,7 @@ final class Participant {
       case PROGRESS -> {
         Outcome soFar = new Outcome();
         soFar.lastNodeCpuNanos = cpuSoFar();
+        soFar.lastNodeNanos = waitsForOthers ? 0 : loop.nanoTime() - stageBegan;
         soFar.nodesRun = tasks.isDone() ? 1 : 0;
         yield completedFuture(soFar);
       }
@@ -226,6 +232,8 @@ final class Participant {
     Outbox out = new Outbox(peers, order, delivery(number), machine.mailThread());
     outbox = out;
     cpuAtStart = machine.processCpuNanos();
+    stageBegan = began;
+    waitsForOthers = order.stage().waitsForStorage();
     Map<Integer, Long> cpu = new ConcurrentHashMap<>();
     stopBorrowing();
     transfers = new LoanTransfers(peers, number, machine.mailThread());
@@ -278,7 +286,11 @@ final class Participant {
    * @param cpu is given what the task has used, by its shard
    */
   private Outcome run(
-      ResidentShard shard, RunOrder order, Supplier<Stage> stage, Outbox out, Map<Integer, Long> cpu) {
+      ResidentShard shard,
+      RunOrder order,
+      Supplier<Stage> stage,
+      Outbox out,
+      Map<Integer, Long> cpu) {
     if (superseded || hasExpired()) {
       return Outcome.of(ended());
     }

@@ -25,7 +25,7 @@ public record ExchangeSettings(
   private static final int DIRECT_CALLS_PER_LIGHT_MAIL = 4;
 
   /** A power of two, so that it seldom changes: every connection would be made anew. */
-  int columns(int nodes) {
+  public int columns(int nodes) {
     return nodes <= oneRowNodes ? nodes : Integer.highestOneBit((int) Math.sqrt(2.5 * nodes));
   }
 

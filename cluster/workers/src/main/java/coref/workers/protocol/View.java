@@ -11,9 +11,10 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Who takes part in an attempt, and who runs each shard. The nodes stand in a square grid, and are
- * named by their places in it. Orders go to the first node of each row, its leader. Relayed mail
- * goes along the sender's row and then down the recipient's column.
+ * Who takes part in an attempt, and who runs each shard. The nodes are named by their places. The
+ * first ones fill a grid, and are the <em>relays</em>. Orders go to the first node of each row, its
+ * leader. Relayed mail goes along the sender's row and then down the recipient's column. The other
+ * nodes are the <em>leaves</em>: each belongs to a row and a column, but passes nothing on.
  */
 public final class View {
   /**
@@ -37,11 +38,13 @@ public final class View {
   private final int[] secondHolders;
   private final int keyParts;
   private final int columns;
+  private final int rows;
   private final boolean onOneMachine;
 
   public View(
       Id id,
       List<PeerAddress> nodes,
+      int rows,
       int[] runners,
       int[] secondHolders,
       int keyParts,
@@ -50,6 +53,7 @@ public final class View {
     this.secondHolders = secondHolders;
     this.id = id;
     this.nodes = nodes;
+    this.rows = rows;
     this.runners = runners;
     this.settings = settings;
     columns = settings.columns(nodes.size());
@@ -78,19 +82,26 @@ public final class View {
   }
 
   public int rows() {
-    return rowOf(nodes.size() - 1) + 1;
+    return rows;
+  }
+
+  private int relays() {
+    return rows * columns;
   }
 
   public int rowOf(int node) {
-    return node / columns;
+    return node < relays() ? node / columns : node % rows;
   }
 
   public int leader(int row) {
     return row * columns;
   }
 
+  /** With its leaves. */
   public IntStream row(int row) {
-    return IntStream.range(leader(row), Math.min(nodes.size(), leader(row + 1)));
+    return IntStream.concat(
+        IntStream.range(leader(row), leader(row + 1)),
+        IntStream.iterate(relays() + row, leaf -> leaf < nodes.size(), leaf -> leaf + rows));
   }
 
   /** Whether all mail takes two hops. */
@@ -103,17 +114,18 @@ public final class View {
     return !onOneMachine || rows() > 1;
   }
 
-  /** A short last row borrows the relays that it lacks from the row above. */
   public int relay(int from, int to) {
-    int relay = leader(rowOf(from)) + to % columns;
-    return relay < nodes.size() ? relay : relay - columns;
+    return leader(rowOf(from)) + to % columns;
   }
 
-  /** The others that a node may call: its row, its column, its relays, and its shards' holders. */
+  /** The others that a node may call: its relays, whom it passes on to, and its shards' holders. */
   public IntStream neighbours(int node) {
     BitSet called = new BitSet();
     for (int other = 0; other < nodes.size(); other++) {
-      called.set(other % columns == node % columns ? other : relay(node, other));
+      called.set(relay(node, other) == node ? other : relay(node, other));
+    }
+    if (node == leader(rowOf(node))) {
+      row(rowOf(node)).forEach(called::set);
     }
     for (int shard = 0; shard < runners.length; shard++) {
       if (runners[shard] == node || secondHolders[shard] == node) {
@@ -132,9 +144,11 @@ public final class View {
    */
   public Optional<PeerAddress> parentInRow(int node) {
     int column = node % columns;
-    return column == 0 || rows() == 1
-        ? Optional.empty()
-        : Optional.of(nodes.get(node - column + (column - 1) / CHILDREN));
+    if (node == leader(rowOf(node)) || nodes.size() == columns) {
+      return Optional.empty();
+    }
+    int parent = node < relays() ? node - column + (column - 1) / CHILDREN : relay(node, node);
+    return Optional.of(nodes.get(parent));
   }
 
   /** Begins a message, with room for so many more bytes. */
@@ -150,7 +164,7 @@ public final class View {
     out.varint(runners.length);
     IntStream.of(runners).forEach(out::varint);
     IntStream.of(secondHolders).forEach(out::varint);
-    return out.varint(keyParts).toBytes();
+    return out.varint(keyParts).varint(rows).toBytes();
   }
 
   public static View of(byte[] bytes) {
@@ -163,6 +177,7 @@ public final class View {
     }
     int[] runners = IntStream.range(0, in.items()).map(shard -> in.count()).toArray();
     int[] secondHolders = IntStream.of(runners).map(runner -> in.count()).toArray();
-    return new View(id, nodes, runners, secondHolders, in.count(), settings);
+    int keyParts = in.count();
+    return new View(id, nodes, in.count(), runners, secondHolders, keyParts, settings);
   }
 }

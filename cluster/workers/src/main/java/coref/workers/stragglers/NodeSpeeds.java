@@ -1,6 +1,8 @@
 package coref.workers.stragglers;
 
+import static java.util.stream.Collectors.collectingAndThen;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import com.google.common.math.Quantiles;
 import java.util.HashMap;
@@ -9,9 +11,8 @@ import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
- * How long each node has lately taken for a task, against the cluster's median. A node is judged by
- * its median task, so one heavy shard does not make it look slow. Thread-safe. See
- * journal/stragglers.md.
+ * How long each node has lately taken for a task, against the cluster's median. Thread-safe. See
+ * journal/stragglers.md and journal/the-last-node.md.
  */
 public final class NodeSpeeds {
   /** A stage counts by its median task's time, and fades over so much of that time: about a day. */
@@ -20,17 +21,23 @@ public final class NodeSpeeds {
   /** But it remembers so many stages however long they are, or else chance would decide. */
   private static final double MIN_STAGES = 20;
 
-  /** A node without tasks is forgotten this many times more slowly, since nothing speaks for it. */
-  private static final double ABSENT_MEMORY_FACTOR = 4;
+  /**
+   * A node without tasks is forgotten this many times more slowly. Most are as slow when they come
+   * back, and then hold up a whole pass.
+   */
+  private static final double ABSENT_MEMORY_FACTOR = 16;
 
   /** Shorter tasks tell more of the scheduler than of the node. */
   private static final double MIN_TASK_MILLIS = 20;
 
-  /** Some of any difference is chance, and a node that gets a shard more may then be the last. */
-  private static final double TRUST = 0.8;
+  /** No single stage counts for more. */
+  private static final double MAX_RATIO = 8;
 
   /** A slow node keeps a shard, so that its recovery shows. A starved one is dropped instead. */
-  private static final double MAX_RATIO = 4;
+  private static final double MAX_COST = 3.5;
+
+  /** A node that had to leave a stage counts as this many times slower than before. */
+  private static final double STARVED_FACTOR = 3;
 
   /** The first few stages are not yet taken at their word. */
   private static final double MIN_WEIGHT = 0.5;
@@ -39,34 +46,52 @@ public final class NodeSpeeds {
   private double weight;
 
   public synchronized void record(TaskTimes stage, IntFunction<String> runnerOfShard) {
-    double usual = stage.tasks().isEmpty() ? 0 : median(stage.tasks());
+    Map<String, Double> byNode =
+        stage.tasks().stream()
+            .collect(
+                groupingBy(
+                    task -> runnerOfShard.apply(task.shard()),
+                    collectingAndThen(toList(), NodeSpeeds::millisOfUsualTask)));
+    double usual = byNode.isEmpty() ? 0 : Quantiles.median().compute(byNode.values());
     if (usual < MIN_TASK_MILLIS) {
       return;
     }
     double kept = Math.exp(-Math.min(usual / MEMORY_MILLIS, 1 / MIN_STAGES));
     double keptIfAbsent = Math.pow(kept, 1 / ABSENT_MEMORY_FACTOR);
-    Map<String, List<TaskTimes.Task>> byNode =
-        stage.tasks().stream().collect(groupingBy(task -> runnerOfShard.apply(task.shard())));
+    double weightOfPast = kept * Math.max(weight, MIN_WEIGHT);
     weight = weight * kept + 1 - kept;
-    excess.replaceAll((node, before) -> before * (byNode.containsKey(node) ? kept : keptIfAbsent));
+    double past = weightOfPast / Math.max(weight, MIN_WEIGHT);
+    double news = (1 - kept) / Math.max(weight, MIN_WEIGHT);
+    excess.replaceAll((node, before) -> before * (byNode.containsKey(node) ? past : keptIfAbsent));
     byNode.forEach(
-        (node, tasks) -> {
-          double ratio = Math.min(MAX_RATIO, median(tasks) / usual);
-          excess.merge(node, (1 - kept) * (ratio - 1), Double::sum);
-        });
+        (node, millis) ->
+            excess.merge(node, news * (Math.min(MAX_RATIO, millis / usual) - 1), Double::sum));
+  }
+
+  /**
+   * The median task's CPU time, at the share of the core that all had. So a heavy shard does not
+   * count against its node, but a burst of other work that hits one task does.
+   */
+  private static double millisOfUsualTask(List<TaskTimes.Task> tasks) {
+    List<Long> cpu = tasks.stream().map(task -> Math.max(1, task.cpuMillis())).toList();
+    return Quantiles.median().compute(cpu)
+        * tasks.stream().mapToLong(TaskTimes.Task::millis).sum()
+        / cpu.stream().mapToLong(Long::longValue).sum();
   }
 
   /** The node was so slow that it had to leave a stage, whose times therefore do not show that. */
   public synchronized void recordStarved(String node) {
-    excess.put(node, (MAX_RATIO - 1) * Math.max(weight, MIN_WEIGHT));
+    double ratio = Math.min(MAX_RATIO, STARVED_FACTOR * Math.max(1, slowness(node)));
+    excess.put(node, ratio - 1);
   }
 
-  /** What a shard costs on this node. It is 1 on a usual node, and on one that is not known. */
-  public synchronized double cost(String node) {
-    return 1 + TRUST * excess.getOrDefault(node, 0.0) / Math.max(weight, MIN_WEIGHT);
+  /** It is 1 for a usual node, and for one that is not known. */
+  public synchronized double slowness(String node) {
+    return 1 + excess.getOrDefault(node, 0.0);
   }
 
-  private static double median(List<TaskTimes.Task> tasks) {
-    return Quantiles.median().compute(tasks.stream().map(TaskTimes.Task::millis).toList());
+  /** What a shard costs on this node. */
+  public double cost(String node) {
+    return Math.min(MAX_COST, slowness(node));
   }
 }

@@ -28,6 +28,7 @@ class BatchesTest {
     return new View(
         new View.Id(1, 1, 1),
         IntStream.range(0, 4).mapToObj(node -> new PeerAddress("n" + node, 1)).toList(),
+        2,
         runners,
         runners,
         1,

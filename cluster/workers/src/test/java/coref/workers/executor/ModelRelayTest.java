@@ -26,7 +26,8 @@ class ModelRelayTest {
     List<PeerAddress> nodes =
         IntStream.range(0, 1000).mapToObj(i -> new PeerAddress("n", i)).toList();
     View view =
-        new View(new View.Id(1, 1, 1), nodes, new int[0], new int[0], 1, ExchangeSettings.STANDARD);
+        new View(
+            new View.Id(1, 1, 1), nodes, 29, new int[0], new int[0], 1, ExchangeSettings.STANDARD);
     AtomicInteger reads = new AtomicInteger();
     relays.clear();
     for (PeerAddress node : nodes) {
@@ -49,7 +50,7 @@ class ModelRelayTest {
   @Test
   void onlyTheFirstOfEachRowReadsTheStorage() throws IOException {
     assertThat(storageReads((peer, method, address) -> relays.get(peer.port()).answer(address)))
-        .isEqualTo(32);
+        .isEqualTo(29);
   }
 
   @Test

@@ -45,7 +45,8 @@ class ResidentShardTest {
     SpillBuffer.Budget none = new SpillBuffer.Budget(new AtomicLong(), folder);
     List<PeerAddress> nodes = List.of(new PeerAddress("a", 1));
     View view =
-        new View(new View.Id(1, 1, 1), nodes, new int[1], new int[1], 1, ExchangeSettings.STANDARD);
+        new View(
+            new View.Id(1, 1, 1), nodes, 1, new int[1], new int[1], 1, ExchangeSettings.STANDARD);
     ResidentShard shard =
         new ResidentShard(0, new byte[0], rows, new ParcelPacker(view, 0), none, none);
     shard.onOrder(0, FIRST.fingerprint());

@@ -1,6 +1,7 @@
 package coref.workers.stragglers;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -16,7 +17,7 @@ class NodeSpeedsTest {
   private static TaskTimes stage(long... millis) {
     TaskTimes times = new TaskTimes();
     for (int shard = 0; shard < millis.length; shard++) {
-      times.add(shard, millis[shard] * 1_000_000, 7_000_000);
+      times.add(shard, millis[shard] * 1_000_000, millis[shard] * 500_000);
     }
     ByteWriter out = new ByteWriter();
     times.writeTo(out);
@@ -36,6 +37,28 @@ class NodeSpeedsTest {
   }
 
   @Test
+  void otherWorkThatHoldsUpOneOfItsTasksIsHeldAgainstANode() {
+    TaskTimes times = stage(900, 900, 900, 900, 900, 900, 900, 900);
+    times.add(8, 3_600_000_000L, 450_000_000);
+    for (int stage = 0; stage < 20; stage++) {
+      speeds.record(times, THREE_EACH);
+    }
+    assertThat(speeds.cost("n2")).isCloseTo(2, within(0.01));
+  }
+
+  @Test
+  void aNodeThatStarvesAgainIsForgottenMoreSlowly() {
+    speeds.recordStarved("once");
+    speeds.recordStarved("twice");
+    speeds.recordStarved("twice");
+    for (int stage = 0; stage < 100; stage++) {
+      speeds.record(stage(900, 900, 900), THREE_EACH);
+    }
+    assertThat(speeds.slowness("once")).isLessThan(2.5);
+    assertThat(speeds.slowness("twice")).isGreaterThan(2.5);
+  }
+
+  @Test
   void shortStagesCountForNothing() {
     speeds.record(stage(2, 2, 2, 2, 2, 2, 90, 90, 90), THREE_EACH);
     assertThat(speeds.cost("n2")).isEqualTo(1);
@@ -44,6 +67,6 @@ class NodeSpeedsTest {
   @Test
   void theLogNamesTheSlowestNodeFirst() {
     assertThat(stage(10, 0, 0, 30, 20).byNode(THREE_EACH))
-        .isEqualTo("n1 50 (3:30/7 4:20/7), n0 10 (0:10/7)");
+        .isEqualTo("n1 50 (3:30/15 4:20/10), n0 10 (0:10/5)");
   }
 }
