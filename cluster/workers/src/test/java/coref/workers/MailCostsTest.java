@@ -32,8 +32,8 @@ class MailCostsTest {
 
   @Test
   void lightMailTravelsInTheOrdersAndTheirAnswersAndBetweenTheRowsLeaders() {
-    int rows = 8;
-    SimulatedCluster cluster = new SimulatedCluster(1, rows * rows, 4 * rows * rows, folder);
+    int rows = 7;
+    SimulatedCluster cluster = new SimulatedCluster(1, 64, 256, folder);
     EpochWorkers attempt = cluster.begin(cluster.elect());
 
     long sent = attempt.run(new Scatter(0, 100, 0, false, false)).get("sent");

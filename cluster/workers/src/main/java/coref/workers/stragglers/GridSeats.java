@@ -16,8 +16,9 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * The nodes' places in a {@link View}'s grid, with the slowest as its leaves and quick ones as its leaders. A node that changes
- * places needs new connections, so few do. Thread-safe. See journal/the-last-node.md.
+ * The nodes' places in a {@link View}'s grid, with the slowest as its leaves and quick ones as its
+ * leaders. A node that changes places needs new connections, so few do. Thread-safe. See
+ * journal/the-last-node.md.
  */
 public final class GridSeats {
   /** The leaves are at least a sixteenth of the nodes at first, and later at least half of that. */
