@@ -43,10 +43,13 @@ public final class BaseClient implements Closeable {
   /** One part in so many is not waited for. Its survey hardly matters, and it catches up. */
   private static final int PARTS_PER_LATE_ONE = 50;
 
-  /** Hundreds of surveys tell enough of the others, so beyond these more may be late. */
-  private static final int MANY_PARTS = 100;
+  /**
+   * Dozens of surveys tell enough of the others, so beyond these more may be late. They catch up
+   * during the fit, while the nodes have little to do. See journal/lost-machines-in-a-run.md.
+   */
+  private static final int MANY_PARTS = 40;
 
-  private static final int FURTHER_PARTS_PER_LATE_ONE = 10;
+  private static final int FURTHER_PARTS_PER_LATE_ONE = 4;
 
   private final CorefClient client;
   private final IngestClient ingest;

@@ -17,6 +17,9 @@ import java.util.UUID;
 /**
  * Founds a cluster on running nodes. No node does that by itself: it cannot tell a new folder from
  * one that has lost its data, while the cluster lives on elsewhere.
+ *
+ * <p>It needs every seed. A silent one may hold the last copy of a cluster, and a voter with an
+ * empty disk casts no vote until it has heard all others, since it may have forgotten one.
  */
 public final class Founding {
   private static final long POLL_MILLIS = 200;
@@ -89,7 +92,7 @@ public final class Founding {
       }
       if (System.nanoTime() - deadline > 0) {
         throw new IOException(
-            "The seeds %s do not answer. Start them, with the same secret, and run this again. Nothing was changed."
+            "The seeds %s do not answer. Start them with the same secret, or restart all nodes with other --seeds, and run this again. Nothing was changed."
                 .formatted(
                     founders.voters().stream().filter(it -> !heard.containsKey(it)).toList()));
       }
