@@ -199,6 +199,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A plan is a value](plans.md), and [a feed has a short one](short-epochs.md)
 - [A feed's pauses and files, and a day's late requests](a-feed-and-late-requests.md)
 - [A feed on cold pages, and the waits around a day](a-feed-on-cold-pages.md)
+- [A feed on 160 nodes](a-feed-on-160-nodes.md)
 - [Idle work yields](idle-work-yields.md)
 - [A successor continues the attempt](continuing-an-attempt.md)
 - [Losing a node, and taking it back](losing-a-node.md)
