@@ -1,16 +1,13 @@
 package coref.workers;
 
 import coref.dataflow.Stage;
-import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import coref.store.snapshot.Manifest;
-import coref.store.snapshot.Segment;
 import coref.workers.protocol.ObjectCodec;
 import java.io.Serializable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,12 +25,7 @@ final class Fingerprints {
 
   static long of(Manifest base) {
     long hash = Hashes.of(base.sharding().shards(), base.sharding().keyParts());
-    ByteWriter encoded = new ByteWriter();
-    for (List<Segment> stack : base.segments()) {
-      Segment.write(stack, encoded.clear());
-      hash = Hashes.of(hash, Hashes.of(encoded.toBytes()));
-    }
-    return hash;
+    return Hashes.of(hash, base.stacks().digest());
   }
 
   static long of(Stage stage) {

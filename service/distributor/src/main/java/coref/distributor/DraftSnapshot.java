@@ -36,8 +36,15 @@ final class DraftSnapshot {
     this.base = base;
     ResolutionState start = base.resolution().afterRetryRequests(retryRequests);
     this.built =
-        new Manifest(base.epoch(), 0, base.cut(), start, base.segments(), EpochReport.NONE)
-            .with(base.provenance());
+        new Manifest(
+            base.epoch(),
+            0,
+            base.cut(),
+            start,
+            0,
+            base.stacks(),
+            EpochReport.NONE,
+            base.provenance());
   }
 
   /** What the next pass builds on. It has the epoch and the cut of the base. */

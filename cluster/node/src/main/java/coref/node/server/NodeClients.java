@@ -20,7 +20,9 @@ import coref.store.snapshot.Manifest;
 import coref.store.snapshot.SegmentStacks;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +39,7 @@ public final class NodeClients implements SegmentLoadClient {
   private final RpcClient rpcClient;
   private final StatusClient statusClient;
   private final Supplier<ClusterMembers> members;
+  private final Map<Integer, ShardLoadRequest> changes = new HashMap<>();
   private SegmentStacks newest = new SegmentStacks(List.of());
   private SegmentStacks previous = newest;
 
@@ -50,9 +53,8 @@ public final class NodeClients implements SegmentLoadClient {
   @Override
   public CompletableFuture<Void> load(String node, Set<Integer> shards, Manifest manifest) {
     SegmentStacks stacks = manifest.stacks();
-    SegmentStacks before = loadedBefore(stacks);
     List<Integer> asked = List.copyOf(shards);
-    return load(node, asked.stream().map(it -> ShardLoadRequest.between(before, stacks, it)))
+    return load(node, asked.stream().map(it -> changesTo(stacks, it)))
         .thenCompose(
             followed ->
                 load(
@@ -69,13 +71,14 @@ public final class NodeClients implements SegmentLoadClient {
         .thenApply(reply -> new ByteReader(reply).varint());
   }
 
-  /** The stacks that most servers have open while these are being loaded. */
-  private synchronized SegmentStacks loadedBefore(SegmentStacks stacks) {
+  /** From the stack that most servers have open. Each of a shard's holders gets the same. */
+  private synchronized ShardLoadRequest changesTo(SegmentStacks stacks, int shard) {
     if (!stacks.equals(newest)) {
       previous = newest;
       newest = stacks;
+      changes.clear();
     }
-    return previous;
+    return changes.computeIfAbsent(shard, any -> ShardLoadRequest.between(previous, newest, shard));
   }
 
   private CompletableFuture<byte[]> load(String node, Stream<ShardLoadRequest> requests) {
