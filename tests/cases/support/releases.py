@@ -1,5 +1,6 @@
 """What the cases on earlier releases share: building one, giving its service a history, and finding that again."""
 
+import fcntl
 import json
 import os
 import subprocess
@@ -35,13 +36,20 @@ Checks = Iterator[tuple[str, object]]
 def build(commit: str) -> str:
     """The `coref` of a commit. It is taken from the git history and built, unless the folder RELEASES has it."""
     tree = Path(os.environ.get("RELEASES", "target/releases"), commit).resolve()
-    if not (tree / "coref").exists():
-        archive = subprocess.run(["git", "archive", commit], capture_output=True, check=False)
-        require(archive.returncode == 0, f"the git history lacks {commit}")
-        tree.mkdir(parents=True, exist_ok=True)
-        subprocess.run(["tar", "--extract", "--directory", tree], input=archive.stdout, check=True)
+    tree.mkdir(parents=True, exist_ok=True)
+    with tree.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)  # Cases run side by side.
+        if not (tree / "coref").exists():
+            archive = subprocess.run(["git", "archive", commit], capture_output=True, check=False)
+            require(archive.returncode == 0, f"the git history lacks {commit}")
+            subprocess.run(["tar", "--extract", "--directory", tree], input=archive.stdout, check=True)
     run_old(str(tree / "coref"), "--version")
     return str(tree / "coref")
+
+
+def earlier(commit: str) -> str:
+    """The `coref` that OLD names, or else that of the commit."""
+    return os.environ.get("OLD") or build(commit)
 
 
 def run_old(old: str, *arguments: object, token: str = "") -> None:
