@@ -5,3 +5,4 @@
 - **Fix:** both count the stored mentions again.
 - **Test:** `StagedRestoreTest.theHoldersOfValuesAreCountedAlsoIfTheExportsModelIsKept` and `PurgeStepTest.aStepCountsTheHoldersOfValuesAgain`.
 - **Cost:** one more scan of the mentions in a restore, and one in each of a purge's rewriting steps, of which there are up to eight. Not timed.
+- **The case was replaced.** With seed 40417 it found 944 entities for its limit of 948, and so did its control. An identifier is listed at 16 sampled holders, and a quarter are sampled: one of the ten had 14, which happens on one seed in six. The case now compares with a twin that had no restore.
