@@ -2,6 +2,7 @@ package coref.client.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.client.CorefClient;
 import coref.store.backup.BackupTarget;
 import coref.store.export.ExportFolder;
@@ -151,14 +152,19 @@ public final class RestoreClient {
           "The service is not empty: it has restored %s as epoch %s."
               .formatted(before.path("export").asText(), before.path("epoch")));
     }
-    JsonNode request =
+    ObjectNode request =
         JSON.createObjectNode()
             .put("from", target)
             .put("time", time)
             .put("above", above)
-            .put("ignore_branch", ignoresBranch)
-            .put("other_erasures", otherErasures)
             .put("keep_shared_tokens", keepSharedTokens);
+    // A service of an earlier release refuses these fields, even if they ask for nothing.
+    if (ignoresBranch) {
+      request.put("ignore_branch", true);
+    }
+    if (otherErasures != null) {
+      request.put("other_erasures", otherErasures);
+    }
     JsonNode state = client.post("/v1/backups/restore", request.toString());
     CorefClient.confirm(state, "state");
     String taken = state.path("target").asText(target);
