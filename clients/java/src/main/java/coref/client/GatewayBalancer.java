@@ -1,5 +1,6 @@
 package coref.client;
 
+import coref.store.ExponentialBackoff;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,20 +10,29 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Chooses where a request goes: to the gateway with the fewest under way, so that a paused one
  * holds up few, and not to one that has just failed.
  */
 final class GatewayBalancer {
-  private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(10);
+  /** Each try at a machine that is gone costs a request its whole timeout for connecting. */
+  private static final ExponentialBackoff BACKOFF =
+      new ExponentialBackoff(Duration.ofSeconds(10), 5);
+
+  /** A gateway has failed so many times in a row, and is avoided until this time. */
+  private record Failures(int count, long avoidedUntil) {}
 
   private final List<URI> leastRecentFirst;
   private final Map<URI, Integer> inFlight = new HashMap<>();
-  private final Map<URI, Long> failedAt = new HashMap<>();
+  private final Map<URI, Failures> failures = new HashMap<>();
+  private final LongSupplier clock;
   private URI nearest;
 
-  GatewayBalancer(List<URI> urls) {
+  /** The clock is monotonic, in nanoseconds. */
+  GatewayBalancer(List<URI> urls, LongSupplier clock) {
+    this.clock = clock;
     leastRecentFirst = new ArrayList<>(urls);
   }
 
@@ -37,11 +47,10 @@ final class GatewayBalancer {
 
   /** One of these, unless there are none. */
   synchronized URI choose(Set<URI> preferred) {
-    long now = System.nanoTime();
-    failedAt.values().removeIf(failed -> now - failed > FAILURE_BACKOFF.toNanos());
+    long now = clock.getAsLong();
     Comparator<URI> healthyFirst =
         Comparator.comparing((URI url) -> !preferred.contains(url))
-            .thenComparing(failedAt::containsKey);
+            .thenComparing(url -> isAvoided(url, now));
     URI chosen =
         Collections.min(
             leastRecentFirst,
@@ -55,7 +64,21 @@ final class GatewayBalancer {
   }
 
   synchronized void failed(URI gateway) {
-    failedAt.put(gateway, System.nanoTime());
+    long now = clock.getAsLong();
+    if (!isAvoided(gateway, now)) {
+      int earlier = failures.containsKey(gateway) ? failures.get(gateway).count : 0;
+      failures.put(gateway, new Failures(earlier + 1, now + BACKOFF.after(earlier).toNanos()));
+    }
+  }
+
+  synchronized void answered(URI gateway) {
+    if (!isAvoided(gateway, clock.getAsLong())) {
+      failures.remove(gateway);
+    }
+  }
+
+  private boolean isAvoided(URI gateway, long now) {
+    return failures.containsKey(gateway) && failures.get(gateway).avoidedUntil - now > 0;
   }
 
   synchronized void done(URI gateway) {

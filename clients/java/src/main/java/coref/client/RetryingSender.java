@@ -75,7 +75,8 @@ final class RetryingSender {
       HttpClient http, List<URI> urls, String token, Duration timeout, Consumer<String> user) {
     this.refusalNotice = new RefusalNotice(user, System::nanoTime);
     this.http = http;
-    this.gateways = new GatewayBalancer(urls.stream().map(RetryingSender::checked).toList());
+    this.gateways =
+        new GatewayBalancer(urls.stream().map(RetryingSender::checked).toList(), System::nanoTime);
     this.token = token;
     this.retryTimeout = timeout;
     this.areUrlsTrusted = urls.size() > 1;
@@ -119,6 +120,7 @@ final class RetryingSender {
             slowTries == 0
                 ? attempt(gateway, path, request, receiver, READ_TIMEOUT)
                 : attemptAlone(gateway, path, request, receiver, slowTries);
+        gateways.answered(gateway);
         if (response.statusCode() != 429) {
           return response;
         }

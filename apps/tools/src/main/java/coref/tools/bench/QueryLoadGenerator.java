@@ -11,11 +11,10 @@ import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
-import java.net.ConnectException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.EnumMap;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +32,7 @@ import java.util.function.LongFunction;
 final class QueryLoadGenerator implements AutoCloseable {
   private static final long TIMEOUT_MILLIS = 10_000;
   private static final int CONNECTIONS = 256;
-  private static final Duration GATEWAY_BACKOFF = Duration.ofSeconds(10);
+  private static final long HEALTH_CHECK_MILLIS = 2_000;
 
   private record QueryReply(int status, String epoch, byte[] body) {}
 
@@ -46,7 +45,7 @@ final class QueryLoadGenerator implements AutoCloseable {
   private final HttpClient http;
 
   // Only the loop touches these.
-  private final Map<URI, Long> downUntil = new HashMap<>();
+  private final Set<URI> down = new HashSet<>();
   private long next;
   private long newestEpoch;
   private MeasurementWindow window;
@@ -137,16 +136,15 @@ final class QueryLoadGenerator implements AutoCloseable {
 
   private void send(long number, long due) {
     BenchQuery query = questions.apply(number);
-    URI gateway = gatewayFor(number, due);
+    URI gateway = gatewayFor(number);
     long floor = newestEpoch;
-    RequestOptions request =
-        new RequestOptions()
-            .setAbsoluteURI(gateway.resolve("/").toString())
-            .setURI(query.path())
-            .setConnectTimeout(TIMEOUT_MILLIS)
-            .setIdleTimeout(TIMEOUT_MILLIS)
-            .putHeader("Authorization", "Bearer " + service.token());
-    http.request(request)
+    http.request(request(gateway, query.path()))
+        .onFailure(
+            notConnected -> {
+              if (down.add(gateway)) {
+                checkHealthLater(gateway);
+              }
+            })
         .compose(HttpClientRequest::send)
         .compose(
             response ->
@@ -158,21 +156,43 @@ final class QueryLoadGenerator implements AutoCloseable {
                                 response.statusCode(),
                                 response.getHeader("Coref-Epoch"),
                                 body.getBytes())))
+        .onComplete(result -> record(query, due, floor, result));
+  }
+
+  private RequestOptions request(URI gateway, String path) {
+    return new RequestOptions()
+        .setAbsoluteURI(gateway.resolve("/").toString())
+        .setURI(path)
+        .setConnectTimeout(TIMEOUT_MILLIS)
+        .setIdleTimeout(TIMEOUT_MILLIS)
+        .putHeader("Authorization", "Bearer " + service.token());
+  }
+
+  private void checkHealthLater(URI gateway) {
+    loop.vertx().setTimer(HEALTH_CHECK_MILLIS, timer -> checkHealth(gateway));
+  }
+
+  private void checkHealth(URI gateway) {
+    http.request(request(gateway, "/readyz"))
+        .compose(HttpClientRequest::send)
         .onComplete(
             result -> {
-              if (result.cause() instanceof ConnectException) {
-                downUntil.put(gateway, System.nanoTime() + GATEWAY_BACKOFF.toNanos());
+              if (result.succeeded() && result.result().statusCode() == 200) {
+                down.remove(gateway);
+              } else {
+                checkHealthLater(gateway);
               }
-              record(query, due, floor, result);
             });
   }
 
-  /** Like a load balancer, it passes over a gateway that has just refused a connection. */
-  private URI gatewayFor(long number, long now) {
-    downUntil.values().removeIf(until -> now - until > 0);
+  /**
+   * Like a load balancer, it passes over a gateway that it could not connect to, until that is
+   * ready again. The questions that were sent there meanwhile count as errors.
+   */
+  private URI gatewayFor(long number) {
     List<URI> urls = service.urls();
-    if (!downUntil.isEmpty() && downUntil.size() < Set.copyOf(urls).size()) {
-      urls = urls.stream().filter(url -> !downUntil.containsKey(url)).toList();
+    if (!down.isEmpty() && down.size() < Set.copyOf(urls).size()) {
+      urls = urls.stream().filter(url -> !down.contains(url)).toList();
     }
     // The mix repeats every hundred questions, which should not tie a kind to one gateway.
     return urls.get((int) ((number + number / 100) % urls.size()));

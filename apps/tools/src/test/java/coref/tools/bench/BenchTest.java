@@ -19,6 +19,10 @@ import coref.tools.evaluation.SearchLoss;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -122,6 +126,31 @@ class BenchTest {
       assertThat(result.paced().queries())
           .containsKeys("similar_search", "misspelt_search", "unknown_search", "profile", "links");
       assertThat(service.client().get("/v1/users").toString()).contains("bench-analyst");
+    }
+  }
+
+  @Test
+  void questionsPassOverAGatewayThatHasGoneSilent() throws Exception {
+    ListenAddress listener = new ListenAddress("127.0.0.1", 0, null, null);
+    try (LocalService running =
+            new LocalService(
+                folder.resolve("service"), listener, TOKEN, LocalService.Settings.DEFAULT);
+        ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket first = new Socket();
+        Socket second = new Socket()) {
+      // With its queue full, the kernel drops further connections, as a lost machine does.
+      first.connect(silent.getLocalSocketAddress());
+      second.connect(silent.getLocalSocketAddress());
+      URI lost = URI.create("http://127.0.0.1:" + silent.getLocalPort());
+      ServiceUnderTest service =
+          new ServiceUnderTest(List.of(running.url(), lost), TOKEN, 2, () -> Duration.ZERO);
+      MainJobBenchmark.Settings settings =
+          new MainJobBenchmark.Settings(RECIPE, CorpusPart.WHOLE, 100, 1, 0, 1, false, false);
+
+      Percentiles afterWarmUp = run(service, settings).queries().get("all");
+
+      assertThat(afterWarmUp.count()).isGreaterThan(1);
+      assertThat(afterWarmUp.errors()).isZero();
     }
   }
 
