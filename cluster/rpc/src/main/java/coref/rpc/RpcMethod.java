@@ -67,6 +67,8 @@ public enum RpcMethod {
   PROGRESS(39),
   /** From the distributor to a worker, every few seconds. */
   HEARTBEAT(40),
+  /** To a worker, with how slow it is. It repeats that to any later distributor. */
+  NOTE_SLOWNESS(45),
   /** To a supervisor: has its worker just exited, and why? */
   WORKER_EXIT(41),
   /** To a worker, for the bytes of the model at an address. */

@@ -2,6 +2,7 @@ package coref.workers;
 
 import coref.config.NodeAddress;
 import coref.coordination.health.Impairment;
+import coref.dataflow.codec.ByteWriter;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
@@ -37,6 +38,9 @@ final class WorkerRegistry {
 
   /** A distributor that has begun no attempt for so long will not continue its predecessor's. */
   private static final Duration MAX_UNDECIDED = Duration.ofSeconds(30);
+
+  /** A worker is told its slowness again once that has changed by this share. */
+  private static final double MAX_SLOWNESS_ERROR = 0.1;
 
   /**
    * @param since when the distributor first heard of it, without a break
@@ -203,7 +207,7 @@ final class WorkerRegistry {
               .call(node, RpcMethod.HEARTBEAT, new Heartbeat(term, next, open).toBytes())
               .thenApply(Heartbeat.Reply::of)
               .exceptionally(failure -> null)
-              .thenAccept(reply -> record(worker, reply));
+              .thenAccept(reply -> record(node, worker, reply));
     }
     return worker.lastHeartbeat;
   }
@@ -213,13 +217,25 @@ final class WorkerRegistry {
         nodes.stream().map(this::probe).toArray(CompletableFuture<?>[]::new));
   }
 
-  private synchronized void record(Entry worker, Heartbeat.Reply reply) {
+  private synchronized void record(PeerAddress node, Entry worker, Heartbeat.Reply reply) {
     if (reply != null && worker.reply != null && reply.progress() != worker.reply.progress()) {
       progress++;
     }
     deposed |= reply != null && reply.term() > term;
     worker.reply = reply;
     worker.probed = true;
+    if (reply != null && reply.version().equals(version) && !deposed) {
+      shareSlowness(node, reply.slownessPercent() / 100.0);
+    }
+  }
+
+  /** Each worker keeps its own figure, or a successor would give slow nodes their full share. */
+  private void shareSlowness(PeerAddress node, double noted) {
+    double slowness = speeds.slownessOrAdopt(nameOf(node), noted);
+    if (Math.abs(slowness - noted) > MAX_SLOWNESS_ERROR * slowness) {
+      byte[] percent = new ByteWriter().varint(Math.round(100 * slowness)).toBytes();
+      var unused = transport.call(node, RpcMethod.NOTE_SLOWNESS, percent);
+    }
   }
 
   /** It is left out until it answers a heartbeat. */

@@ -177,6 +177,16 @@ class StragglersTest {
   }
 
   @Test
+  void aSuccessorKnowsWhichNodesAreSlower() {
+    cluster.nodes.get(0).taskNanos *= 2;
+    tasksOfAStage(20);
+    cluster.network.pass(Duration.ofSeconds(2));
+    cluster.distributor.kill();
+    engine = cluster.elect();
+    assertThat(tasksOfAStage(1)).startsWith(2);
+  }
+
+  @Test
   void oneLongStageDoesNotMakeANodeSlow() {
     cluster.nodes.forEach(node -> node.taskNanos = Duration.ofSeconds(3).toNanos());
     tasksOfAStage(20);

@@ -76,6 +76,7 @@ public final class Worker implements RpcServer.RpcHandler {
 
   private long term;
   private long termHeardAt;
+  private int slownessPercent = 100;
 
   /**
    * @param version of coref. A view of any other is refused
@@ -108,6 +109,10 @@ public final class Worker implements RpcServer.RpcHandler {
   public CompletableFuture<byte[]> answer(RpcMethod method, byte[] payload) {
     return switch (method) {
       case HEARTBEAT -> completedFuture(renew(Heartbeat.of(payload)).toBytes());
+      case NOTE_SLOWNESS -> {
+        slownessPercent = new ByteReader(payload).count();
+        yield completedFuture(new byte[0]);
+      }
       case RECALL -> completedFuture(newest().map(it -> it.state().toBytes()).orElse(new byte[0]));
       case VIEW, ROW_VIEW -> answerView(method, payload).thenApply(Outcome::toBytes);
       default -> answerInView(method, payload).thenApply(Outcome::toBytes);
@@ -128,7 +133,8 @@ public final class Worker implements RpcServer.RpcHandler {
         machine.asksToBeSpared(),
         machine.coreCount(),
         attempts.values().stream().mapToInt(Participant::furthestStage).max().orElse(-1),
-        machine.stealPercent());
+        machine.stealPercent(),
+        slownessPercent);
   }
 
   private Optional<Participant> newest() {

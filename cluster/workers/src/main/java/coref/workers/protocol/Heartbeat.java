@@ -29,6 +29,7 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
    * @param cores how many tasks it runs at once
    * @param stage the furthest that it has been ordered to run, or -1 if it holds no attempt
    * @param stealPercent how much of the time its machine's host has lately kept it waiting
+   * @param slownessPercent what a distributor last told it of its tasks' times. 100 is usual
    */
   public record Reply(
       String version,
@@ -37,7 +38,8 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
       boolean asksToBeSpared,
       int cores,
       int stage,
-      int stealPercent) {
+      int stealPercent,
+      int slownessPercent) {
     public byte[] toBytes() {
       return new ByteWriter()
           .string(version)
@@ -47,6 +49,7 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
           .varint(cores)
           .signed(stage)
           .varint(stealPercent)
+          .varint(slownessPercent)
           .toBytes();
     }
 
@@ -59,7 +62,8 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
           in.count() == 1,
           in.hasMore() ? in.count() : 0,
           in.hasMore() ? (int) in.signed() : -1,
-          in.hasMore() ? in.count() : 0);
+          in.hasMore() ? in.count() : 0,
+          in.hasMore() ? in.count() : 100);
     }
   }
 

@@ -90,6 +90,14 @@ public final class NodeSpeeds {
     return 1 + excess.getOrDefault(node, 0.0);
   }
 
+  /** The same, but a node that is not known is taken to be as slow as a predecessor has found. */
+  public synchronized double slownessOrAdopt(String node, double found) {
+    if (found != 1 && excess.putIfAbsent(node, found - 1) == null) {
+      weight = Math.max(weight, MIN_WEIGHT);
+    }
+    return slowness(node);
+  }
+
   /** What a shard costs on this node. */
   public double cost(String node) {
     return Math.min(MAX_COST, slowness(node));
