@@ -204,7 +204,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A successor continues the attempt](continuing-an-attempt.md)
 - [Losing a node, and taking it back](losing-a-node.md)
 - [Slow is a fault](slow-is-a-fault.md)
-- [Lending a task while it runs](lending-a-running-task.md)
+- [Lending a task while it runs](lending-a-running-task.md), and [the last node of 160](the-last-node.md)
 - [A large run that loses machines](lost-machines-in-a-run.md)
 - [The distributor runs its own resident workers](resident-workers.md), and [both engines on real machines](engines-on-real-machines.md); [the full size](the-full-size.md), and [its heaviest tasks](the-heaviest-task.md); [a second attempt](three-billion.md)
 - [Preparing for a thousand workers](a-thousand-workers.md)

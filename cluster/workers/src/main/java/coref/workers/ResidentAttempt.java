@@ -299,6 +299,7 @@ final class ResidentAttempt implements EpochWorkers {
     int stage = history.size() - 1;
     nodes.forEach(node -> absent.onLeft(node, runners.shardsOf(node).toArray(), stage, away));
     runners.remove(nodes);
+    runners.nodes().forEach(node -> registry.join(id, node));
     replayed = 0;
     viewChanged = true;
   }

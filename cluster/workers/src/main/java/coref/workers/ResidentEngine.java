@@ -248,9 +248,12 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   }
 
   private ShardRunners assign(Map<String, PeerAddress> present, int shards) {
-    Set<PeerAddress> spared = slowOrCold(present.values());
+    Set<PeerAddress> unwell = slowOrCold(present.values());
+    Set<PeerAddress> spared = new HashSet<>(unwell);
+    present.values().stream().filter(it -> isTooSlow(it, present.size())).forEach(spared::add);
     List<List<String>> able = new ArrayList<>();
     List<List<String>> candidates = new ArrayList<>();
+    Set<String> needed = new HashSet<>();
     ShardPlacement placed = placement.get().forShards(shards);
     for (List<String> all : nodesWithFiles(present, placed)) {
       List<String> quick = all.stream().filter(id -> !spared.contains(present.get(id))).toList();
@@ -265,7 +268,10 @@ public final class ResidentEngine implements EpochWorkers.Factory {
       // A shard without holders gets a name of its own, which no node has.
       candidates.add(
           usual.isEmpty() ? List.of(Iterables.getFirst(chosen, "#" + able.size())) : usual);
-      able.add(chosen);
+      needed.addAll(chosen);
+      // One that is merely slower still runs the shard sooner than another could fetch it.
+      Stream<String> standbys = all.stream().filter(id -> !unwell.contains(present.get(id)));
+      able.add(Stream.concat(chosen.stream(), standbys).toList());
     }
     List<List<PeerAddress>> holders =
         Streams.zip(
@@ -276,10 +282,9 @@ public final class ResidentEngine implements EpochWorkers.Factory {
             .toList();
     // Each order would wait for a slow node's answer.
     List<PeerAddress> nodes =
-        present.values().stream()
-            .filter(
-                node ->
-                    !spared.contains(node) || holders.stream().anyMatch(of -> of.contains(node)))
+        present.entrySet().stream()
+            .filter(node -> !spared.contains(node.getValue()) || needed.contains(node.getKey()))
+            .map(Map.Entry::getValue)
             .toList();
     return new ShardRunners(nodes.isEmpty() ? present.values() : nodes, holders);
   }
@@ -314,14 +319,16 @@ public final class ResidentEngine implements EpochWorkers.Factory {
     // A few warm workers would take as long for twice their share as the cold ones for theirs.
     boolean fewAsk = 2 * nodes.stream().filter(registry::asksToBeSpared).count() <= nodes.size();
     return nodes.stream()
-        .filter(node -> isSlow(node, nodes.size()) || (fewAsk && registry.asksToBeSpared(node)))
+        .filter(node -> isStarvedOrImpaired(node) || (fewAsk && registry.asksToBeSpared(node)))
         .collect(Collectors.toSet());
   }
 
-  private boolean isSlow(PeerAddress node, int nodes) {
-    return registry.drops.isSlow(node)
-        || registry.impaired().containsKey(node)
-        || (nodes > settings.oneRowNodes() && slownessOf(node) >= MAX_SLOWNESS_IN_GRID);
+  private boolean isStarvedOrImpaired(PeerAddress node) {
+    return registry.drops.isSlow(node) || registry.impaired().containsKey(node);
+  }
+
+  private boolean isTooSlow(PeerAddress node, int nodes) {
+    return nodes > settings.oneRowNodes() && slownessOf(node) >= MAX_SLOWNESS_IN_GRID;
   }
 
   private double slownessOf(PeerAddress node) {
@@ -411,7 +418,13 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   public List<String> slow() {
     Map<PeerAddress, String> usable = registry.usable();
     int nodes = usable.size();
-    usable.keySet().removeIf(it -> !isSlow(it, nodes) && !registry.drops.isBackingOff(it));
+    usable
+        .keySet()
+        .removeIf(
+            it ->
+                !isStarvedOrImpaired(it)
+                    && !isTooSlow(it, nodes)
+                    && !registry.drops.isBackingOff(it));
     return List.copyOf(usable.values());
   }
 

@@ -5,6 +5,7 @@ import coref.workers.protocol.View;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +24,22 @@ final class ShardRunners {
   /** How many shards each node runs. */
   private final Map<PeerAddress, Integer> loads = new LinkedHashMap<>();
 
+  /** The holders that take part only once a shard has no other. */
+  private final Set<PeerAddress> standbys = new HashSet<>();
+
   /** The shards whose runners have yet to be told of them. */
   final BitSet moved = new BitSet();
 
   /**
-   * @param nodes all that may take part
-   * @param holders by shard, those of them that have its files, with the runner first
+   * @param nodes those that take part
+   * @param holders by shard, the nodes that have its files and may run it, with the runner first
    */
   ShardRunners(Collection<PeerAddress> nodes, List<List<PeerAddress>> holders) {
     this.holders = holders;
     runners = new PeerAddress[holders.size()];
     nodes.forEach(node -> loads.put(node, 0));
+    holders.forEach(standbys::addAll);
+    standbys.removeIf(loads::containsKey);
     IntStream.range(0, runners.length).forEach(this::place);
   }
 
@@ -46,7 +52,7 @@ final class ShardRunners {
 
   /**
    * On the least loaded holder, so that a lost node's shards are replayed side by side. If none is
-   * left, the least loaded node fetches its files.
+   * left, a standby joins, or else the least loaded node fetches the files.
    */
   private void replace(int shard) {
     Comparator<PeerAddress> byLoad = Comparator.comparing(loads::get);
@@ -55,6 +61,7 @@ final class ShardRunners {
         holders.get(shard).stream()
             .filter(loads::containsKey)
             .min(byLoad)
+            .or(() -> holders.get(shard).stream().filter(standbys::contains).findFirst())
             .or(() -> loads.keySet().stream().min(byLoad))
             .orElseThrow());
   }
@@ -129,7 +136,11 @@ final class ShardRunners {
             .allMatch(
                 shard ->
                     holders.get(shard).stream()
-                        .anyMatch(other -> !other.equals(node) && loads.containsKey(other)));
+                        .anyMatch(other -> !other.equals(node) && isAvailable(other)));
+  }
+
+  private boolean isAvailable(PeerAddress node) {
+    return loads.containsKey(node) || standbys.contains(node);
   }
 
   /** Lets a node take part again, and run these shards. */
@@ -141,6 +152,7 @@ final class ShardRunners {
   /** At least one node has to stay. */
   void remove(Collection<PeerAddress> nodes) {
     nodes.forEach(loads::remove);
+    nodes.forEach(standbys::remove);
     IntStream.range(0, runners.length)
         .filter(shard -> !loads.containsKey(runners[shard]))
         .forEach(this::replace);

@@ -158,13 +158,25 @@ class StragglersTest {
     assertThat(tasksOfAStage(1)).containsOnly(4);
   }
 
-  @Test
-  void aFarSlowerNodeOfAGridIsListedAndNotTriedAgainInTheNextPasses() {
+  private void startGridWhoseFirstNodeIsLeftOut() {
     cluster = new SimulatedCluster(1, 32, 128, folder);
     engine = cluster.elect();
     cluster.nodes.forEach(node -> node.taskNanos = Duration.ofMillis(200).toNanos());
     cluster.nodes.get(0).taskNanos *= 3;
     tasksOfAStage(30);
+  }
+
+  @Test
+  void aNodeThatIsLeftOutAsSlowerTakesTheShardOfAPartnerThatStarves() {
+    startGridWhoseFirstNodeIsLeftOut();
+    cluster.nodes.get(1).slowness = 200;
+
+    assertThat(tasksOfAStage(100)).startsWith(1, 0);
+  }
+
+  @Test
+  void aFarSlowerNodeOfAGridIsListedAndNotTriedAgainInTheNextPasses() {
+    startGridWhoseFirstNodeIsLeftOut();
     for (int pass = 0; pass < 4; pass++) {
       assertThat(tasksOfAStage(20)).startsWith(0);
     }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -119,6 +120,9 @@ final class Lender {
 
   /** By shard: what its borrower expects to use, for the tasks that were lent and not recalled. */
   private final Map<Integer, Long> lentCpuNanos = new ConcurrentHashMap<>();
+
+  /** The shards whose tasks were lent while they ran. */
+  private final Set<Integer> starved = ConcurrentHashMap.newKeySet();
 
   /** By node: how long it expects its own tasks to take. */
   private final Map<Integer, Long> forecasts = new ConcurrentHashMap<>();
@@ -284,6 +288,7 @@ final class Lender {
         Optional<Loan> loan =
             copyIfWorthIt(request, run.task, nanosLeft, Math.max(request.nanos, (long) needed));
         if (loan.isPresent() && markRaced(run.task)) {
+          starved.add(run.task.shard.index);
           return loan;
         }
       }
@@ -356,7 +361,9 @@ final class Lender {
     }
     Task task = endLoan(result.shard());
     if (task != null) {
-      task.shard.storeResult(order, result);
+      if (task.shard.storeResult(order, result) && starved.contains(result.shard())) {
+        LOG.info("A borrower has overtaken this node's task of shard {}", result.shard());
+      }
       task.outcome.complete(runner.apply(task.shard));
     }
   }
