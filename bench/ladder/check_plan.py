@@ -6,6 +6,8 @@ from statistics import median
 GATHER_SECONDS = 15  # Without a further machine, before the check begins with those that have reported.
 SILENT_SECONDS = 25
 SLOW = 1.3  # Times the median machine.
+STUCK = 3
+REPLACEMENT_SECONDS = 3
 MACHINES_PER_LEFT_OUT = 7
 MAX_FAILURES = 2  # Of one part. The export is then likely to be at fault, and not the machine.
 
@@ -39,6 +41,7 @@ class Planner:
         self.failures: dict[tuple[int, int], str] = {}  # By part and machine.
         self.redone: list[tuple[int, str]] = []
         self.since = 0.0  # When the last machine appeared, and later when the check began.
+        self.next_replacement = 0.0
         self.half_reached: dict[str, float] = {}
 
     def hear(self, number: int, machine: Machine) -> None:
@@ -83,30 +86,29 @@ class Planner:
         self.holders = [[it] for it in sorted(seconds) if it not in slowest or seconds[it] <= limit]
 
     def _replace_lost(self, now: float) -> None:
-        reports = [
-            it
-            for number, machine in self.machines.items()
-            if self._is_heard(number, now)
-            for it in machine.parts.values()
-        ]
-        awaited = {part for report in reports if not report.failure for part in report.awaited}
+        """One at a time, since many that seem silent at once show that this machine was cut off or paused."""
+        heard = [machine for number, machine in self.machines.items() if self._is_heard(number, now)]
+        if 2 * len(heard) < len(self.machines) or now < self.next_replacement:
+            return
+        awaited = {part for machine in heard for it in machine.parts.values() if not it.failure for part in it.awaited}
         for part, working in enumerate(self.working(now)):
             if not working and (part in awaited or not self._is_scored(part)):
                 failures = [text for (failed, _), text in self.failures.items() if failed == part]
                 if len(failures) >= MAX_FAILURES or not self._give(part, "failed" if failures else "lost", now):
                     raise OSError(f"Part {part} cannot be done: {'; '.join(failures) or 'no machine is left'}")
+                self.next_replacement = now + REPLACEMENT_SECONDS
+                return
 
     def _back_up_slow(self, now: float) -> None:
         """The parts that are furthest behind go first."""
-        steps = [
-            self.machines[holders[0]].parts.get(part, PartReport()).seconds for part, holders in enumerate(self.holders)
-        ]
+        reports = (self.machines[holders[0]].parts.get(part, PartReport()) for part, holders in enumerate(self.holders))
+        steps = [report.seconds for report in reports]
         for step in "export", "split", "score":
             if 2 * sum(step in ended for ended in steps) > len(steps):
-                half = self.half_reached.setdefault(step, now)
-                late = [part for part, ended in enumerate(steps) if step not in ended and len(self.holders[part]) == 1]
-                for part in late if now - self.since > SLOW * (half - self.since) + SILENT_SECONDS else ():
-                    self._give(part, "slow", now)
+                lag = (now - self.since - SILENT_SECONDS) / max(1, self.half_reached.setdefault(step, now) - self.since)
+                for part, ended in enumerate(steps):
+                    if lag > SLOW and step not in ended and len(self.holders[part]) == 1:
+                        self._give(part, "stuck" if lag > STUCK else "slow", now)
 
     def _is_scored(self, part: int) -> bool:
         return all(part in self.sums[kind] for kind in self.kinds)

@@ -67,22 +67,31 @@ def test_a_part_that_fails_on_two_machines_fails_the_check():
 
     planner.hear(0, Machine(4, 1.0, 2, {2: PartReport(failure="a mention is assigned twice")}))
     with pytest.raises(OSError, match="no room; a mention is assigned twice"):
-        planner.revise(2)
+        planner.revise(5)
 
 
 def test_parts_that_lag_get_only_spare_cores():
     planner = begun(11)
     exported = dict.fromkeys(range(6), PartReport({"export": 100}))
-    hear(planner, 0, range(11))
     for now in range(100, 200, 10):
-        for number in range(11):
-            planner.hear(
-                number, Machine(4 if number == 0 else 1, 1.0, now, {number: exported.get(number, PartReport())})
-            )
-        planner.revise(now)
+        hear(planner, now, range(11), exported)
         assert (now < 160) == (planner.redone == [])
 
     assert planner.holders[6:] == [[6, 0], [7, 0], [8, 0], [9], [10]]
+
+    hear(planner, 330, range(11), exported)
+    assert planner.redone[3:] == [(9, "stuck"), (10, "stuck")]
+
+
+def test_a_first_machine_that_was_cut_off_does_not_take_the_others_for_lost():
+    planner = begun(20)
+    hear(planner, 60, [0])
+    assert planner.redone == []
+
+    hear(planner, 61, range(12))
+    hear(planner, 62, range(16))
+    hear(planner, 64, range(20))
+    assert len(planner.redone) == 1
 
 
 @pytest.mark.parametrize("parts", [1, 7, 10])
