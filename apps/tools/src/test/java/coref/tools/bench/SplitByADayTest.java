@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
+import coref.inference.schema.EntityIds;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Model;
@@ -13,11 +14,15 @@ import coref.tools.corpus.CorpusPart;
 import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.corpus.spec.CorpusProfile;
 import coref.tools.corpus.spec.CorpusSpec;
+import coref.tools.evaluation.DayEvaluation;
+import coref.tools.evaluation.EvaluationSlice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** It is in this module because only the generator's model knows phones and e-mail addresses. */
 class SplitByADayTest {
@@ -59,6 +64,38 @@ class SplitByADayTest {
         assertThat(entityOf).containsEntry(mention.id(), entityOf.get(identified));
       }
     }
+  }
+
+  /** In prose a phone number is one word of many, so the old mentions do not leave by it alone. */
+  @Test
+  @Tag("slow")
+  @Timeout(600)
+  void daysOfProseDivideEntitiesAboutAsWellAsResolvingFromScratch() {
+    CorpusSpec spec = CorpusSpec.of(CorpusProfile.TEXT, 9501, 50_000);
+    MentionSequence mentions = new MentionSequence(new SyntheticCorpus(spec));
+    try (InMemoryResolver byDay = new InMemoryResolver(16, 2, InferenceSettings.STANDARD, null);
+        InMemoryResolver atOnce = new InMemoryResolver(16, 2, InferenceSettings.STANDARD, null)) {
+      for (int day = 0; day <= spec.days(); day++) {
+        byDay.resolve(days(mentions, day, day));
+      }
+      atOnce.resolve(days(mentions, 0, spec.days()));
+
+      assertThat(f1OfRevised(byDay, mentions.corpus()))
+          .isGreaterThan(f1OfRevised(atOnce, mentions.corpus()) - 0.02);
+    }
+  }
+
+  private static MentionInput days(MentionSequence mentions, int first, int last) {
+    long from = first == 0 ? 0 : mentions.through(first - 1);
+    long count = mentions.through(last) - from;
+    return (part, parts, consumer) ->
+        mentions.forEach(from + count * part / parts, from + count * (part + 1) / parts, consumer);
+  }
+
+  private static double f1OfRevised(InMemoryResolver resolver, SyntheticCorpus corpus) {
+    DayEvaluation evaluation = new DayEvaluation(corpus, 1, corpus.corpusSpec().days());
+    resolver.forEachAssignment((id, entity) -> evaluation.add(id, EntityIds.format(entity)));
+    return evaluation.scores().get(EvaluationSlice.REVISED).bCubed().f1();
   }
 
   private static Mention person(String id, int family, Map<String, String> attrs) {

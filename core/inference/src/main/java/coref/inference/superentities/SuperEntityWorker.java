@@ -95,6 +95,23 @@ public final class SuperEntityWorker {
     record(group, search(group, opening));
   }
 
+  /** The same for an entity and its new mentions, which may call for a {@link Reclustering}. */
+  public void sampleWithNewMentions(SuperEntity group, Consumer<Sampler> opening) {
+    long started = scoreOf(group.start());
+    List<UnpackedEntity> after = search(group, opening);
+    if (Reclustering.isCalledFor(after)) {
+      List<MoveUnit> units = after.stream().flatMap(part -> part.units().stream()).toList();
+      OwnedEntities afresh = new OwnedEntities(model, Sampler.initializationOrder(units));
+      optimize(afresh, group.center(), Sampler::initialize);
+      long change = afresh.score() - scoreOf(after);
+      if (afresh.score() > started && change > -Reclustering.MARGIN) {
+        gain += change;
+        after = afresh.entities();
+      }
+    }
+    record(group, after);
+  }
+
   /** Samples an entity under a new model, as all others will be too. */
   public void review(StoredEntity entity) {
     SuperEntity group = SuperEntity.of(entity.id(), List.of(entity), ALL_KEYS);
@@ -117,8 +134,7 @@ public final class SuperEntityWorker {
     if (after.size() > 1 && after.stream().allMatch(part -> first.sameType(part.summary()))) {
       List<MoveUnit> units = after.stream().flatMap(part -> part.units().stream()).toList();
       UnpackedEntity whole = UnpackedEntity.of(units, model);
-      long loss =
-          whole.summary().score() - after.stream().mapToLong(part -> part.summary().score()).sum();
+      long loss = whole.summary().score() - scoreOf(after);
       if (loss > 0) {
         gain += loss;
         after = List.of(whole);
@@ -132,17 +148,24 @@ public final class SuperEntityWorker {
     if (after.size() > 1 || after.get(0).units().size() > 1) {
       OwnedEntities entities = new OwnedEntities(model, group.start());
       gain -= group.rewrite() ? 0 : entities.score();
-      Sampler sampler =
-          new Sampler(
-              entities, context.settings().samplerSettings(), context.seed(group.center()), work);
-      opening.accept(sampler);
-      sampler.finishGreedily();
+      optimize(entities, group.center(), opening);
       gain += entities.score();
       after = entities.entities();
     } else if (group.rewrite()) {
       gain += after.get(0).summary().score();
     }
     return after;
+  }
+
+  private void optimize(OwnedEntities entities, long center, Consumer<Sampler> opening) {
+    Sampler sampler =
+        new Sampler(entities, context.settings().samplerSettings(), context.seed(center), work);
+    opening.accept(sampler);
+    sampler.finishGreedily();
+  }
+
+  private static long scoreOf(List<UnpackedEntity> entities) {
+    return entities.stream().mapToLong(entity -> entity.summary().score()).sum();
   }
 
   /** Records the units as they are, with no search. */

@@ -1,0 +1,52 @@
+package coref.inference.superentities;
+
+import coref.inference.schema.EntityIds;
+import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.UnpackedEntity;
+import coref.model.comparison.FixedPoint;
+import java.util.List;
+
+/**
+ * Says when a small entity that new mentions have divided is clustered again from single mentions.
+ *
+ * <p>Its old mentions were grouped without the new evidence, and hold on to each other. So moves
+ * tend to leave them all with the new mention that was tried first, whereas a first clustering
+ * takes the best described mentions first, and gives each other one its choice among those. See
+ * journal/days-that-divide-an-entity.md.
+ */
+final class Reclustering {
+  /** The new clustering is kept unless it scores this much less than the moves did. */
+  static final long MARGIN = 8L * FixedPoint.NAT;
+
+  private static final int MAX_MENTIONS = 24;
+
+  private Reclustering() {}
+
+  /** Whether an old mention would also gain with a new one that has ended in another entity. */
+  static boolean isCalledFor(List<UnpackedEntity> entities) {
+    long mentions = 0;
+    for (UnpackedEntity entity : entities) {
+      mentions += entity.summary().size();
+      if (mentions > MAX_MENTIONS || entity.summary().isConstrained()) {
+        return false;
+      }
+    }
+    for (UnpackedEntity rival : entities) {
+      if (rival.units().stream().anyMatch(Reclustering::isNew)
+          && entities.stream().anyMatch(home -> home != rival && attracts(rival, home))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean attracts(UnpackedEntity rival, UnpackedEntity home) {
+    return home.units().size() > 1
+        && home.units().stream()
+            .anyMatch(unit -> !isNew(unit) && rival.summary().gainAbove(unit.summary(), 0) > 0);
+  }
+
+  private static boolean isNew(MoveUnit unit) {
+    return unit.entity() == EntityIds.NONE;
+  }
+}
