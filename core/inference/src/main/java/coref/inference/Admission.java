@@ -171,7 +171,11 @@ final class Admission {
   private static void read(PassState pass, ModelToCheck modelToCheck, boolean quarantines) {
     Counters counters =
         new ReadMentionsStage(
-                pass.spec.mentions(), pass.settings.taskBytes(), modelToCheck, quarantines)
+                pass.spec.mentions(),
+                pass.settings.taskBytes(),
+                modelToCheck,
+                quarantines,
+                /* sendsNotes= */ true)
             .runOn(pass.workers, pass.spec.lateMentions());
     pass.totals.add(counters);
     pass.read = counters.get(ReadMentionsStage.READ);

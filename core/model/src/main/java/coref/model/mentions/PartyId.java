@@ -30,7 +30,7 @@ public record PartyId(String filing, int number) {
   /** The number under which admission notes that revision. No party has it. */
   public static final int EMPTY_LIST = 0;
 
-  /** The number under which a {@link #noteOfGap} is stored. No party has it. */
+  /** The number under which a {@link #note} is stored. No party has it. */
   public static final int GAP_NOTE = -1;
 
   /**
@@ -38,10 +38,16 @@ public record PartyId(String filing, int number) {
    */
   public static final int UNUSED_IN_A_ROW = 6;
 
+  /** Admission asks every filing for the numbers up to this one. */
+  public static final int ALWAYS_ASKED = 9;
+
   /** A line has no room for more parties. */
   public static final int MAX_NUMBER = 99_999;
 
   private static final int MAX_DIGITS = Integer.toString(MAX_NUMBER).length();
+
+  /** Added to the number in a note, so that it withdraws no mention that has the note's id. */
+  private static final long NOTE_OFFSET = -(1L << 62);
 
   private static final Pattern MARKS = Pattern.compile("\\p{M}+");
   private static final Pattern SEPARATORS = Pattern.compile("[^\\p{L}\\p{N}]+");
@@ -52,6 +58,21 @@ public record PartyId(String filing, int number) {
     String digits = id.substring(hash + 1);
     return hash > 0 && isNumber(digits)
         ? Optional.of(new PartyId(id.substring(0, hash), Integer.parseInt(digits)))
+        : Optional.empty();
+  }
+
+  /**
+   * Empty unless the mention brings a number of its own that admission may not ask for, and so
+   * needs a {@link #note}. Nearly every id is ruled out by its last characters.
+   */
+  public static Optional<PartyId> ofHighNumber(Mention mention) {
+    String id = mention.id();
+    int digits = id.length() - 1 - id.lastIndexOf('#');
+    return digits > 1
+            && digits <= MAX_DIGITS
+            && !mention.name().isEmpty()
+            && ofUnnumbered(mention).isEmpty()
+        ? parse(id)
         : Optional.empty();
   }
 
@@ -96,15 +117,25 @@ public record PartyId(String filing, int number) {
   }
 
   /**
-   * Parties with ids of their own leave gaps among a filing's numbers. If one is long, this is the
-   * withdrawal whose first kept revision is the highest number, so that admission asks that far.
+   * Has admission ask the filing for all numbers up to this one. It is a withdrawal whose first
+   * kept revision holds the number, so the highest of several notes stays.
    */
+  public Mention note() {
+    String id = new PartyId(filing, GAP_NOTE).format();
+    return Mention.withdrawal(id, NOTE_OFFSET + number - 1, Mention.LAST_TICKET);
+  }
+
+  /** The number of the {@link #note} that has left this first kept revision. */
+  public static long notedNumber(long firstKept) {
+    return Math.min(Math.floorMod(firstKept, -NOTE_OFFSET), MAX_NUMBER);
+  }
+
+  /** Parties with ids of their own leave gaps among a filing's numbers. A long one needs a note. */
   public static Optional<Mention> noteOfGap(String filing, SortedSet<Integer> inUse) {
     int last = 0;
     for (int number : inUse) {
-      if (number - last > UNUSED_IN_A_ROW) {
-        String id = new PartyId(filing, GAP_NOTE).format();
-        return Optional.of(Mention.withdrawal(id, inUse.last() - 1L, Mention.LAST_TICKET));
+      if (number - last > UNUSED_IN_A_ROW && inUse.last() > ALWAYS_ASKED) {
+        return Optional.of(new PartyId(filing, inUse.last()).note());
       }
       last = number;
     }

@@ -125,10 +125,8 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
     for (int share = 0; share < shares; share++) {
       // The parties of filings are numbered only by the replay itself.
       workers.run(
-          new ReadMentionsStage(
-              new ReplayedMentions(log).shareOfIds(share, shares),
-              settings.taskBytes(),
-              /* modelToCheck= */ null));
+          ReadMentionsStage.withoutNotes(
+              new ReplayedMentions(log).shareOfIds(share, shares), settings.taskBytes()));
       notes.add(workers.run(stamp));
     }
     return notes;

@@ -264,6 +264,7 @@ final class RecordSalvager {
                 it.isTombstone()
                     ? PartyId.parse(it.id()).isPresent()
                     : PartyId.ofUnnumbered(it).isPresent()
+                        || PartyId.ofHighNumber(it).isPresent()
                         || damaged.contains(sharding.shardOf(MentionInput.keyOf(it))));
     int shares = settings.passes(saved.mentionsSince(Cut.EMPTY), sharding.shards());
     Counters listParts = new Counters();

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,7 +30,7 @@ import java.util.TreeMap;
  *
  * <p>No table lists a filing's parties. Its numbers are dense, so the stages ask the ids {@code
  * FILING#1}, {@code FILING#2} and so on, until several in a row are unused, or as far as a {@link
- * PartyId#noteOfGap} says.
+ * PartyId#note} says.
  */
 final class PartyNumbering {
 
@@ -64,6 +65,37 @@ final class PartyNumbering {
 
   private static <T> void forward(Channel<T> channel, Exchange exchange) {
     exchange.forEach(channel, (key, message) -> exchange.send(channel, key, message));
+  }
+
+  /** Sends a note of the highest number that a task's plain mentions bring for each filing. */
+  static final class NoteSender {
+    private static final int MAX_FILINGS = 1024;
+
+    private final Map<String, Integer> highest = new LinkedHashMap<>();
+    private final Exchange exchange;
+
+    NoteSender(Exchange exchange) {
+      this.exchange = exchange;
+    }
+
+    void offer(PartyId id) {
+      highest.merge(id.filing(), id.number(), Math::max);
+      if (highest.size() == MAX_FILINGS) {
+        flush();
+      }
+    }
+
+    void flush() {
+      highest.forEach((filing, number) -> send(new PartyId(filing, number).note(), 0, exchange));
+      highest.clear();
+    }
+  }
+
+  private static void send(Mention numbered, long epoch, Exchange exchange) {
+    exchange.send(
+        SentBody.CHANNEL,
+        ShardLookup.keyOf(numbered.id()),
+        new SentBody(epoch, RankedBody.rowOf(numbered)));
   }
 
   /** To the key of its filing. */
@@ -155,7 +187,7 @@ final class PartyNumbering {
      * How many numbers a round asks for. The first leaves room for a few parties that have left.
      */
     private static long reach(int places, int round) {
-      return (long) (places + PartyId.UNUSED_IN_A_ROW + 2) << (2 * round);
+      return (long) (places - 1 + PartyId.ALWAYS_ASKED) << (2 * round);
     }
 
     /** A replay follows the order of the first epochs, each of which numbered before it erased. */
@@ -177,13 +209,7 @@ final class PartyNumbering {
               return;
             }
             for (NavigableMap<Integer, Mention> line : linesOf(version)) {
-              roster.add(
-                  line,
-                  mention ->
-                      exchange.send(
-                          SentBody.CHANNEL,
-                          ShardLookup.keyOf(mention.id()),
-                          new SentBody(first.epoch, RankedBody.rowOf(mention))));
+              roster.add(line, mention -> send(mention, first.epoch, exchange));
             }
           });
     }

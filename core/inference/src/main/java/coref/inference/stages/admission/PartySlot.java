@@ -43,7 +43,7 @@ record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, 
 
   /** The highest number that this shows to be in use. */
   long highestNumber() {
-    return number == PartyId.GAP_NOTE ? Math.min(firstKept, PartyId.MAX_NUMBER) : number;
+    return number == PartyId.GAP_NOTE ? PartyId.notedNumber(firstKept) : number;
   }
 
   /** Whether it has a body that no revision of the filing has left out. */

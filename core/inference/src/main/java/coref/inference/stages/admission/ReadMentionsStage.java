@@ -14,13 +14,19 @@ import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.SendDecisionsStage;
 import coref.model.mentions.PartyId;
 import java.util.Optional;
+import java.util.function.Consumer;
 
-/** Sends each mention of the source to the shard of its id. */
+/**
+ * Sends each mention of the source to the shard of its id.
+ *
+ * @param sendsNotes whether it also sends the {@link PartyId#note}s that they need
+ */
 public record ReadMentionsStage(
     MentionInput input,
     long taskBytes,
     DetectCommonValuesStage.ModelToCheck modelToCheck,
-    boolean quarantines)
+    boolean quarantines,
+    boolean sendsNotes)
     implements Stage {
   /** About what a decision event may bring to one shard: two mentions and their entities. */
   private static final long DECISION_EVENT_BYTES = 8 << 10;
@@ -32,7 +38,12 @@ public record ReadMentionsStage(
   /** For mentions that are not to be quarantined. */
   public ReadMentionsStage(
       MentionInput input, long taskBytes, DetectCommonValuesStage.ModelToCheck modelToCheck) {
-    this(input, taskBytes, modelToCheck, false);
+    this(input, taskBytes, modelToCheck, false, true);
+  }
+
+  /** For bodies that the next stage does not admit. */
+  public static ReadMentionsStage withoutNotes(MentionInput input, long taskBytes) {
+    return new ReadMentionsStage(input, taskBytes, null, false, false);
   }
 
   /**
@@ -83,6 +94,8 @@ public record ReadMentionsStage(
     long[] read = {0};
     DetectCommonValuesStage.OccurrenceSender uses =
         modelToCheck == null ? null : modelToCheck.sender();
+    PartyNumbering.NoteSender notes = new PartyNumbering.NoteSender(exchange);
+    Consumer<PartyId> offerNote = notes::offer;
     input.readWithEpochs(
         shard.index(),
         sharding.shards(),
@@ -106,6 +119,9 @@ public record ReadMentionsStage(
           if (party.isEmpty()) {
             SentBody.send(key, epoch, body, exchange);
           }
+          if (sendsNotes) {
+            PartyId.ofHighNumber(mention).ifPresent(offerNote);
+          }
           read[0]++;
           if (mention.isTombstone() || mention.isWithdrawal()) {
             if (quarantines) {
@@ -124,6 +140,7 @@ public record ReadMentionsStage(
                 .forEach(id -> UpdateQuarantineStage.sendSuspect(id, exchange));
           }
         });
+    notes.flush();
     if (uses != null) {
       uses.send(exchange);
     }

@@ -61,7 +61,7 @@ public record BodyImporter(Workers workers, InferenceSettings settings) {
   }
 
   private void send(MentionInput input) {
-    new ReadMentionsStage(input, settings.taskBytes(), /* modelToCheck= */ null).runOn(workers);
+    ReadMentionsStage.withoutNotes(input, settings.taskBytes()).runOn(workers);
   }
 
   /**

@@ -278,14 +278,53 @@ final class PartyNumberingTest {
     assertThat(served()).isEqualTo(Map.of(1, "Ann Lee"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {8, 9, 10, 22, PartyId.MAX_NUMBER})
+  void aPartyKeepsAnyNumberThatAPlainMentionHasBrought(int number) {
+    admit(List.of(plain("Bob Day", "f#" + number)));
+    admit(line(1, "Bob Day"));
+
+    assertThat(served()).isEqualTo(Map.of(number, "Bob Day"));
+  }
+
+  @Test
+  void theHighestOfThePlainNumbersCountsInAnyOrder() {
+    admit(List.of(plain("Cy Fox", "f#400"), plain("Ann Lee", "f#30")));
+    admit(List.of(plain("Bob Day", "f#22")));
+    admit(line(1, "Ann Lee", "Bob Day"));
+
+    assertThat(served()).isEqualTo(Map.of(30, "Ann Lee", 22, "Bob Day"));
+  }
+
+  @Test
+  void aNoteDoesNotWithdrawAMentionThatHasItsId() {
+    String id = new PartyId("f", PartyId.GAP_NOTE).format();
+    admit(List.of(plain("Ann Lee", id), plain("Bob Day", "f#22")));
+
+    long key = ShardLookup.keyOf(id);
+    assertThat(workers.rows(workers.sharding().shardOf(key)).get(InferenceTables.MENTIONS, key))
+        .isNotNull();
+  }
+
+  @Test
+  void plainNumbersOfOneDigitNeedNoNote() {
+    admit(List.of(plain("Ann Lee", "f#9"), plain("Bob Day", "g#123456"), plain("Cy Fox", "h#1a")));
+
+    for (int shard = 0; shard < workers.sharding().shards(); shard++) {
+      List<Long> notes = new ArrayList<>();
+      workers.rows(shard).scan(InferenceTables.WITHDRAWALS, (handle, row) -> notes.add(handle));
+      assertThat(notes).isEmpty();
+    }
+  }
+
+  private static Mention plain(String name, String id) {
+    return line(0, name).get(0).without(PartyId.MARK).withIds(id, "f");
+  }
+
   @Test
   void anUpgradeNotesTheGapsThatAnEarlierVersionLeft() {
-    List<Mention> parties = line(0, "Ann Lee", "Bob Day", "Cy Fox");
-    admit(
-        List.of(
-            parties.get(0).without(PartyId.MARK),
-            parties.get(1).without(PartyId.MARK).withIds("f#22", "f"),
-            parties.get(2).without(PartyId.MARK).withIds("f#400", "f")));
+    admit(List.of(plain("Ann Lee", "f#1"), plain("Bob Day", "f#22"), plain("Cy Fox", "f#400")));
+    workers.run((shard, exchange, sums) -> shard.clear(InferenceTables.WITHDRAWALS));
     NoteFilingGaps.run(workers);
 
     admit(line(1, "Ann Lee", "Bob Day"));
