@@ -86,6 +86,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Why a day's mentions joined a giant's smaller piece](pieces-of-a-giant.md)
 - [Rejecting candidates without reading them](fewer-offers.md)
 - [Offers that seldom gain](offers-that-seldom-gain.md)
+- [Days that divide an entity](days-that-divide-an-entity.md)
 - [Searching while nothing arrives, and where Metropolis-Hastings beats greedy search](idle-search.md)
 - [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)
 - [Typed channels: mail that no stage reads fails the pass](typed-channels.md)

@@ -55,7 +55,7 @@ The bytes leave out reading and summarizing. The first row that lost cost `histo
 
 **Where days join or split old entities, F1 fell by .003 (ordinary), .002 (skewed) and .006 (text, seed 9317).**
 `coref bench --quality` passes with ten days on the ordinary profile (seed 9311, before the last row), the skewed one (9313) and households (9314).
-**On the text profile it fails, and did so before:** those slices are .026 and .029 below resolving from scratch (200,000 mentions, seeds 9315 and 9316), and were .027 and .030 below. The order of arrival causes it, and not the fit: under one model, seed 9317 has .789 after the days, .792 after a pass of the idle search, and .818 from scratch. We did not find which move is missing.
+**On the text profile it fails, and did so before:** those slices are .026 and .029 below resolving from scratch (200,000 mentions, seeds 9315 and 9316), and were .027 and .030 below. The order of arrival causes it, and not the fit: under one model, seed 9317 has .789 after the days, .792 after a pass of the idle search, and .818 from scratch. We did not find which move is missing. [It was mended later](days-that-divide-an-entity.md).
 
 ## Changes that keep every result
 

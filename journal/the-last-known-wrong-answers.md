@@ -9,7 +9,7 @@ The README listed seven known issues, and the entries of this release named ten 
 | A service whose mentions were all withdrawn or erased was not upgraded | any snapshot that is not empty is | |
 | A filing lost or changed a party within one revision, and nobody was told (`filing-changes-without-a-revision`) | the numbering lists a conflict under the id of the line's first place, where a receipt looks. It is a copy of the body that has that id, so an erasure removes the right text | letting the later command withdraw the party: requests without a ticket have no order. A row for each line: every filing would pay. The dropped party's body as the conflict: its erasure would miss it |
 | A source that had found no room in a profile stayed unnamed (`source-stays-unnamed`) | further names wait in pages of 32, and move up when a shown source has lost its last mention. An entity of few sources pays nothing | reading mentions at the query: no bounded number of them shows a rare source |
-| A gap of an earlier version hid a party (`old-gap-hides-a-party`) | one note of the highest number, for a filing with a long gap. An upgrade and a restore of an old export write it | marking every sixth number, as before: a tagger's ids such as `DOC#4127` would need hundreds of rows an article. A note for plain mentions too: every mention would pay |
+| A gap of an earlier version hid a party (`old-gap-hides-a-party`) | one note of the highest number, for a filing with a long gap. An upgrade and a restore of an old export write it | marking every sixth number, as before: a tagger's ids such as `DOC#4127` would need hundreds of rows an article. |
 | A misspelt key gave an exact 0 (`unknown-key-gives-an-exact-zero`) | each shard keeps one row of its keys' hashes. Only an empty search by an unusual key reads them, on 1, 16, 256 and then all shards | the model's keys: they come from a sample. A row at each key's home: every shard would send mail to some twenty others in each epoch |
 | A restore served what a trunk or a branch had erased (`branch-serves-an-erased-mention`) | it reads the others' erasures, and asks if it lacks any | applying them unasked: a trial on a clone is the same bytes, and would cost a mention |
 | "BEPA" in Latin letters hid a Cyrillic name | the search has a second reading of such a name. The model keeps the first | one reading: "HP" would become "nr" |
@@ -20,6 +20,18 @@ The README listed seven known issues, and the entries of this release named ten 
 The new rules for names changed no F1, to three places, on the tuning parts of 21 labelled sets.
 
 The table of keys costs a task one hash for each attribute of a new mention, and one look-up. It is written only for a new key. That was not timed. It keeps 24 bits of a key that only an erased mention had.
+
+### A gap that plain mentions leave
+
+A plain mention can bring an id such as `DOC#40`, which a later line of that filing did not ask for (`plain-gap-hides-a-party`). We had thought that every mention would pay for a fix. But each filing is asked for its numbers up to 9 anyway, so only an id that ends in `#` and two to five digits needs a note. The task that reads the log sends one for each such filing, with the highest number that it has seen. Other mentions pay one search for `#` in their id, and `WorkCountsTest` has the same counts.
+
+| option that lost | why |
+| --- | --- |
+| no note if the task has just read the number before | the record would depend on how the log is divided among tasks |
+| a note from 7 on | the note of an id of 256 bytes would have 257, which a restore refuses |
+| a line asks for all 99,999 numbers if it has a new party | every first line has one |
+
+A note is a withdrawal of `DOC###`. It held its number as the first kept revision, and so would have withdrawn a sender's own mention with that id. The number now lies far below any revision.
 
 ### Gone mentions after a merge
 
