@@ -28,7 +28,6 @@ import coref.workers.protocol.RunOrder;
 import coref.workers.protocol.SilenceWatch;
 import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.View;
-import coref.workers.stragglers.GridSeats;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

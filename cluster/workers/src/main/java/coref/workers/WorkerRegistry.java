@@ -8,7 +8,6 @@ import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
 import coref.workers.protocol.Heartbeat;
 import coref.workers.protocol.Transport;
-import coref.workers.stragglers.GridSeats;
 import coref.workers.stragglers.NodeSpeeds;
 import java.time.Duration;
 import java.util.Collection;

@@ -1,4 +1,4 @@
-package coref.workers.stragglers;
+package coref.workers;
 
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  * leaders. A node that changes places needs new connections, so few do. Thread-safe. See
  * journal/the-last-node.md.
  */
-public final class GridSeats {
+final class GridSeats {
   /** The leaves are at least a sixteenth of the nodes at first, and later at least half of that. */
   private static final int NODES_PER_LEAF = 16;
 
@@ -31,13 +31,13 @@ public final class GridSeats {
   private static final double MIN_SWAPPED_COST = 1.15;
 
   /** What a view takes of it. */
-  public record Grid(List<PeerAddress> nodes, int rows) {}
+  record Grid(List<PeerAddress> nodes, int rows) {}
 
   private final List<PeerAddress> seats = new ArrayList<>();
   private int rows = 1;
 
   /** Takes over a predecessor's grid, whose connections are open. */
-  public synchronized void inherit(View former) {
+  synchronized void inherit(View former) {
     seats.clear();
     seats.addAll(former.nodes);
     rows = former.rows();
@@ -47,7 +47,7 @@ public final class GridSeats {
    * During an attempt. A newcomer or the last leaf fills a gap, so that all others keep their rows
    * and columns.
    */
-  public synchronized Grid seat(Set<PeerAddress> nodes, ExchangeSettings settings) {
+  synchronized Grid seat(Set<PeerAddress> nodes, ExchangeSettings settings) {
     int columnsBefore = settings.columns(seats.size());
     Set<PeerAddress> seated = new HashSet<>(seats);
     nodes.stream().filter(node -> !seated.contains(node)).forEach(seats::add);
@@ -65,7 +65,7 @@ public final class GridSeats {
   }
 
   /** Before an attempt, whose first view waits for the new connections. */
-  public synchronized void arrange(
+  synchronized void arrange(
       Set<PeerAddress> nodes, ExchangeSettings settings, ToDoubleFunction<PeerAddress> cost) {
     seat(nodes, settings);
     int columns = settings.columns(seats.size());

@@ -1,4 +1,4 @@
-package coref.workers.stragglers;
+package coref.workers;
 
 import static java.util.stream.Collectors.toCollection;
 import static org.assertj.core.api.Assertions.assertThat;
