@@ -246,7 +246,7 @@ So the upgrade itself renames nothing. [The rule](../docs/inference.md#ids) asks
 
 **Mended since:** the judge was right, and [such an id now stays with its entity](one-rule-for-ids.md#ids-that-the-old-rule-left-with-a-smaller-part).
 
-The 13 alarms of 10101 are 404s of one id, which no stream had shown. It had one mention, and its successor has exactly one that was revised from a stranger. That is [the third false alarm](#the-false-alarms) again.
+The 13 alarms of 10101 are 404s of one id, which no stream had shown. It had one mention, and its successor has exactly one that was revised from a stranger. That is [the third false alarm](#the-false-alarms) again, for which the checker [now has the evidence](#the-upgrades-ids-again).
 
 ### Not judged this time
 
@@ -259,3 +259,29 @@ The 13 alarms of 10101 are 404s of one id, which no stream had shown. It had one
 - Upgrades with two copies, from before 0.3.0, and of an export or a backup. For how long a large upgrade fails queries.
 - Zones, wrong clocks, overload, reordered packets, Kafka, S3, Python and the pages.
 - More than seven nodes or 167,000 mentions, real machines, and all times.
+
+## The upgrade's ids, again
+
+Both seeds that had raised alarms were run once more with the same options, after [the fix for ids in use](one-rule-for-ids.md#ids-that-the-old-rule-left-with-a-smaller-part). The author of that fix ran them, and changed the judge.
+
+| seed | faults | requests | verdict |
+| --- | --- | --- | --- |
+| 10302 | 6 | 11,062 | all 29 held |
+| 10101 | 5 | 17,618 | all 29 held |
+
+A seed does not fix the timing, so 10302 need not have met such an id again. The case `inherited-id-leaves-its-entity` always does.
+
+**The alarms about a 404 were false.** The checker now streams the assignment and the mentions of every epoch of the earlier version. In 10101 four retired ids answered 404, 28 times in all. Each had been shown in one epoch, for one mention, which was then revised to a stranger: "Nute Pelogar" became "Ordre Garanil". The records of the earlier runs are gone, so for those it stays an inference.
+
+The judge is stricter than before. It excused a 404 if the mentions that *some* streams showed had *ever* been sent with two names. Now every epoch before the id's retirement has to be in the record, and each body that the id named needs a higher revision with another name. It still flags a retired id that the upgrade makes ambiguous, or leads to another part. No run has met one.
+
+### An upgrade of three million mentions
+
+0.3.0 loaded a generated base and a day (seed 4817), and searched while idle, to 3,090,000 mentions in 749,939 entities. It ran as `cluster up --nodes 3 --cores 1 --memory 4096`. The nodes were stopped, and this version was started on two copies of their folders in turn. A client asked the nodes for a mention, a search and the newest snapshot, three times a second each. The machine's 32 cores had a load of 80 to 130.
+
+| seconds from `cluster up` | first run | second run, on `07c7bc968` |
+| --- | --- | --- |
+| no answer until | 41 | 34 |
+| look-ups and searches get a 503 until the first new snapshot, at | 211 | 166 |
+
+Both times all mentions were the same bytes afterwards, and each had the same entity id. Of 31,577 retired ids, 470 became ambiguous. Another 7 had parted evenly, and now lead to the other half, whose mentions are all from the base. In the second run two epochs of the idle search and a day followed. They changed 74,355 entities, and renamed none whose mentions stayed the same.
