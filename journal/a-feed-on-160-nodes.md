@@ -29,11 +29,21 @@ The cause was that an epoch waited about 55 times for the slowest of 160 hosts, 
 | --- | --- |
 | **Light mail travels in the orders.** Up to 64 KB go in a node's answer to its row's leader, from there to the other leaders, and on in the next order. A stage then waits once for each node instead of three times, and uses only the links of the orders and those between leaders | `bench/grid 500 25`, all its cases together, three times in turn: 58 s (54 to 61) before and 46 (45 to 46) after, with 21% less CPU |
 | **A light pass avoids steal time.** A shard runs on its second holder if that one's host steals 8 points less. A node without shards gets no orders. It stays in the view, so no connection changes and it can stand in for a lost node | Not timed alone. In the traces, the last task of the 17 stages ends after 4.6 s in all, and after 2.5 s without the fifth of the nodes that had most steal time just before. That is an upper bound of the gain, since a shard's holders can both be crowded |
-| **The distributor leaves a crowded host,** between two epochs, after two minutes at 35% or more, if another candidate's has 10% or less | Not timed. In that run it would have left during the load, for a node with under 10% |
+| **The distributor leaves a crowded host,** between two epochs, after two minutes at 35% or more, if another candidate's has 15% or less. Idle cores do not count | Not timed. In that run it would have left during the load, for a node with under 10% |
 | The servers load while the copies are counted | Not timed: the shorter of two rounds to all nodes |
 | What is no burst after six windows is a feed | 7.4 s become about 1.5 |
 | The base's digest and sizes are kept, and a stack's changes are worked out once for both holders | 100 of 270 ms at 2,000 shards, timed step by step on made-up stacks |
 | The two minutes for which the queued expansions yield to a feed count from the last day | The late 0.4% of a day had taken them along, in an epoch of 20 s |
+
+**On 64 real nodes,** with two hops forced and no crowded distributor, the feed ran once before and once after the first five changes, with other work of this release and a restart between.
+
+| s | before | after |
+| --- | --- | --- |
+| the 18 or 19 stages between reading and writing, until their last tasks have ended | 0.97 | 0.89 |
+| their mail and barriers | 0.77 | **0.37** |
+| writing, until the last node has | 0.41 | 0.50 |
+| from there to the next epoch's first stage | 0.31 | 0.29 |
+| acknowledged to found, p99 of the worst client | 6.3 | 5.3 |
 
 A task's time cannot tell a crowded host from cold pages, which is why [light stages do not count](a-feed-on-cold-pages.md) towards a node's speed. Steal time can, and is known on an idle node too.
 

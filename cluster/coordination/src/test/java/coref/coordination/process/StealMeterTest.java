@@ -13,7 +13,7 @@ class StealMeterTest {
     for (int i = 0; i < ticks; i++) {
       idle += 100 - stolenPercent;
       stolen += stolenPercent;
-      meter.record("cpu  7 0 3 %d 0 0 1 %d 99 0".formatted(idle, stolen));
+      meter.record("cpu  7 0 3 %d 0 0 1 %d 99 0".formatted(idle, stolen), 1);
     }
   }
 
@@ -28,9 +28,17 @@ class StealMeterTest {
   }
 
   @Test
+  void idleCoresDoNotHideIt() {
+    for (int tick = 1; tick <= 60; tick++) {
+      meter.record("cpu  %d 0 0 %d 0 0 0 %d".formatted(100 * tick, 600 * tick, 100 * tick), 8);
+    }
+    assertThat(meter.percent()).isEqualTo(50);
+  }
+
+  @Test
   void aKernelWithoutThatColumnStealsNothing() {
-    meter.record("cpu  1 2 3 4");
-    meter.record("cpu  2 3 4 500");
+    meter.record("cpu  1 2 3 4", 1);
+    meter.record("cpu  2 3 4 500", 1);
     assertThat(meter.percent()).isZero();
   }
 }

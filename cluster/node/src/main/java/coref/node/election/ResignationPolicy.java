@@ -29,7 +29,7 @@ final class ResignationPolicy {
   /** With this much steal time, each call and each step of a publish takes several times longer. */
   private static final int CROWDED_PERCENT = 35;
 
-  private static final int QUIET_PERCENT = 10;
+  private static final int QUIET_PERCENT = 15;
 
   /** A successor has to learn the nodes' speeds again, so a passing crowd is sat out. */
   private static final Duration MAX_CROWDED = Duration.ofMinutes(2);
