@@ -53,7 +53,7 @@ By that run's times the load begins about 110 s sooner on 160 nodes, and 30 s on
 It has a price. With two of six parts held back until the first epoch was published, 1.5 million mentions (seed 71) had a B-cubed precision and recall of .9711 and .9570, against .9701 and .9590. That is a harder case than the rule allows.
 
 **Wrong guesses.** The first epoch's 169 s against the second's 97 were mostly not cold code: 35 s were the fit, 10 a slower first stage, and 8 went before that stage. Fitting beside the first two stages would save up to 25 s, and was not built.
-And the 26% that `timeline` gave to the JVM in `WriteSegmentsStage` need be neither collector nor compiler: that stage merges and compresses on threads of its own, which `trace` did not count as tasks. It does now.
+And the 26% that `timeline` gave to the JVM in `WriteSegmentsStage` are most likely that stage's own work. It merges and compresses on other threads than the task's, which end too soon for `trace` to follow. We tried to count them by name, and took that out again. In a load of 800,000 into `serve`, the collector had 3% of all CPU, and the profile was flat.
 
 ## A slow seed
 
