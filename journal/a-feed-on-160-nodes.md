@@ -31,11 +31,12 @@ The cause was that an epoch waited about 55 times for the slowest of 160 hosts, 
 | **A light pass avoids steal time.** A shard runs on its second holder if that one's host steals 8 points less. A node without shards gets no orders. It stays in the view, so no connection changes and it can stand in for a lost node | Not timed alone. In the traces, the last task of the 17 stages ends after 4.6 s in all, and after 2.5 s without the fifth of the nodes that had most steal time just before. That is an upper bound of the gain, since a shard's holders can both be crowded |
 | **The distributor leaves a crowded host,** between two epochs, after two minutes at 35% or more, if another candidate's has 15% or less. Idle cores do not count | Not timed. In that run it would have left during the load, for a node with under 10% |
 | The servers load while the copies are counted | Not timed: the shorter of two rounds to all nodes |
+| A short epoch waits for a first copy of each file for 1 s, and only for the others for 150 ms | Not timed. Among 500 nodes some file would always miss the 150 ms, and all nodes would be asked twice more |
 | What is no burst after six windows is a feed | 7.4 s become about 1.5 |
 | The base's digest and sizes are kept, and a stack's changes are worked out once for both holders | 100 of 270 ms at 2,000 shards, timed step by step on made-up stacks |
 | The two minutes for which the queued expansions yield to a feed count from the last day | The late 0.4% of a day had taken them along, in an epoch of 20 s |
 
-**On 64 real nodes,** with two hops forced and no crowded distributor, the feed ran once before and once after the first five changes, with other work of this release and a restart between.
+**On 64 real nodes,** with two hops forced and no crowded distributor, the feed ran once before and once after the changes to mail, steal time, loading and bursts, with other work of this release and a restart between.
 
 | s | before | after |
 | --- | --- | --- |

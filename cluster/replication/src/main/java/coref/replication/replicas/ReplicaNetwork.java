@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,21 +55,28 @@ public record ReplicaNetwork(
   public <T> Map<NodeAddress, T> askAll(
       Collection<NodeAddress> nodes, Duration timeout, Question<T> question)
       throws InterruptedIOException {
-    return askUntil(nodes, timeout, question, answer -> false);
+    return askUntil(nodes, () -> timeout, question, answer -> false);
   }
 
-  /** The same, but it waits for no further node once an answer has been found to be enough. */
+  /**
+   * The same, but it waits for no further node once an answer has been found to be enough.
+   *
+   * @param timeout may change with each answer, and counts from the start
+   */
   public <T> Map<NodeAddress, T> askUntil(
-      Collection<NodeAddress> nodes, Duration timeout, Question<T> question, Predicate<T> isEnough)
+      Collection<NodeAddress> nodes,
+      Supplier<Duration> timeout,
+      Question<T> question,
+      Predicate<T> isEnough)
       throws InterruptedIOException {
     CompletionService<T> calls = new ExecutorCompletionService<>(threads);
     IdentityHashMap<Future<T>, NodeAddress> asked = new IdentityHashMap<>();
     nodes.forEach(node -> asked.put(calls.submit(() -> question.ask(node)), node));
-    long deadline = now() + timeout.toNanos();
+    long start = now();
     Map<NodeAddress, T> arrived = new HashMap<>();
     try {
       while (!asked.isEmpty()) {
-        Future<T> call = calls.poll(deadline - now(), NANOSECONDS);
+        Future<T> call = calls.poll(start + timeout.get().toNanos() - now(), NANOSECONDS);
         if (call == null) {
           break;
         }

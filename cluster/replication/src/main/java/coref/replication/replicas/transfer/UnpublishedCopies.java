@@ -42,7 +42,10 @@ public final class UnpublishedCopies {
   /** No node comes back with another disk in this time, so one that has synced a file has it. */
   private static final Duration SHORT_EPOCH = Duration.ofSeconds(5);
 
-  /** For the answers in such an epoch, which a feed waits for. */
+  /**
+   * For the answers in such an epoch, which a feed waits for. It holds once a copy of each file is
+   * found, since giving up before that means asking all nodes again.
+   */
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(150);
 
   /** For the nodes that were silent, if no other has some file. */
@@ -119,12 +122,13 @@ public final class UnpublishedCopies {
       plan.keepersOf(segment).forEach(owner -> expected.put(owner, BlobFile.of(segment)));
       segment.replicas().forEach(it -> expected.put(NodeAddress.parse(it), BlobFile.of(segment)));
     }
+    int files = lacking.size();
     Multiset<Long> found = HashMultiset.create();
     Set<NodeAddress> answered =
         network
             .askUntil(
                 liveAmong(expected.keySet()),
-                timeout,
+                () -> found.elementSet().size() < files ? TIMEOUT : timeout,
                 node -> network.at(node).verified(List.copyOf(expected.get(node))),
                 ids -> {
                   found.addAll(ids);

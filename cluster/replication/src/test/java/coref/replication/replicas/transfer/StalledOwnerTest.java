@@ -126,12 +126,24 @@ final class StalledOwnerTest {
   }
 
   @Test
+  void anAnswerCanShortenTheWaitForTheOthers() throws Exception {
+    int[] answers = {0};
+    assertThat(
+            network.askUntil(
+                NODES,
+                () -> answers[0] < 3 ? Duration.ofDays(1) : Duration.ZERO,
+                node -> network.at(node).verified(List.of(file)),
+                ids -> ++answers[0] == NODES.size()))
+        .containsOnlyKeys(NODES.get(0), NODES.get(1), SPARE);
+  }
+
+  @Test
   void askingEndsWithTheAnswerThatIsEnough() throws Exception {
     int[] answers = {0};
     assertThat(
             network.askUntil(
                 NODES,
-                Duration.ofDays(1),
+                () -> Duration.ofDays(1),
                 node -> network.at(node).verified(List.of(file)),
                 ids -> ++answers[0] == 3))
         .containsOnlyKeys(NODES.get(0), NODES.get(1), SPARE);
