@@ -165,6 +165,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A lighter directory, and exact names first](a-lighter-directory.md)
 - [Values, filings and pages on one kind of list](values-filings-and-pages.md)
 - [Links, paths and relations, worked out on request](links-and-relations.md)
+- [Relations in a delta](relations-in-a-delta.md)
 - [Screening: finding aliases without a new table](screening-aliases.md)
 - [Confidence, the review queue, strictness and learning from answers](confidence.md)
 - [Evaluating by a user's own labels](evaluating-own-labels.md)

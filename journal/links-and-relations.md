@@ -15,7 +15,7 @@ An entity's links came from 200 of its mentions, and no paging could complete th
 
 A mention without relations adds no row, message or stage. One with relations adds a posting for each id that it names. No format number was raised for it: every release has lower ones, and so is rebuilt.
 
-The price is that a file of changes cannot change a relation without its party (`delta-forgets-relations`).
+The price is that a file of changes [has to read the stored parties](relations-in-a-delta.md) to change a relation.
 
 ## Complete pages
 
@@ -55,4 +55,6 @@ The first page was timed before the cache existed. The largest hub is in about o
 - The meter of replies was taken to bound a request's memory. It counts about a tenth of what a graph takes, so the graph is charged by its items.
 - With that, 100 requests at once beside a hub of 63,000 links got 2 answers, since nearly all were refused halfway. Three now run at a time, and 6 were answered (`burst-on-a-hub`, one run each).
 - A relation whose other mention is missing was simply ignored. So a company with an anonymous owner was called the ultimate one.
+- An erased owner was then shown as unknown, with her id, shares and dates, since another mention stated them. Now only a flag is left, and it ignores `on`: asking day by day would have given the dates away. The other mention's body stays as it was sent, since a mirror and an export have to equal the record.
+- Senzing's specification says that a role is the pointing record's, but its own mapper for Dun & Bradstreet has a subsidiary point to its `Direct Parent`. We follow the mapper.
 - The oracle in `random-histories` first asked about a few linked entities, and missed a planted fault in incoming relations. It now prefers entities that have relations.

@@ -24,14 +24,14 @@ Parts relied on any other run that was alive. A replacement has to know that the
 
 ## A late request of a killed replacement
 
-Its rows came after the next replacement had listed the source, and so stayed (`killed-replacement-adds-a-row`). Now a replacement notes its ticket for the source before it lists, and a gateway reads that note for each request of a replacement, between parsing and appending. Parts have tickets of their own, so they are known by the names and sizes of all files.
+Its rows came after the next replacement had listed the source, and so stayed (`killed-replacement-adds-a-row`). Now a replacement notes its ticket for the source before it lists, and a gateway reads that note for each request of a replacement, between parsing and appending. Parts have tickets of their own, so they are known by the contents of all files and the options. Two runs that agree in those send the same rows, so neither can harm the other. Each part reads all local files once more for that; of an object it takes the ETag. Names and sizes, which we used first, let in the rows of an earlier list of the same length.
 
 | option | why not |
 | --- | --- |
 | The epoch drops the rows of a fenced ticket | It is exact, but the fence would have to be in the log, in replays, exports and salvages, and reach every shard |
 | The gateway looks again after the append, and withdraws what it has stored | A late row with a higher revision would take the good row with it |
 
-**What is left:** a gateway that has passed the fence, and stalls before its append until the later command has taken its barrier, still adds its rows. So does a killed replacement in parts whose successor's files have the same names and sizes.
+**What is left:** a gateway that has passed the fence, and stalls before its append until the later command has taken its barrier, still adds its rows (`stalled-replacement-adds-a-row`). The fence and the log are two stores, and only the first option above makes them one.
 
 ## Tombstones
 

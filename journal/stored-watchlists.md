@@ -30,6 +30,11 @@ Its cursor is an id and not a place, so following somebody between two pages rep
 A browser test showed what the oracle had agreed to: a followed person who was merged had "lost" all her filings, and one that came after the merge
 was in no report, ever. Programs may rely on those lists, so they stay, and a merged entity also has `successor`, which compares what its id opened then and now.
 
+## Marking as seen
+
+`--mark-seen` passed an entity's changes beyond 1,000, and those before a later `--since`. It now refuses both, and `watch skip` goes on knowingly.
+Listing them all was not built: an epoch logs only 1,000 mentions for an entity, so the lost ones would take a scan of all changes. Whoever follows a hub needs `export --from`.
+
 ## Late requests
 
 Tickets would have needed a third kind, for readers. Each user's lists have one version instead, which outlasts their deletion.

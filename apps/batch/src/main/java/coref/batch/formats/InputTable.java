@@ -1,5 +1,6 @@
 package coref.batch.formats;
 
+import coref.batch.registers.Edge;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -75,6 +76,16 @@ public interface InputTable extends Closeable {
   /** The id that the row last read says is gone, if it is the deletion of a delta file. */
   default Optional<String> deletedId() {
     return Optional.empty();
+  }
+
+  /** Whether the file has changes to an earlier one. It reads only the first record. */
+  default boolean isDelta() throws IOException {
+    return false;
+  }
+
+  /** By their ids, the relations that a delta file adds or changes. */
+  default Map<String, List<Edge>> changedRelations() throws IOException {
+    return Map.of();
   }
 
   /** For the user: which parts of the file are not read as rows. */

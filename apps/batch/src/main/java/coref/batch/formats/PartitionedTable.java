@@ -3,6 +3,7 @@ package coref.batch.formats;
 import static coref.model.features.MentionAttributes.keyOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.batch.registers.Edge;
 import coref.inference.batch.InputFile;
 import java.io.IOException;
 import java.net.URLDecoder;
@@ -99,6 +100,16 @@ public final class PartitionedTable implements InputTable {
   @Override
   public Optional<String> deletedId() {
     return file.deletedId();
+  }
+
+  @Override
+  public boolean isDelta() throws IOException {
+    return file.isDelta();
+  }
+
+  @Override
+  public Map<String, List<Edge>> changedRelations() throws IOException {
+    return file.changedRelations();
   }
 
   @Override

@@ -2,6 +2,7 @@ package coref.batch.formats;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.batch.registers.Edge;
 import coref.batch.registers.Party;
 import coref.batch.registers.RegisterFile;
 import coref.inference.batch.InputFile;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Another program's JSON records of people and companies, as rows under the well-known keys. */
@@ -88,6 +90,21 @@ final class PartyTable implements InputTable {
   @Override
   public Optional<String> deletedId() {
     return party.isDeletion() ? Optional.of(party.first("id")) : Optional.empty();
+  }
+
+  @Override
+  public boolean isDelta() throws IOException {
+    boolean[] isDelta = {false};
+    JsonObjects.scan(
+        new JsonObjects(file, encoding),
+        all -> isDelta[0] = all.next() && register.beginsDelta(TREES.readTree(all.parser())));
+    return isDelta[0];
+  }
+
+  @Override
+  public Map<String, List<Edge>> changedRelations() throws IOException {
+    survey();
+    return register.changedRelations();
   }
 
   @Override

@@ -382,6 +382,12 @@ public final class InputOptions implements Serializable {
     return Optional.ofNullable(tableFormats.get(file.toString()));
   }
 
+  /** Whether the file is a delta of FollowTheMoney. It must not be a pipe. */
+  public boolean isDelta(InputFile file) throws IOException {
+    return formatOf(file).equals(Optional.of(TableFormat.FTM))
+        && table(file, header -> mapping.optimistic(file, header, numbered)).isDelta();
+  }
+
   /** Opens a table. The notes tell the user how it is read. */
   public TableMentionReader open(InputFile file, Consumer<String> notes) throws IOException {
     TableMentionReader table =

@@ -3,8 +3,10 @@ package coref.batch.registers;
 import static coref.batch.registers.FollowTheMoney.values;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.common.BadInputException;
 import coref.model.mentions.Relation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,16 +30,32 @@ public final class FollowTheMoneyRegister implements RegisterFile {
           "UnknownLink", new EdgeSchema("linked", "subject", "object"));
 
   private final RegisterRelations relations = new RegisterRelations();
-  private boolean isDelta;
+  private final Map<String, List<Edge>> changedRelations = new HashMap<>();
+
+  /** Null before the first record. */
+  private Boolean isDelta;
+
+  @Override
+  public boolean beginsDelta(JsonNode line) {
+    return FollowTheMoney.isDelta(line);
+  }
 
   @Override
   public void survey(JsonNode line) {
     JsonNode entity = entityOf(line);
-    isDelta |= FollowTheMoney.isDelta(line);
-    if (!isDeletion(line)) {
-      relations.addRecord(entity.path("id").asText(""), FollowTheMoney.typeOf(entity));
+    if (isDelta == null) {
+      isDelta = beginsDelta(line);
+    }
+    if (isDeletion(line)) {
+      changedRelations.remove(idOf(entity));
+    } else {
+      relations.addRecord(idOf(entity), FollowTheMoney.typeOf(entity));
       findEdges(entity);
     }
+  }
+
+  private static String idOf(JsonNode entity) {
+    return entity.path("id").asText("").strip();
   }
 
   private static JsonNode entityOf(JsonNode line) {
@@ -51,17 +69,10 @@ public final class FollowTheMoneyRegister implements RegisterFile {
   private void findEdges(JsonNode entity) {
     JsonNode properties = entity.path("properties");
     EdgeSchema schema = EDGES.get(entity.path("schema").asText());
+    String id = idOf(entity);
     if (schema != null) {
-      Relation.Terms terms = termsOf(properties);
-      for (String from : ids(properties, schema.from)) {
-        ids(properties, schema.to)
-            .forEach(
-                to ->
-                    relations.add(
-                        from, new Relation(to, /* outgoing= */ true, schema.kind, terms)));
-      }
+      addEdges(id.isEmpty() ? null : id, schema, properties);
     }
-    String id = entity.path("id").asText("").strip();
     ids(properties, "parent").stream()
         .filter(it -> !it.isEmpty())
         .forEach(parent -> addParent(id, parent));
@@ -73,6 +84,20 @@ public final class FollowTheMoneyRegister implements RegisterFile {
         .flatMap(JsonNode::valueStream)
         .filter(JsonNode::isObject)
         .forEach(this::findEdges);
+  }
+
+  private void addEdges(String id, EdgeSchema schema, JsonNode properties) {
+    Relation.Terms terms = termsOf(properties);
+    List<Edge> edges = new ArrayList<>();
+    for (String from : ids(properties, schema.from)) {
+      for (String to : ids(properties, schema.to)) {
+        edges.add(new Edge(from, new Relation(to, /* outgoing= */ true, schema.kind, terms, id)));
+      }
+    }
+    edges.forEach(edge -> relations.add(edge.holder(), edge.relation()));
+    if (isDelta && id != null) {
+      changedRelations.put(id, edges.stream().filter(Edge::hasBothEnds).toList());
+    }
   }
 
   private void addParent(String subsidiary, String parent) {
@@ -101,16 +126,22 @@ public final class FollowTheMoneyRegister implements RegisterFile {
 
   @Override
   public List<String> endSurvey() {
-    List<String> notes = new ArrayList<>(relations.assign());
-    if (isDelta) {
-      notes.add(
-          "a delta does not keep relations up to date: a party that it changes has only those of this file, and a deleted relation stays. For relations, load the whole data set with --replace");
-    }
-    return notes;
+    List<String> notes = relations.assign();
+    // The ends that a delta lacks may be stored.
+    return changedRelations.isEmpty() ? notes : List.of();
+  }
+
+  @Override
+  public Map<String, List<Edge>> changedRelations() {
+    return changedRelations;
   }
 
   @Override
   public Optional<Party> read(JsonNode line) {
+    if (FollowTheMoney.isDelta(line) && !isDelta) {
+      throw new BadInputException(
+          "this is a line of a delta, and the file's first is not; send the delta as a file of its own");
+    }
     Party party = FollowTheMoney.read(line);
     return EDGES.containsKey(party.first("type"))
         ? Optional.empty()

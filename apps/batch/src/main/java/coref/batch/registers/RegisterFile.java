@@ -2,6 +2,7 @@ package coref.batch.registers;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -14,6 +15,16 @@ public interface RegisterFile {
 
   /** Ends the survey, and returns what the user should know of its findings. */
   List<String> endSurvey();
+
+  /** Whether a file that begins with this record has changes to an earlier one. */
+  default boolean beginsDelta(JsonNode record) {
+    return false;
+  }
+
+  /** By their ids, the relations that a surveyed delta adds or changes. One may have no edge. */
+  default Map<String, List<Edge>> changedRelations() {
+    return Map.of();
+  }
 
   /** Takes each record again. Empty for a relation, or for a record that a later one replaces. */
   Optional<Party> read(JsonNode record);

@@ -16,9 +16,6 @@ import java.util.Set;
 
 /** Collects a file's relations, and gives each to one of its ends that the file has. */
 final class RegisterRelations {
-  /** {@code relation} is as the record with this id would state it. */
-  private record Edge(String holder, Relation relation) {}
-
   private final LongSet parties = new LongOpenHashSet();
   private final Set<Edge> edges = new HashSet<>();
   private final Map<String, List<Relation>> byHolder = new HashMap<>();
@@ -36,8 +33,9 @@ final class RegisterRelations {
    * both ends, so repeats count once.
    */
   void add(String holder, Relation relation) {
-    if (!holder.isBlank() && !relation.other().isBlank()) {
-      edges.add(new Edge(holder, relation));
+    Edge edge = new Edge(holder, relation);
+    if (edge.hasBothEnds()) {
+      edges.add(edge);
     } else {
       lackingAnEnd++;
     }
@@ -51,14 +49,12 @@ final class RegisterRelations {
     List<Edge> sorted = new ArrayList<>(edges);
     sorted.sort(
         Comparator.comparing(Edge::holder)
-            .thenComparing(it -> it.relation.other())
-            .thenComparing(it -> it.relation.toString()));
+            .thenComparing(it -> it.relation().other())
+            .thenComparing(it -> it.relation().toString()));
     for (Edge edge : sorted) {
-      String other = edge.relation.other();
-      boolean isHeld =
-          give(edge.holder, edge.relation) || give(other, edge.relation.reversed(edge.holder));
+      boolean isHeld = give(edge) || give(edge.reversed());
       leftOut += isHeld ? 0 : 1;
-      dangling += isHeld && !(isParty(edge.holder) && isParty(other)) ? 1 : 0;
+      dangling += isHeld && !(isParty(edge.holder()) && isParty(edge.relation().other())) ? 1 : 0;
     }
     edges.clear();
     List<String> notes = new ArrayList<>();
@@ -85,12 +81,12 @@ final class RegisterRelations {
     return parties.contains(Hashes.of(id));
   }
 
-  private boolean give(String holder, Relation relation) {
-    if (!isParty(holder)) {
+  private boolean give(Edge edge) {
+    if (!isParty(edge.holder())) {
       return false;
     }
-    List<Relation> own = byHolder.computeIfAbsent(holder, absent -> new ArrayList<>(1));
-    return own.size() < RelationJson.MAX_PER_MENTION && own.add(relation);
+    List<Relation> own = byHolder.computeIfAbsent(edge.holder(), absent -> new ArrayList<>(1));
+    return own.size() < RelationJson.MAX_PER_MENTION && own.add(edge.relation());
   }
 
   /** The party, with the relations that it holds. */

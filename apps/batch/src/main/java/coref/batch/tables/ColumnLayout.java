@@ -207,6 +207,10 @@ final class ColumnLayout {
     return mapping.prefixed() ? source.qualify(id) : MentionJson.checkId(id);
   }
 
+  boolean hasRelations() {
+    return sources.containsKey(RelationJson.FIELD);
+  }
+
   /** The row as a mention, which is yet to be checked. An empty cell counts as absent. */
   Mention mention(InputTable.InputRow row, Source source, long number) {
     if (row.cells().size() == 1 && header.size() > 1 && row.cells().get(0).startsWith("```")) {

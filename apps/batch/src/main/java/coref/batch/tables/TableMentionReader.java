@@ -4,15 +4,18 @@ import static java.util.stream.Collectors.joining;
 
 import coref.batch.formats.InputTable;
 import coref.batch.profile.InputProfile;
+import coref.batch.registers.Edge;
 import coref.common.BadInputException;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.model.mentions.Relation;
 import coref.model.mentions.RelationJson;
 import coref.model.mentions.Source;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +42,6 @@ public final class TableMentionReader implements Closeable {
   private InputProfile profile;
   private BadRowConsumer badRows;
   private Consumer<String> deletions;
-  private boolean hasDeletions;
   private Mention mention;
   private long skipped;
 
@@ -122,7 +124,7 @@ public final class TableMentionReader implements Closeable {
     if (skipped > 0) {
       notes.accept(file + ": rows left out: " + skipped);
     }
-    if (mention == null && !hasDeletions && !file.inFolder()) {
+    if (mention == null && !file.inFolder() && (deletions == null || !table.isDelta())) {
       throw new BadInputException(file + ": no row holds a mention");
     }
     if (profile != null) {
@@ -138,8 +140,7 @@ public final class TableMentionReader implements Closeable {
         return false;
       }
       if (deletions != null && table.deletedId().isPresent()) {
-        deletions.accept(layout.storedId(table.deletedId().get(), idPrefix));
-        hasDeletions = true;
+        deletions.accept(storedId(table.deletedId().get()));
         return false;
       }
       Optional<String> kind = table.hasOtherKinds() ? layout.otherKind(row) : Optional.empty();
@@ -194,6 +195,33 @@ public final class TableMentionReader implements Closeable {
 
   private String where() {
     return file + ":" + number() + ": ";
+  }
+
+  /** As {@link InputTable#changedRelations}, with the ids as they are stored. */
+  public Map<String, List<Edge>> changedRelations() throws IOException {
+    Map<String, List<Edge>> stored = new HashMap<>();
+    try {
+      if (layout.hasRelations()) {
+        table
+            .changedRelations()
+            .forEach(
+                (id, edges) -> stored.put(storedId(id), edges.stream().map(this::stored).toList()));
+      }
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ": in a relation: " + e.getMessage());
+    }
+    return stored;
+  }
+
+  private Edge stored(Edge edge) {
+    Relation relation = edge.relation();
+    return new Edge(
+        storedId(edge.holder()),
+        relation.withIds(storedId(relation.other()), storedId(relation.id())));
+  }
+
+  private String storedId(String id) {
+    return layout.storedId(id, idPrefix);
   }
 
   /** Whether a column gives each row's revision. */

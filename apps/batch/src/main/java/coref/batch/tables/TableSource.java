@@ -39,6 +39,15 @@ public record TableSource(
     }
   }
 
+  /** As {@link InputTable#isDelta}. */
+  public boolean isDelta() throws IOException {
+    try (InputTable table = open()) {
+      return table.isDelta();
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ": " + e.getMessage());
+    }
+  }
+
   InputTable open() throws IOException {
     Map<String, String> partition = PartitionedTable.partitionOf(file);
     InputTable table =

@@ -163,6 +163,10 @@ class RegisterFormatsTest {
     assertThatThrownBy(() -> read(delta, "ftm")).hasMessageContainingAll(":2:", "DEL", "gone");
     assertThat(read(delta, "ftm", "--skip-bad-rows")).extracting(Mention::id).containsExactly("a");
     assertThat(notes).anyMatch(note -> note.contains("left out") && note.contains("gone"));
+
+    String entity = "{\"id\":\"b\",\"schema\":\"Company\",\"properties\":{\"name\":[\"Nib\"]}}\n";
+    assertThatThrownBy(() -> read(entity + delta, "ftm"))
+        .hasMessageContainingAll(":2:", "of its own");
   }
 
   @Test
@@ -183,9 +187,9 @@ class RegisterFormatsTest {
 
     assertThat(relations(read(entities, "ftm", "--source", "s")))
         .containsExactly(
-            "s:a [{'to':'s:b','kind':'owns','share':60,'start':'2019-03-04'}]",
-            "s:b [{'to':'s:ship','kind':'owns','share_min':25,'share_max':50,'end':'2020','role':'from 2021'},"
-                + "{'from':'s:x','kind':'directs','role':'chair, until spring'}]");
+            "s:a [{'to':'s:b','kind':'owns','share':60,'start':'2019-03-04','id':'s:o'}]",
+            "s:b [{'to':'s:ship','kind':'owns','share_min':25,'share_max':50,'end':'2020','role':'from 2021','id':'s:p'},"
+                + "{'from':'s:x','kind':'directs','role':'chair, until spring','id':'s:d'}]");
     assertThat(notes)
         .anyMatch(note -> note.endsWith("relations read: 3"))
         .anyMatch(note -> note.matches(".*relations with one end.*: 2"))

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,7 +123,7 @@ final class LinkTable {
             parties.add(
                 Hashes.of(doc), out -> out.string(doc).string(change.entity()).string(source));
           }
-          for (Relation relation : new LinkedHashSet<>(RelationJson.of(mention))) {
+          for (Relation relation : distinctRelationsOf(mention)) {
             String json = RelationJson.format(List.of(relation));
             relations.add(
                 Hashes.of(relation.other()),
@@ -224,6 +223,14 @@ final class LinkTable {
         }
       }
     }
+  }
+
+  /** Those that differ only by their ids are one, as in every answer. */
+  private static List<Relation> distinctRelationsOf(Mention mention) {
+    return RelationJson.of(mention).stream()
+        .map(it -> it.withIds(it.other(), null))
+        .distinct()
+        .toList();
   }
 
   private void writeRelations(int number, LinkOutput table) throws IOException {

@@ -34,6 +34,13 @@ final class Deletions implements InputObserver {
     pending.add(id);
   }
 
+  /** Leaves out the ids of relations, which have gone with the new bodies of their mentions. */
+  void carriedOut(Set<String> ids) {
+    int before = pending.size();
+    ids.forEach(pending::remove);
+    acknowledged += before - pending.size();
+  }
+
   /** Call it once the mentions of this load are acknowledged. */
   void withdraw(TableLoad load) throws IOException, InterruptedException {
     if (pending.isEmpty()) {
@@ -42,7 +49,7 @@ final class Deletions implements InputObserver {
     long unknown = new BulkRemoval(client).withdraw(pending, load.number());
     if (unknown > 0) {
       user.printf(
-          "%d of %d deletions name no mention of the service, and change nothing. The first of all is of \"%s\".%n",
+          "%d of %d deletions name no mention or relation of the service, and change nothing. The first of all is of \"%s\".%n",
           unknown, pending.size(), pending.iterator().next());
     }
     acknowledged += pending.size();

@@ -2,6 +2,8 @@ package coref.cli.ingest;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Iterables;
+import coref.batch.formats.TableFormat;
 import coref.batch.options.InputOptions;
 import coref.batch.output.LocalPaths;
 import coref.batch.tables.NamedFile;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import picocli.CommandLine;
@@ -31,6 +34,9 @@ import picocli.CommandLine;
 final class FileIngest {
   /** About 200,000 mentions. A smaller load is one epoch, which needs no refit either. */
   private static final long MIN_BASE_BYTES = 64 << 20;
+
+  /** What deltas whose ids have no source are fenced under. */
+  private static final String NO_SOURCE = "ids without a source";
 
   /**
    * @param unchecked whether lines may be sent before all are checked
@@ -58,6 +64,9 @@ final class FileIngest {
 
   /** Null without --rejects. */
   private RejectsFile rejects;
+
+  /** Null unless the files are deltas to what is stored. */
+  private DeltaRelations delta;
 
   FileIngest(
       Options options,
@@ -130,7 +139,10 @@ final class FileIngest {
   private void sendFiles(BaseClient baseClient, IngestProgress progress)
       throws IOException, InterruptedException {
     try (baseClient) {
-      if (baseClient != null || checksLinesFirst() || checksIds()) {
+      if (baseClient == null && options.replacement == null && sendsDeltas()) {
+        delta = new DeltaRelations(new StoredRecords(client));
+      }
+      if (baseClient != null || delta != null || checksLinesFirst() || checksIds()) {
         progress.setActivity("checking the files");
         check(baseClient, progress);
       }
@@ -138,7 +150,41 @@ final class FileIngest {
           () -> ingestClient.acknowledged() == 0 ? baseStep : progress.describe(rejects));
       sendChecked(baseClient, progress);
     }
+    if (delta != null) {
+      deletions.carriedOut(delta.deletedRelations());
+    }
     deletions.withdraw(load);
+  }
+
+  /** A delta is applied to what was stored before its command, so nothing may come beside it. */
+  private boolean sendsDeltas() throws IOException {
+    List<InputFile> deltas = new ArrayList<>();
+    for (int i = 0; i < files.size(); i++) {
+      if (input.formatOf(files.get(i)).equals(Optional.of(TableFormat.FTM))) {
+        files.set(i, NamedFile.rereadable(files.get(i)));
+      }
+      if (input.isDelta(files.get(i))) {
+        deltas.add(files.get(i));
+      }
+    }
+    if (!deltas.isEmpty() && (part != null || deltas.size() < files.size())) {
+      throw new BadInputException(
+          deltas.get(0) + " is a delta; send it by a command of its own, without --parts.");
+    }
+    return !deltas.isEmpty();
+  }
+
+  /** As a replacement does, it keeps out the rows of an earlier command that it has not seen. */
+  private void planDelta(IngestProgress progress) throws IOException, InterruptedException {
+    FileLines lines = silentLines(delta);
+    for (InputFile file : files) {
+      lines.read(file, (line, number) -> {});
+    }
+    progress.setActivity("reading the stored relations that the delta changes");
+    load.beginReplacing(delta.source().isEmpty() ? NO_SOURCE : delta.source(), null);
+    Barrier.awaitHeld(client, new EpochFailureMonitor(client, options.failureTimeout));
+    delta.plan();
+    delta.notes().forEach(command.getErr()::println);
   }
 
   /** Of several parts, the one that sends the first share withdraws for all. */
@@ -261,10 +307,13 @@ final class FileIngest {
         ids.requireNoStrangers(client, command.getErr()::println);
       }
       if (options.replacement != null) {
-        load.beginReplacing(input.source(), part == null ? null : part.idOfAllFiles());
+        load.beginReplacing(input.source(), part == null ? null : part.idOfAllRows());
       }
       if (plans) {
         planReplacement(progress);
+      }
+      if (delta != null) {
+        planDelta(progress);
       }
     } catch (BadInputException e) {
       throw new BadInputException(
@@ -299,7 +348,8 @@ final class FileIngest {
           lines.onFile(
               number -> progress.setPosition("at file %d of %d".formatted(number, files.size())));
         }
-        ingestClient.send(files, lines);
+        ingestClient.send(
+            files, delta == null ? lines : new DeltaLines(lines, delta, Iterables.getLast(files)));
       }
     } catch (BadInputException e) {
       throw new BadInputException(

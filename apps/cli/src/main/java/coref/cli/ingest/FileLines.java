@@ -84,6 +84,7 @@ final class FileLines implements IngestClient.LineFormat {
         observer.mention(table.mention());
         lines.accept(table.line(), table.number());
       }
+      observer.changedRelations(table.changedRelations());
     }
   }
 

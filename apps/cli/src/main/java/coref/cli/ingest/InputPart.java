@@ -1,7 +1,11 @@
 package coref.cli.ingest;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
+import com.google.common.io.ByteStreams;
 import coref.cli.options.OptionChecks;
 import coref.client.CorefClient;
 import coref.common.BadInputException;
@@ -10,10 +14,12 @@ import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
 import coref.store.base.StagedSurvey;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import picocli.CommandLine.Option;
 
@@ -41,6 +47,7 @@ final class InputPart implements AutoCloseable {
 
   private boolean isOfBase;
   private List<InputFile> allFiles;
+  private Supplier<String> idOfAllRows;
   private int firstShare;
 
   /** By part, the files that this client leaves to others so far. */
@@ -66,6 +73,7 @@ final class InputPart implements AutoCloseable {
     Set<Integer> shares = new HashSet<>(Set.of(index));
     List<InputFile> divided = all.stream().filter(InputFile::inFolder).toList();
     allFiles = List.copyOf(all);
+    idOfAllRows = Suppliers.memoize(() -> computeIdOfAllRows(options));
     firstShare = divided.stream().mapToInt(file -> partOf(file.shortName())).min().orElse(index);
     if (count > 1 && !divided.isEmpty()) {
       listings = new PartListings(client, this, divided, options);
@@ -112,11 +120,30 @@ final class InputPart implements AutoCloseable {
     return allFiles;
   }
 
-  /** The same for each part that has listed the same files. */
-  String idOfAllFiles() {
+  /** The same for all runs that make the same rows of the input, and for no other. */
+  String idOfAllRows() {
+    return idOfAllRows.get();
+  }
+
+  private String computeIdOfAllRows(String options) {
     long sum =
-        allFiles.stream().mapToLong(it -> Hashes.of(Hashes.of(it.shortName()), it.size())).sum();
-    return "p" + Long.toHexString(sum);
+        allFiles.stream()
+            .mapToLong(it -> Hashes.of(Hashes.of(it.shortName()), contentOf(it)))
+            .sum();
+    return "p" + Long.toHexString(Hashes.of(sum, Hashes.of(options)));
+  }
+
+  /** Copies of a local folder differ in their times, but an object's ETag is the same for all. */
+  private static long contentOf(InputFile file) {
+    if (!(file instanceof LocalFile) && !file.version().isEmpty()) {
+      return Hashes.of(file.version());
+    }
+    try (HashingInputStream in = new HashingInputStream(Hashing.sha256(), file.open(0))) {
+      ByteStreams.exhaust(in);
+      return in.hash().asLong();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Refuses an input that could be this client's own as well as that of all. */

@@ -6,8 +6,9 @@ package coref.model.mentions;
  * @param other the other mention's id, which need not be stored
  * @param outgoing true if this mention owns, directs or the like; false if the other one does
  * @param kind in lower case
+ * @param id by which a file of changes names it, or null. Several relations may share one
  */
-public record Relation(String other, boolean outgoing, String kind, Terms terms) {
+public record Relation(String other, boolean outgoing, String kind, Terms terms, String id) {
   public static final String OWNS = "owns";
   public static final String DIRECTS = "directs";
 
@@ -23,8 +24,16 @@ public record Relation(String other, boolean outgoing, String kind, Terms terms)
     public static final Terms NONE = new Terms(null, null, null, null, null, null);
   }
 
+  public Relation(String other, boolean outgoing, String kind, Terms terms) {
+    this(other, outgoing, kind, terms, null);
+  }
+
   /** The same relation as the other mention would state it about the mention with this id. */
-  public Relation reversed(String id) {
-    return new Relation(id, !outgoing, kind, terms);
+  public Relation reversed(String mention) {
+    return new Relation(mention, !outgoing, kind, terms, id);
+  }
+
+  public Relation withIds(String otherMention, String ownId) {
+    return new Relation(otherMention, outgoing, kind, terms, ownId);
   }
 }

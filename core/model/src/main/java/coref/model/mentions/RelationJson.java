@@ -33,7 +33,9 @@ public final class RelationJson {
   public static final int MAX_ROLE_LENGTH = 256;
 
   private static final List<String> FIELDS =
-      List.of("to", "from", "kind", "share", "share_min", "share_max", "start", "end", "role");
+      List.of(
+          "to", "from", "kind", "share", "share_min", "share_max", "start", "end", "role", "id");
+  private static final List<String> IDS = List.of("to", "from", "id");
   private static final Pattern END = Pattern.compile("[\"'](to|from)\\\\?[\"'] ?:");
   private static final JsonFactory JSON = new JsonFactory();
   private static final Pattern LIST_OF_OBJECTS = Pattern.compile("\\[\\s*\\{");
@@ -149,7 +151,8 @@ public final class RelationJson {
         MentionJson.checkId(fields.get(outgoing ? "to" : "from")),
         outgoing,
         checkKind(fields.getOrDefault("kind", "")),
-        new Relation.Terms(share(fields, "share"), min, max, period.from(), period.to(), role));
+        new Relation.Terms(share(fields, "share"), min, max, period.from(), period.to(), role),
+        fields.containsKey("id") ? MentionJson.checkId(fields.get("id")) : null);
   }
 
   /** An end under another name would be ignored, and a former owner taken for a present one. */
@@ -201,6 +204,7 @@ public final class RelationJson {
             json.writeStringField(relation.outgoing() ? "to" : "from", relation.other());
             json.writeStringField("kind", relation.kind());
             writeTerms(relation.terms(), json);
+            writeText("id", relation.id(), json);
             json.writeEndObject();
           }
           json.writeEndArray();
@@ -264,6 +268,13 @@ public final class RelationJson {
     }
   }
 
+  /** The mention with these relations in place of its own. */
+  public static Mention with(Mention mention, List<Relation> relations) {
+    Map<String, String> extra = new HashMap<>(mention.extra());
+    extra.compute(FIELD, (field, old) -> relations.isEmpty() ? null : format(relations));
+    return mention.withExtra(extra);
+  }
+
   /** The mention with other ids in its relations. All else stays as it was sent. */
   static Mention withOtherIds(Mention mention, UnaryOperator<String> renaming) {
     if (!isStatedBy(mention)) {
@@ -287,7 +298,7 @@ public final class RelationJson {
         for (String key; (key = json.nextFieldName()) != null; ) {
           json.nextToken();
           String value = MentionJson.copy(json);
-          String id = key.equals("to") || key.equals("from") ? JsonValues.text(value) : "";
+          String id = IDS.contains(key) ? JsonValues.text(value) : "";
           out.writeFieldName(key);
           out.writeRawValue(id.isEmpty() ? value : JsonValues.quoted(renaming.apply(id)));
         }

@@ -7,6 +7,7 @@ import coref.dataflow.Sharding;
 import coref.dataflow.codec.Hashes;
 import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
+import coref.model.mentions.Relation;
 import coref.model.mentions.RelationJson;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
@@ -19,7 +20,8 @@ import java.util.List;
 
 /**
  * Leads from a filing to the handles of its mentions. Lists of the same kind lead from a mention's
- * id to the mentions that state a relation about it. Neither changes when mentions move.
+ * id to the mentions that state a relation about it, and from a relation's id to those that state
+ * it. None changes when mentions move.
  *
  * <p>A feed may give one {@code doc} to all its mentions, which no shard could take. So a list
  * stops growing at {@link #MAX_MENTIONS}, and is then marked as incomplete.
@@ -35,6 +37,8 @@ public final class DocumentIndex {
 
   /** Many sources give a filing the id of its mention. */
   private static final long RELATIONS_SALT = 1;
+
+  private static final long HOLDERS_SALT = 2;
 
   private final Exchange exchange;
   private final int share;
@@ -53,6 +57,10 @@ public final class DocumentIndex {
   /** It lies on the shard of the mention with this id, whether or not that is stored. */
   public static long keyOfRelationsTo(String id) {
     return Sharding.colocatedKey(ShardLookup.keyOf(id), Hashes.of(Hashes.of(id), RELATIONS_SALT));
+  }
+
+  public static long keyOfHoldersOf(String relation) {
+    return Sharding.key(Hashes.of(Hashes.of(relation), HOLDERS_SALT));
   }
 
   /** Reports that a mention's body has changed. Either is null if it had none, or has none. */
@@ -82,7 +90,12 @@ public final class DocumentIndex {
       return filing;
     }
     LongSet lists = new LongLinkedOpenHashSet(filing);
-    RelationJson.of(mention).forEach(relation -> lists.add(keyOfRelationsTo(relation.other())));
+    for (Relation relation : RelationJson.of(mention)) {
+      lists.add(keyOfRelationsTo(relation.other()));
+      if (relation.id() != null) {
+        lists.add(keyOfHoldersOf(relation.id()));
+      }
+    }
     return lists;
   }
 

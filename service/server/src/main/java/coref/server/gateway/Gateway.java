@@ -14,6 +14,7 @@ import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.access.Authenticator;
 import coref.server.gateway.access.GrantPause;
 import coref.server.gateway.access.UserCache;
+import coref.server.gateway.analysis.HolderEndpoint;
 import coref.server.gateway.analysis.LinkEndpoints;
 import coref.server.gateway.analysis.MatchEndpoint;
 import coref.server.gateway.analysis.ProfileEndpoints;
@@ -157,6 +158,8 @@ public final class Gateway implements AutoCloseable {
             Route.query("/v1/entities/{id}/owners", links::owners),
             Route.query("/v1/paths", links::paths),
             Route.query("/v1/documents/{id}", links::document),
+            Route.post(
+                "/v1/relations/holders", READ, new HolderEndpoint(epochs, uploads, queries)::post),
             Route.query("/v1/search", queries::search),
             Route.post("/v1/matches", READ, matches::post),
             Route.get("/v1/sources", READ, new SourceEndpoint(queries)::list),

@@ -55,6 +55,7 @@ final class AnsweredEntities {
           Map.entry("/v1/suggestions", List.of("suggestions/*/entities/*/id")),
           Map.entry("/v1/questions", List.of("questions/*/entities/*")),
           Map.entry("/v1/documents/{id}", List.of("mentions/*/entity")),
+          Map.entry("/v1/relations/holders", List.of("mentions/*/entity")),
           Map.entry("/v1/mentions", List.of("entities/*")),
           Map.entry("/v1/mentions/{id}", List.of("entity")),
           Map.entry("/v1/mentions/{id}/explanation", List.of("entity", "alternatives/*/entity")));

@@ -204,13 +204,17 @@ public final class LinkEndpoints {
     json.writeBooleanField("sampled", !page.complete());
     json.writeArrayFieldStart("mentions");
     for (DocumentReader.NamedMention named : page.mentions().items()) {
-      json.writeStartObject();
-      json.writeFieldName("mention");
-      MentionJson.write(named.mention(), json);
-      json.writeStringField("entity", named.entity());
-      json.writeEndObject();
+      writeMention(named.mention(), named.entity(), json);
     }
     json.writeEndArray();
     QueryEndpoints.writeNext(page.mentions(), json);
+  }
+
+  static void writeMention(Mention mention, String entity, JsonGenerator json) throws IOException {
+    json.writeStartObject();
+    json.writeFieldName("mention");
+    MentionJson.write(mention, json);
+    json.writeStringField("entity", entity);
+    json.writeEndObject();
   }
 }

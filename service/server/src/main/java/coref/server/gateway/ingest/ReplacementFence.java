@@ -68,7 +68,7 @@ public final class ReplacementFence {
     if (!latest.endsWith("." + claim.id)) {
       throw new ProblemException(
           409,
-          "A later command has begun to replace or drop \"%s\". Nothing of this request was stored."
+          "A later command has begun to replace, drop or apply a delta to \"%s\". Nothing of this request was stored."
               .formatted(claim.source));
     }
   }

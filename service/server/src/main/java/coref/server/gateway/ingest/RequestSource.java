@@ -55,11 +55,18 @@ public record RequestSource(Source named, String allowed) {
   }
 
   private void requireOwnSource(Relation relation) {
-    if (!relation.other().startsWith(allowed + ":")) {
+    requireOwnSource(relation.other());
+    if (relation.id() != null) {
+      requireOwnSource(relation.id());
+    }
+  }
+
+  private void requireOwnSource(String id) {
+    if (!id.startsWith(allowed + ":")) {
       throw new ProblemException(
           403,
           "This token may state relations only with ids that begin with \"%s:\", and \"%s\" does not. Nothing was stored."
-              .formatted(allowed, relation.other()));
+              .formatted(allowed, id));
     }
   }
 

@@ -1,0 +1,25 @@
+# Relations in a delta
+
+## The problem
+
+A relation lies in the mention of one of its ends. A delta of FollowTheMoney has it as a record of its own, and its `DEL` has only an id. So a sold company kept its owner, and a party whose birth date was corrected lost all that it owned (`delta-forgets-relations`). The command warned of that, and exited with 0.
+
+## Options
+
+All but the last lost on paper.
+
+| | |
+| --- | --- |
+| Refuse deltas | Each needs the whole data set again, and a listing of all mentions |
+| Relations as records of their own | They would need their own log entries, revisions, erasures, exports and salvage |
+| A withdrawal of the relation's id, which readers look up | It mends a deletion, but not a corrected party |
+| List the source, to find who holds an id | It reads every mention of the corpus, each day |
+| **A relation has an `id`, a list leads from that to its mentions, and the command sends those again** | Chosen. The log and the record do not change. The price is one more posting for a relation with an id |
+
+Reading and then writing can lose an update. So a delta takes [the fence of a replacement](replacing-a-source.md#a-late-request-of-a-killed-replacement) before it reads, and an earlier one that still runs gets a 409. It shares that fence's gap, a gateway that stalls just before it stores a request. Rows go before withdrawals, so a killed command can be run again: the relation of a deleted party has moved to its other end before the party goes.
+
+A party with a higher revision keeps its body, since a delta's row would lose, and only its relations with ids change. What an erased party would hold is dropped, as in a whole load. A relation of which neither end is stored is left out and counted, and does not return with an end.
+
+## How it is judged
+
+`random-deltas` changes a data set at random, kills or doubles the command, and erases and corrects parties. After each delta it compares the stored relations and the owners with those of the whole data set. It is apart from `random-histories`, whose model has no loads of tables.

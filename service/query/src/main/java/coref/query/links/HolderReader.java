@@ -1,0 +1,78 @@
+package coref.query.links;
+
+import coref.common.BadInputException;
+import coref.inference.schema.EntityIds;
+import coref.query.index.DocumentIndex;
+import coref.query.results.ResolvedMention;
+import coref.query.shard.ConfidenceQueries.MentionIdQuery;
+import coref.query.shard.MentionByIdQuery;
+import coref.query.shard.ShardClient;
+import coref.query.shard.TieQueries;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Finds the mentions that hold some records of a register. A party's record is a mention, and a
+ * relation's lies in the mention of one of its ends.
+ */
+public record HolderReader(ShardClient shards) {
+  public static final int MAX_IDS = 1000;
+
+  private static final int MAX_HOLDERS = 20_000;
+
+  /**
+   * @param mentions in the order of their ids
+   * @param erased those of the asked ids that are of erased mentions
+   */
+  public record Holders(List<ResolvedMention> mentions, List<String> erased) {}
+
+  /** The mentions that have one of these ids, or state a relation that has one. */
+  public CompletableFuture<Holders> read(List<String> ids) {
+    var named = shards.queryAll(ids.stream().map(TieQueries.EntityOfNamed::new).toList());
+    var stating = holdersOfRelations(ids);
+    return CompletableFuture.allOf(named, stating)
+        .thenCompose(done -> read(ids, named.join(), stating.join()));
+  }
+
+  private CompletableFuture<List<String>> holdersOfRelations(List<String> ids) {
+    List<Long> keys = ids.stream().map(DocumentIndex::keyOfHoldersOf).toList();
+    return MentionLists.read(shards, keys, MAX_HOLDERS, MentionLists.UNSLICED)
+        .thenCompose(
+            lists -> {
+              if (!IntStream.range(0, keys.size()).allMatch(lists::isWhole)) {
+                throw new BadInputException(
+                    "Over %d mentions state relations with these ids; give each relation its own"
+                        .formatted(MAX_HOLDERS));
+              }
+              return shards.queryAll(
+                  IntStream.range(0, keys.size())
+                      .mapToObj(lists::handles)
+                      .flatMapToLong(LongStream::of)
+                      .distinct()
+                      .mapToObj(MentionIdQuery::new)
+                      .toList());
+            });
+  }
+
+  private CompletableFuture<Holders> read(
+      List<String> ids, List<TieQueries.Named> named, List<String> stating) {
+    Set<String> stored = new TreeSet<>(stating);
+    List<String> erased = new ArrayList<>();
+    for (int i = 0; i < ids.size(); i++) {
+      if (named.get(i).isErased()) {
+        erased.add(ids.get(i));
+      } else if (named.get(i).entity() != EntityIds.NONE) {
+        stored.add(ids.get(i));
+      }
+    }
+    return shards
+        .queryAll(stored.stream().map(MentionByIdQuery::new).toList())
+        .thenApply(found -> new Holders(found.stream().flatMap(Optional::stream).toList(), erased));
+  }
+}
