@@ -18,7 +18,7 @@ All but the last lost on paper.
 
 Reading and then writing can lose an update. So a delta takes [the fence of a replacement](replacing-a-source.md#a-late-request-of-a-killed-replacement) before it reads, and an earlier one that still runs gets a 409. It shares that fence's gap, a gateway that stalls just before it stores a request. Rows go before withdrawals, so a killed command can be run again: the relation of a deleted party has moved to its other end before the party goes.
 
-A party with a higher revision keeps its body, since a delta's row would lose, and only its relations with ids change. What an erased party would hold is dropped, as in a whole load. A relation of which neither end is stored is left out and counted, and does not return with an end.
+A party with a higher revision keeps its body, since a delta's row would lose, and only its relations with ids change. If it is deleted and added again, that body returns. The first version missed this, and brought old relations back. Now the body is emptied of them before it goes, and is brought back before the command plans. What an erased party would hold is dropped, as in a whole load. A relation of which neither end is stored is left out and counted, and does not return with an end.
 
 ## How it is judged
 

@@ -130,7 +130,12 @@ public final class IngestClient {
 
   /** Returns once all of these lines are acknowledged. Messages call them by the name. */
   public void send(String name, LineSource lines) throws IOException, InterruptedException {
-    send(batchesOf(name, lines, () -> LineKind.MENTIONS, requestBytes));
+    send(name, LineKind.MENTIONS, lines);
+  }
+
+  public void send(String name, LineKind kind, LineSource lines)
+      throws IOException, InterruptedException {
+    send(batchesOf(name, lines, () -> kind, requestBytes));
   }
 
   void send(BatchSource batches) throws IOException, InterruptedException {

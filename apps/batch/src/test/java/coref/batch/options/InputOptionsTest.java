@@ -263,7 +263,7 @@ final class InputOptionsTest {
                 Map.of("alias", "Pepe Lee", "birth_date", "1971", "passport", "X1; X2"),
                 null,
                 0,
-                Map.of("relations", "[{\"to\":\"c1\",\"kind\":\"owns\"}]")),
+                Map.of("relations", "[{\"to\":\"c1\",\"kind\":\"owns\",\"id\":\"o1\"}]")),
             new Mention("p2", null, PERSON, "Ann Quill", Map.of(), null),
             new Mention(
                 "c1", null, Mention.Type.COMPANY, "Port of Hull", Map.of("country", "gb"), null));

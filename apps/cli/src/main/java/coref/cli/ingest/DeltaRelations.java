@@ -1,6 +1,7 @@
 package coref.cli.ingest;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import coref.batch.registers.Edge;
 import coref.model.mentions.Mention;
@@ -68,11 +69,28 @@ final class DeltaRelations implements InputObserver {
         Iterables.getFirst(Iterables.concat(sent.keySet(), changed.keySet(), deleted), ""));
   }
 
-  /** Call it when a snapshot has all that was sent before. */
-  void plan() throws IOException, InterruptedException {
+  /** Sends some of the delta's parties as they stand, and waits until a snapshot has them. */
+  interface Sender {
+    void sendNow(Set<String> ids) throws IOException, InterruptedException;
+  }
+
+  /** A withdrawn party returns in its highest revision, which can be read only once it is back. */
+  private void fetchNamed(Sender sender) throws IOException, InterruptedException {
     stored.fetch(
         Sets.union(sent.keySet(), Sets.union(changed.keySet(), deleted)),
         it -> RelationJson.isStatedBy(it) || isCorrected(it));
+    Set<String> returning =
+        new HashSet<>(Maps.filterValues(stored.withdrawn(), revision -> revision > 0).keySet());
+    returning.retainAll(sent.keySet());
+    if (!returning.isEmpty()) {
+      sender.sendNow(returning);
+      stored.fetch(returning, it -> true);
+    }
+  }
+
+  /** Call it when a snapshot has all that was sent before. */
+  void plan(Sender sender) throws IOException, InterruptedException {
+    fetchNamed(sender);
     List<Edge> homeless = new ArrayList<>();
     changed.values().forEach(homeless::addAll);
     for (Mention holder : new TreeMap<>(stored.mentions()).values()) {
@@ -81,7 +99,10 @@ final class DeltaRelations implements InputObserver {
         kept.stream()
             .filter(it -> it.id() != null)
             .forEach(it -> homeless.add(new Edge(holder.id(), it)));
-      } else {
+        kept.removeIf(it -> it.id() != null);
+      }
+      // A corrected body may return, and must not bring back what has changed since.
+      if (!deleted.contains(holder.id()) || isCorrected(holder)) {
         planned.put(holder.id(), kept);
       }
     }
@@ -150,13 +171,19 @@ final class DeltaRelations implements InputObserver {
         party, planned.getOrDefault(party.id(), new HashSet<>(sent.get(party.id()))));
   }
 
-  /** The stored mentions that have to be sent again, since their relations change. */
-  List<Mention> rewritten() {
+  /**
+   * The stored mentions that have to be sent again, since their relations change.
+   *
+   * @param ofDeleted whether to give those that the delta deletes, or the others. They have to be
+   *     stored last, or else a kill could lose a relation on its way to the other end
+   */
+  List<Mention> rewritten(boolean ofDeleted) {
     List<Mention> others = new ArrayList<>();
     planned.forEach(
         (id, relations) -> {
           Mention old = stored.mentions().get(id);
           if (old != null
+              && deleted.contains(id) == ofDeleted
               && !isReplaced(old)
               && !relations.equals(Set.copyOf(RelationJson.of(old)))) {
             others.add(withRelations(old, relations));

@@ -2,7 +2,6 @@ package coref.cli.ingest;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.collect.Iterables;
 import coref.batch.formats.TableFormat;
 import coref.batch.options.InputOptions;
 import coref.batch.output.LocalPaths;
@@ -35,9 +34,6 @@ final class FileIngest {
   /** About 200,000 mentions. A smaller load is one epoch, which needs no refit either. */
   private static final long MIN_BASE_BYTES = 64 << 20;
 
-  /** What deltas whose ids have no source are fenced under. */
-  private static final String NO_SOURCE = "ids without a source";
-
   /**
    * @param unchecked whether lines may be sent before all are checked
    * @param base whether the user has asked for a base
@@ -66,7 +62,7 @@ final class FileIngest {
   private RejectsFile rejects;
 
   /** Null unless the files are deltas to what is stored. */
-  private DeltaRelations delta;
+  private DeltaIngest delta;
 
   FileIngest(
       Options options,
@@ -140,7 +136,7 @@ final class FileIngest {
       throws IOException, InterruptedException {
     try (baseClient) {
       if (baseClient == null && options.replacement == null && sendsDeltas()) {
-        delta = new DeltaRelations(new StoredRecords(client));
+        delta = new DeltaIngest(files, client, ingestClient);
       }
       if (baseClient != null || delta != null || checksLinesFirst() || checksIds()) {
         progress.setActivity("checking the files");
@@ -149,9 +145,6 @@ final class FileIngest {
       progress.setActivity(
           () -> ingestClient.acknowledged() == 0 ? baseStep : progress.describe(rejects));
       sendChecked(baseClient, progress);
-    }
-    if (delta != null) {
-      deletions.carriedOut(delta.deletedRelations());
     }
     deletions.withdraw(load);
   }
@@ -172,19 +165,6 @@ final class FileIngest {
           deltas.get(0) + " is a delta; send it by a command of its own, without --parts.");
     }
     return !deltas.isEmpty();
-  }
-
-  /** As a replacement does, it keeps out the rows of an earlier command that it has not seen. */
-  private void planDelta(IngestProgress progress) throws IOException, InterruptedException {
-    FileLines lines = silentLines(delta);
-    for (InputFile file : files) {
-      lines.read(file, (line, number) -> {});
-    }
-    progress.setActivity("reading the stored relations that the delta changes");
-    load.beginReplacing(delta.source().isEmpty() ? NO_SOURCE : delta.source(), null);
-    Barrier.awaitHeld(client, new EpochFailureMonitor(client, options.failureTimeout));
-    delta.plan();
-    delta.notes().forEach(command.getErr()::println);
   }
 
   /** Of several parts, the one that sends the first share withdraws for all. */
@@ -313,7 +293,10 @@ final class FileIngest {
         planReplacement(progress);
       }
       if (delta != null) {
-        planDelta(progress);
+        progress.setActivity("reading the stored relations that the delta changes");
+        delta
+            .plan(this::silentLines, load, new EpochFailureMonitor(client, options.failureTimeout))
+            .forEach(command.getErr()::println);
       }
     } catch (BadInputException e) {
       throw new BadInputException(
@@ -348,8 +331,11 @@ final class FileIngest {
           lines.onFile(
               number -> progress.setPosition("at file %d of %d".formatted(number, files.size())));
         }
-        ingestClient.send(
-            files, delta == null ? lines : new DeltaLines(lines, delta, Iterables.getLast(files)));
+        if (delta == null) {
+          ingestClient.send(files, lines);
+        } else {
+          deletions.carriedOut(delta.send(lines));
+        }
       }
     } catch (BadInputException e) {
       throw new BadInputException(

@@ -28,6 +28,7 @@ final class StoredRecords {
   private final CorefClient client;
   private final Map<String, Mention> mentions = new ConcurrentHashMap<>();
   private final Set<String> erased = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> withdrawn = new ConcurrentHashMap<>();
 
   StoredRecords(CorefClient client) {
     this.client = client;
@@ -59,6 +60,7 @@ final class StoredRecords {
       return;
     }
     CorefClient.confirm(answer, "erased").forEach(id -> erased.add(id.asText()));
+    answer.path("withdrawn").forEachEntry((id, revision) -> withdrawn.put(id, revision.asLong()));
     for (JsonNode found : answer.path("mentions")) {
       byte[] line = JSON.writeValueAsBytes(found.get("mention"));
       Mention mention = MentionJson.parse(line, 0, line.length);
@@ -71,6 +73,11 @@ final class StoredRecords {
   /** By their ids. */
   Map<String, Mention> mentions() {
     return mentions;
+  }
+
+  /** The highest revisions of those that were withdrawn when they were first fetched. */
+  Map<String, Long> withdrawn() {
+    return withdrawn;
   }
 
   boolean isErased(String id) {

@@ -1,17 +1,18 @@
 package coref.query.links;
 
 import coref.common.BadInputException;
-import coref.inference.schema.EntityIds;
 import coref.query.index.DocumentIndex;
 import coref.query.results.ResolvedMention;
 import coref.query.shard.ConfidenceQueries.MentionIdQuery;
 import coref.query.shard.MentionByIdQuery;
+import coref.query.shard.MentionByIdQuery.HighestRevision;
 import coref.query.shard.ShardClient;
-import coref.query.shard.TieQueries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -29,12 +30,14 @@ public record HolderReader(ShardClient shards) {
   /**
    * @param mentions in the order of their ids
    * @param erased those of the asked ids that are of erased mentions
+   * @param withdrawn the highest revisions of those that are of withdrawn ones
    */
-  public record Holders(List<ResolvedMention> mentions, List<String> erased) {}
+  public record Holders(
+      List<ResolvedMention> mentions, List<String> erased, Map<String, Long> withdrawn) {}
 
   /** The mentions that have one of these ids, or state a relation that has one. */
   public CompletableFuture<Holders> read(List<String> ids) {
-    var named = shards.queryAll(ids.stream().map(TieQueries.EntityOfNamed::new).toList());
+    var named = shards.queryAll(ids.stream().map(HighestRevision::new).toList());
     var stating = holdersOfRelations(ids);
     return CompletableFuture.allOf(named, stating)
         .thenCompose(done -> read(ids, named.join(), stating.join()));
@@ -61,18 +64,25 @@ public record HolderReader(ShardClient shards) {
   }
 
   private CompletableFuture<Holders> read(
-      List<String> ids, List<TieQueries.Named> named, List<String> stating) {
+      List<String> ids, List<HighestRevision.Answer> named, List<String> stating) {
     Set<String> stored = new TreeSet<>(stating);
     List<String> erased = new ArrayList<>();
+    Map<String, Long> withdrawn = new TreeMap<>();
     for (int i = 0; i < ids.size(); i++) {
       if (named.get(i).isErased()) {
         erased.add(ids.get(i));
-      } else if (named.get(i).entity() != EntityIds.NONE) {
+      } else if (named.get(i).isStoredOrWithdrawn()) {
         stored.add(ids.get(i));
+        withdrawn.put(ids.get(i), named.get(i).revision());
       }
     }
     return shards
         .queryAll(stored.stream().map(MentionByIdQuery::new).toList())
-        .thenApply(found -> new Holders(found.stream().flatMap(Optional::stream).toList(), erased));
+        .thenApply(
+            found -> {
+              List<ResolvedMention> mentions = found.stream().flatMap(Optional::stream).toList();
+              mentions.forEach(it -> withdrawn.remove(it.mention().id()));
+              return new Holders(mentions, erased, withdrawn);
+            });
   }
 }

@@ -59,5 +59,6 @@ public record HolderEndpoint(
     }
     json.writeEndArray();
     json.writeObjectField("erased", holders.erased());
+    json.writeObjectField("withdrawn", holders.withdrawn());
   }
 }
