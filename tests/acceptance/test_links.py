@@ -3,6 +3,7 @@
 import csv
 import json
 import re
+from dataclasses import replace
 from datetime import date
 from pathlib import Path
 
@@ -119,6 +120,26 @@ def test_an_erased_owner_is_in_no_answer_about_links(client: Client, service: Se
     for on in None, "1985", "1990":
         owners = client.owners(owned, on=on)
         assert (owners.ultimate, owners.unknown) == ([], {owner: []})
+
+
+def test_a_delta_ends_an_ownership_and_comes_alone(client: Client, service: Service, tmp_path: Path) -> None:
+    def record(id: str, schema: str, **properties: str) -> dict[str, object]:
+        return {"id": id, "schema": schema, "properties": {name: [value] for name, value in properties.items()}}
+
+    whole, delta, options = tmp_path / "whole.json", tmp_path / "delta.json", ("--format", "ftm", "--wait")
+    parties = [record("dl-p", "Person", name="Leocadia Brandwhistle"), record("dl-c", "Company", name="Osprey Kilns")]
+    whole.write_text("\n".join(map(json.dumps, [*parties, record("dl-o", "Ownership", owner="dl-p", asset="dl-c")])))
+    ended = record("dl-o", "Ownership", owner="dl-p", asset="dl-c", endDate="2019")
+    delta.write_text(json.dumps({"op": "MOD", "entity": ended}))
+    assert "a command of its own" in service.run("ingest", whole, delta, *options, expect=2).stderr
+    service.run("ingest", whole, *options)
+    assert "added or changed: 1" in service.run("ingest", delta, *options).stderr
+    company = client.mention("dl-c").entity
+    assert [len(client.owners(company, on=year).links) for year in ("2019", "2020")] == [1, 0]
+
+    client.set_rights("dl-feed", ["ingest"])
+    feed = replace(service, token=client.create_token("dl-feed").token)
+    assert "read" in feed.run("ingest", delta, *options, expect=1).stderr.splitlines()[-1]
 
 
 def test_an_export_has_the_links_as_a_table(service: Service, ids: dict[str, str], tmp_path: Path) -> None:
