@@ -3,11 +3,14 @@ package coref.node.server;
 import static coref.client.CorefClient.encode;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.dataflow.Sharding;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.URLConnection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
@@ -37,6 +40,7 @@ final class JitWarmup implements Runnable {
   private static final long LARGE_EPOCH_MENTIONS = 10_000;
 
   private static final int QUERIES = 3_000;
+  private static final int SAMPLE = QUERIES / 2;
   private static final long PAUSE_MILLIS = 20;
 
   /** At full pace the warm-ups take half of each core, and a feed's epochs four times as long. */
@@ -89,10 +93,11 @@ final class JitWarmup implements Runnable {
   @Override
   public void run() {
     try {
-      while (mentions.getAsLong() < MIN_MENTIONS) {
+      long corpus;
+      while ((corpus = mentions.getAsLong()) < MIN_MENTIONS) {
         sleeper.sleep(1_000);
       }
-      for (JsonNode mention : sample()) {
+      for (JsonNode mention : sample(corpus)) {
         if (awaitIdle()) {
           askAbout(mention);
         }
@@ -120,11 +125,16 @@ final class JitWarmup implements Runnable {
     return false;
   }
 
-  private List<JsonNode> sample() throws IOException {
-    long parts = mentions.getAsLong() / (QUERIES / 2);
+  private List<JsonNode> sample(long corpus) throws IOException {
+    long parts = Math.min(corpus / SAMPLE, Sharding.BUCKETS);
     long part = ThreadLocalRandom.current().nextLong(parts);
     try (InputStream lines = open("snapshots/latest/mentions?part=" + part + "&parts=" + parts)) {
-      return json.readerFor(JsonNode.class).<JsonNode>readValues(lines).readAll();
+      MappingIterator<JsonNode> all = json.readerFor(JsonNode.class).readValues(lines);
+      List<JsonNode> sample = new ArrayList<>();
+      while (sample.size() < SAMPLE && all.hasNextValue()) {
+        sample.add(all.nextValue());
+      }
+      return sample;
     }
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import coref.query.results.HandleRange;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -16,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 class JitWarmupTest {
   private final AtomicLong sleptMillis = new AtomicLong();
+  private long corpus = 1_000_000;
+  private String sampleUrl;
 
   /** What is asked, after the sample, of a gateway that has one mention. */
   private List<String> asked(LongSupplier queries, JitWarmup.Backlog backlog) throws IOException {
@@ -34,7 +37,8 @@ class JitWarmupTest {
     gateway.start();
     try {
       URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
-      new JitWarmup(url, "token", () -> 1_000_000, queries, backlog, sleptMillis::addAndGet).run();
+      new JitWarmup(url, "token", () -> corpus, queries, backlog, sleptMillis::addAndGet).run();
+      sampleUrl = paths.get(0);
       return paths.subList(1, paths.size());
     } finally {
       gateway.stop(0);
@@ -46,6 +50,15 @@ class JitWarmupTest {
     assertThat(asked(() -> 0, () -> 2_000))
         .containsExactly(
             "/v1/mentions/f%231", "/v1/entities/e1?limit=10", "/v1/search?similar=true&name=Ada");
+  }
+
+  @Test
+  void theSampleOfALargeCorpusIsAPartThatTheServiceOffers() throws IOException {
+    corpus = 384_000_000;
+    assertThat(asked(() -> 0, () -> 0)).hasSize(3);
+    String[] words = sampleUrl.split("[=&]", -1);
+    assertThat(HandleRange.of(Integer.parseInt(words[1]), Integer.parseInt(words[3])))
+        .isNotEqualTo(HandleRange.ALL);
   }
 
   @Test
