@@ -275,6 +275,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Measuring the main job without flattering it](measuring-the-main-job.md)
 - [Earlier runs of the main job](earlier-runs-of-the-main-job.md)
 - [What 0.4.0 costs the main job](cost-of-0.4.0.md)
+- [What sources, relations, links and watchlists cost a day](cost-of-features.md)
 
 **Input**
 

@@ -23,3 +23,11 @@ A party with a higher revision keeps its body, since a delta's row would lose, a
 ## How it is judged
 
 `random-deltas` changes a data set at random, kills or doubles the command, and erases and corrects parties. After each delta it compares the stored relations and the owners with those of the whole data set. It is apart from `random-histories`, whose model has no loads of tables.
+
+## Times
+
+One run each of `coref ingest --wait` against `coref serve` with three threads, on a machine with a load of 120. Loading 200,000 parties with 100,000 ownerships took 44 s. A delta of 30,000 lines, a third of them ownerships and a third deletions, took 18 s, and sent 14,442 stored mentions again. A delta of one line took 3.1 s.
+
+## What is left
+
+A file of only the new statements of BODS has the same fault (`bods-update-forgets-owners`). Nothing marks it as one, and a relationship's dates follow from all its earlier statements, which are not stored.
