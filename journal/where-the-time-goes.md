@@ -293,3 +293,9 @@ A discrete-event model of uneven nodes and barriers was given the second day's s
 ## 64 nodes, to mend the tail
 
 **The question, written before the run.** Do the mends for slow machines and for a feed shorten a day and a feed's epoch? Only uneven machines with shared cores show that, and ten were too alike. We keep one cluster of 64, and run each build on the same machines. Each is built with relays from 32 nodes on, so that mail has two hops, as in a large cluster.
+
+## 550 nodes
+
+**The questions, written before the run.** Do the mends for slow machines, for a feed and for queries hold on hundreds of machines, with default settings, 2,000 queries a second and one name on 5 million? What does a day with three lost nodes cost there? Does `verify` pass?
+
+**Why not 1,000.** Starting the machines, the load, four days, a feed and the check take about 90 minutes. On 1,000 nodes that is 1,550 core-hours, and we can borrow 930. They would last 54 minutes there, which ends about when the load does. So we run the largest cluster that can be verified, at the same density.
