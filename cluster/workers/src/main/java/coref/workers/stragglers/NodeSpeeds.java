@@ -36,8 +36,11 @@ public final class NodeSpeeds {
   /** A slow node keeps a shard, so that its recovery shows. A starved one is dropped instead. */
   private static final double MAX_COST = 3.5;
 
-  /** A node that had to leave a stage counts as this many times slower than before. */
-  private static final double STARVED_FACTOR = 3;
+  /**
+   * A node that had to leave a stage counts as this many times slower than before. A usual one then
+   * misses only a pass or two, since its partners have to run its shards.
+   */
+  private static final double STARVED_FACTOR = 2.6;
 
   /** The first few stages are not yet taken at their word. */
   private static final double MIN_WEIGHT = 0.5;

@@ -51,7 +51,7 @@ class NodeSpeedsTest {
     speeds.recordStarved("once");
     speeds.recordStarved("twice");
     speeds.recordStarved("twice");
-    for (int stage = 0; stage < 100; stage++) {
+    for (int stage = 0; stage < 25; stage++) {
       speeds.record(stage(900, 900, 900), THREE_EACH);
     }
     assertThat(speeds.slowness("once")).isLessThan(2.5);
