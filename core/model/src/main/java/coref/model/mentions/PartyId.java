@@ -49,6 +49,8 @@ public record PartyId(String filing, int number) {
   /** Added to the number in a note, so that it withdraws no mention that has the note's id. */
   private static final long NOTE_OFFSET = -(1L << 62);
 
+  private static final String NOTE_SUFFIX = "###";
+
   private static final Pattern MARKS = Pattern.compile("\\p{M}+");
   private static final Pattern SEPARATORS = Pattern.compile("[^\\p{L}\\p{N}]+");
 
@@ -113,7 +115,7 @@ public record PartyId(String filing, int number) {
 
   public String format() {
     // Senders who count from zero have DOC#0 as an id of their own.
-    return filing + '#' + (number == GAP_NOTE ? "##" : number == EMPTY_LIST ? "#" : number);
+    return filing + (number == GAP_NOTE ? NOTE_SUFFIX : number == EMPTY_LIST ? "##" : "#" + number);
   }
 
   /**
@@ -123,6 +125,14 @@ public record PartyId(String filing, int number) {
   public Mention note() {
     String id = new PartyId(filing, GAP_NOTE).format();
     return Mention.withdrawal(id, NOTE_OFFSET + number - 1, Mention.LAST_TICKET);
+  }
+
+  /** The id under which it is stored, if the withdrawal is a {@link #note}. */
+  public static Optional<PartyId> ofNote(Mention withdrawal) {
+    String id = withdrawal.id();
+    return id.endsWith(NOTE_SUFFIX) && withdrawal.ticket() == Mention.LAST_TICKET
+        ? Optional.of(new PartyId(id.substring(0, id.length() - NOTE_SUFFIX.length()), GAP_NOTE))
+        : Optional.empty();
   }
 
   /** The number of the {@link #note} that has left this first kept revision. */

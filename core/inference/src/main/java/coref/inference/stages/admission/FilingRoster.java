@@ -237,13 +237,18 @@ final class FilingRoster {
   private void send(int number, Mention party, Consumer<Mention> out) {
     Mention numbered =
         party.without(PartyId.MARK).withIds(new PartyId(filing, number).format(), party.doc());
+    put(number, numbered);
+    out.accept(numbered);
+  }
+
+  /** Notes a body that admission will store before the next line. */
+  void put(int number, Mention numbered) {
     PartySlot known = slots.get(number);
     slots.put(
         number,
         known == null
             ? new PartySlot(number, numbered, Withdrawal.NO_REVISION, false, null)
             : known.with(numbered));
-    out.accept(numbered);
   }
 
   /** {@code stranger} is null unless the party is to be listed as a conflict. */

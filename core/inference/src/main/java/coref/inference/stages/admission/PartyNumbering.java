@@ -2,6 +2,7 @@ package coref.inference.stages.admission;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import coref.dataflow.Channel;
 import coref.dataflow.Channels;
@@ -14,6 +15,8 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -22,7 +25,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The stages that give ids to the parties of one-line filings, after a {@link ReadMentionsStage}
@@ -30,7 +36,7 @@ import java.util.TreeMap;
  *
  * <p>No table lists a filing's parties. Its numbers are dense, so the stages ask the ids {@code
  * FILING#1}, {@code FILING#2} and so on, until several in a row are unused, or as far as a {@link
- * PartyId#note} says.
+ * PartyId#note} says. An id also answers with the plain mentions that this pass brings for it.
  */
 final class PartyNumbering {
 
@@ -57,8 +63,13 @@ final class PartyNumbering {
     return new Channels().reads(others).maySend(others);
   }
 
-  private static void forwardOthers(Exchange exchange) {
-    forward(SentBody.CHANNEL, exchange);
+  private static void forwardOthers(Exchange exchange, Exchange.Receiver<SentBody> observer) {
+    exchange.forEach(
+        SentBody.CHANNEL,
+        (key, sent) -> {
+          observer.receive(key, sent);
+          exchange.send(SentBody.CHANNEL, key, sent);
+        });
     forward(DetectCommonValuesStage.PartialSketch.CHANNEL, exchange);
     forward(UpdateQuarantineStage.SUSPECTS, exchange);
   }
@@ -113,12 +124,13 @@ final class PartyNumbering {
             in -> new FoundSlot(in.string(), PartySlot.readFrom(in)));
   }
 
-  /** In a replay, it may also be the tombstone of a numbered party. */
+  /** It may also be a plain mention, or in a replay the tombstone of a numbered party. */
   @SuppressWarnings("ArrayRecordComponent") // Parties are never compared for equality.
-  private record Party(long epoch, PartyId id, Mention body, byte[] row) {
-    static Party of(SentBody sent) {
+  private record Party(long epoch, PartyId id, Mention body, byte[] row, boolean isPlain) {
+    static Party of(SentBody sent, boolean isPlain) {
       Mention body = ShardLookup.mentionOf(sent.body());
-      return new Party(sent.epoch(), PartyId.parse(body.id()).orElseThrow(), body, sent.body());
+      return new Party(
+          sent.epoch(), PartyId.parse(body.id()).orElseThrow(), body, sent.body(), isPlain);
     }
   }
 
@@ -127,13 +139,13 @@ final class PartyNumbering {
     @Override
     public Channels channels() {
       return others()
-          .reads(SentBody.PARTIES, FoundSlot.CHANNEL)
+          .reads(SentBody.PARTIES, FoundSlot.CHANNEL, SentBody.PLAIN_PARTIES)
           .maySend(SentBody.PARTIES, FoundSlot.REQUESTS);
     }
 
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      forwardOthers(exchange);
+      forwardOthers(exchange, (key, sent) -> {});
       Map<String, List<PartySlot>> slots = new HashMap<>();
       exchange.forEach(
           FoundSlot.CHANNEL,
@@ -141,17 +153,26 @@ final class PartyNumbering {
             slots.computeIfAbsent(found.filing, absent -> new ArrayList<>()).add(found.slot);
             exchange.budget().reserve(SLOT_BYTES);
           });
+      Map<String, List<Party>> plain = new HashMap<>();
+      exchange.forEach(
+          SentBody.PLAIN_PARTIES,
+          (key, sent) -> {
+            Party party = Party.of(sent, /* isPlain= */ true);
+            plain.computeIfAbsent(party.id.filing(), absent -> new ArrayList<>()).add(party);
+            exchange.budget().reserve(SLOT_BYTES);
+          });
       exchange.forEachKey(
           SentBody.PARTIES,
           (key, sent) ->
               sent.stream()
-                  .map(Party::of)
+                  .map(one -> Party.of(one, /* isPlain= */ false))
                   .collect(groupingBy(party -> party.id.filing(), TreeMap::new, toList()))
                   .forEach(
                       (filing, parties) ->
                           numberOrAsk(
                               filing,
                               parties,
+                              plain.getOrDefault(filing, List.of()),
                               slots.getOrDefault(filing, List.of()),
                               exchange,
                               counters)));
@@ -160,6 +181,7 @@ final class PartyNumbering {
     private void numberOrAsk(
         String filing,
         List<Party> parties,
+        List<Party> plain,
         List<PartySlot> slots,
         Exchange exchange,
         Counters counters) {
@@ -167,9 +189,14 @@ final class PartyNumbering {
         return;
       }
       int places = parties.stream().mapToInt(party -> party.id.number()).max().orElseThrow();
-      long lastUsed = slots.stream().mapToLong(PartySlot::highestNumber).max().orElse(0);
+      long lastUsed =
+          LongStream.concat(
+                  slots.stream().mapToLong(PartySlot::highestNumber),
+                  plain.stream().mapToLong(party -> party.id.number()))
+              .max()
+              .orElse(0);
       if (round > 0 && lastUsed + PartyId.UNUSED_IN_A_ROW <= reach(places, round - 1)) {
-        number(new FilingRoster(filing, slots), parties, exchange);
+        number(new FilingRoster(filing, slots), withPlain(parties, plain), exchange);
         return;
       }
       counters.add(UNFINISHED, 1);
@@ -190,6 +217,21 @@ final class PartyNumbering {
       return (long) (places - 1 + PartyId.ALWAYS_ASKED) << (2 * round);
     }
 
+    /** A plain mention that may have come in one of the lines is no earlier state of the filing. */
+    private static List<Party> withPlain(List<Party> parties, List<Party> plain) {
+      if (plain.isEmpty()) {
+        return parties;
+      }
+      Set<Long> mixedEpochs =
+          parties.stream()
+              .filter(it -> !it.body.isTombstone() && PartyId.isBesideNumberedParty(it.body))
+              .map(Party::epoch)
+              .collect(toSet());
+      return Stream.concat(
+              parties.stream(), plain.stream().filter(it -> !mixedEpochs.contains(it.epoch)))
+          .toList();
+    }
+
     /** A replay follows the order of the first epochs, each of which numbered before it erased. */
     private static void number(FilingRoster roster, List<Party> parties, Exchange exchange) {
       Map<Party, List<Party>> byVersion =
@@ -197,15 +239,21 @@ final class PartyNumbering {
               Comparator.comparingLong(Party::epoch)
                   .thenComparing(it -> it.body.isTombstone())
                   .thenComparingLong(it -> it.body.revision())
+                  .thenComparing(Party::isPlain)
                   // The longest first, so that a shorter one of its revision is seen to leave
                   // somebody out.
-                  .thenComparingInt(it -> -PartyId.markOf(it.body)));
+                  .thenComparingInt(it -> it.isPlain ? 0 : -PartyId.markOf(it.body)));
       parties.forEach(
           party -> byVersion.computeIfAbsent(party, absent -> new ArrayList<>()).add(party));
       byVersion.forEach(
           (first, version) -> {
             if (first.body.isTombstone()) {
               version.forEach(erased -> roster.erase(erased.id.number()));
+              return;
+            }
+            if (first.isPlain()) {
+              version.sort(Comparator.comparing(Party::row, Arrays::compareUnsigned));
+              version.forEach(plain -> roster.put(plain.id.number(), plain.body));
               return;
             }
             for (NavigableMap<Integer, Mention> line : linesOf(version)) {
@@ -238,27 +286,46 @@ final class PartyNumbering {
     public Channels channels() {
       return others()
           .reads(SentBody.PARTIES, FoundSlot.REQUESTS)
-          .maySend(SentBody.PARTIES, FoundSlot.CHANNEL);
+          .maySend(SentBody.PARTIES, FoundSlot.CHANNEL, SentBody.PLAIN_PARTIES);
     }
 
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      forwardOthers(exchange);
       forward(SentBody.PARTIES, exchange);
+      LongSet asked = new LongOpenHashSet();
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
       exchange.forEachKey(
           FoundSlot.REQUESTS,
           (key, ids) -> {
+            asked.add(key);
+            exchange.budget().reserve(2 * Long.BYTES);
             for (PartyId id : ids) {
-              PartySlot.find(id, lookup)
-                  .ifPresent(
-                      slot ->
-                          exchange.send(
-                              FoundSlot.CHANNEL,
-                              ShardLookup.keyOf(id.filing()),
-                              new FoundSlot(id.filing(), slot)));
+              PartySlot.find(id, lookup).ifPresent(slot -> report(id, slot, exchange));
             }
           });
+      forwardOthers(
+          exchange,
+          (key, sent) -> {
+            if (asked.contains(key)) {
+              reportUnstored(sent, exchange);
+            }
+          });
+    }
+
+    private static void reportUnstored(SentBody sent, Exchange exchange) {
+      Mention body = ShardLookup.mentionOf(sent.body());
+      if (body.isWithdrawal()) {
+        PartyId.ofNote(body).ifPresent(id -> report(id, PartySlot.ofNote(body), exchange));
+      } else if (!body.isTombstone()) {
+        PartyId.parse(body.id())
+            .ifPresent(
+                id -> exchange.send(SentBody.PLAIN_PARTIES, ShardLookup.keyOf(id.filing()), sent));
+      }
+    }
+
+    private static void report(PartyId id, PartySlot slot, Exchange exchange) {
+      exchange.send(
+          FoundSlot.CHANNEL, ShardLookup.keyOf(id.filing()), new FoundSlot(id.filing(), slot));
     }
   }
 }

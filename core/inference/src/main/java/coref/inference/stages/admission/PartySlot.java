@@ -36,6 +36,12 @@ record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, 
         new PartySlot(id.number(), body, firstKept, lookup.isWithdrawn(handle), null));
   }
 
+  /** For a {@link PartyId#note} that is not stored yet. */
+  static PartySlot ofNote(Mention note) {
+    long firstKept = Withdrawal.none(note.id()).and(note).firstKept();
+    return new PartySlot(PartyId.GAP_NOTE, null, firstKept, false, null);
+  }
+
   /** Null unless the party is erased, and its erasure has kept one. */
   PartyFingerprint fingerprint() {
     return erased == null ? null : erased.fingerprint();
@@ -57,9 +63,15 @@ record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, 
 
   /** After a body has been sent to it. */
   PartySlot with(Mention sent) {
-    return body == null || body.revision() >= sent.revision()
-        ? this
-        : new PartySlot(number, sent, firstKept, false, erased);
+    if (body == null || body.revision() > sent.revision()) {
+      return this;
+    }
+    if (body.revision() < sent.revision()) {
+      return new PartySlot(number, sent, firstKept, false, erased);
+    }
+    boolean wins =
+        !sent.guarded() && !sent.equals(body) && RankedBody.of(sent).beats(RankedBody.of(body));
+    return wins ? new PartySlot(number, sent, firstKept, isWithdrawn, erased) : this;
   }
 
   void writeTo(ByteWriter out) {

@@ -18,6 +18,10 @@ public record SentBody(long epoch, byte[] body, Verdict verdict) {
   public static final Channel<SentBody> PARTIES =
       Channel.of("parties", SentBody::writeTo, SentBody::readFrom);
 
+  /** To the same key: copies of the pass's mentions that bring one of that filing's numbers. */
+  static final Channel<SentBody> PLAIN_PARTIES =
+      Channel.of("plain_parties", SentBody::writeTo, SentBody::readFrom);
+
   public SentBody(long epoch, byte[] body) {
     this(epoch, body, Verdict.OPEN);
   }

@@ -242,8 +242,7 @@ final class PartyNumberingTest {
             line(2, "Ann Lee", "Cy Fox", "Di Orr"));
     epochs.forEach(this::admit);
     Map<Integer, String> first = served();
-    workers.close();
-    workers = new InMemoryWorkers(4, 1);
+    startAfresh();
     admit(new Replay(epochs));
 
     assertThat(served()).hasSize(3).isEqualTo(first);
@@ -294,6 +293,88 @@ final class PartyNumberingTest {
     admit(line(1, "Ann Lee", "Bob Day"));
 
     assertThat(served()).isEqualTo(Map.of(30, "Ann Lee", 22, "Bob Day"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 400})
+  void aLineFindsTheOlderPlainMentionsOfItsOwnPass(int number) {
+    List<Mention> plain = List.of(plain("Ann Lee", "f#1"), plain("Bob Day", "f#" + number));
+    admit(Stream.of(plain, line(1, "Bob Day")).flatMap(List::stream).toList());
+
+    assertThat(served()).isEqualTo(Map.of(number, "Bob Day"));
+    assertThat(conflicts).isZero();
+  }
+
+  @Test
+  void aPlainCorrectionInThePassOfItsLineComesAfterIt() {
+    Mention corrected = line(1, "Bob Daye").get(0).without(PartyId.MARK).withIds("f#2", "f");
+    admit(Stream.concat(Stream.of(corrected), line(0, "Ann Lee", "Bob Day").stream()).toList());
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Daye"));
+  }
+
+  @Test
+  void aLineKeepsAPartyThatItGivesItsOwnIdAndALowerRevision() {
+    byte[] json =
+        """
+        {"doc":"f","revision":1,"mentions":[{"type":"person","name":"Ann Lee"},
+        {"id":"f#2","revision":0,"type":"person","name":"Bob Day"}]}"""
+            .getBytes(UTF_8);
+    admit(FilingJson.parse(json, 0, json.length).orElseThrow());
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Day"));
+  }
+
+  @Test
+  void aReplayNumbersAsTheEpochsAroundPlainMentionsDid() {
+    List<List<Mention>> epochs =
+        List.of(
+            List.of(plain("Ann Lee", "f#3"), plain("Bob Day", "f#400"), plain("Cy Fox", "f#30")),
+            List.of(Mention.tombstone("f#30")),
+            line(1, "Cy Fox", "Di Orr", "Bob Day"),
+            List.of(plain("Eve Roy", "f#5")));
+    epochs.forEach(this::admit);
+    Map<Integer, String> first = served();
+    startAfresh();
+    admit(new Replay(epochs));
+
+    assertThat(first.values()).containsExactlyInAnyOrder("Di Orr", "Bob Day", "Eve Roy");
+    assertThat(served()).isEqualTo(first);
+  }
+
+  @Test
+  void soDoesAReplayOfRandomLinesPlainMentionsAndErasures() {
+    Random random = new Random(63);
+    List<String> names =
+        new ArrayList<>(List.of("Ann Lee", "Bob Day", "Cy Fox", "Di Orr", "Eve Roy", "Gus Kim"));
+    for (int history = 0; history < 500; history++) {
+      List<List<Mention>> epochs = new ArrayList<>();
+      startAfresh();
+      for (int step = 0; step < 5; step++) {
+        Collections.shuffle(names, random);
+        int number = List.of(1, 2, 3, 9, 10, 40, 700).get(random.nextInt(7));
+        String[] some = names.subList(0, 1 + random.nextInt(4)).toArray(String[]::new);
+        List<Mention> line = line(random.nextInt(4), some);
+        if (random.nextBoolean()) {
+          epochs.add(line);
+        } else if (served().containsKey(number) && random.nextBoolean()) {
+          epochs.add(List.of(Mention.tombstone("f#" + number)));
+        } else {
+          epochs.add(List.of(line.get(0).without(PartyId.MARK).withIds("f#" + number, "f")));
+        }
+        admit(epochs.get(step));
+      }
+      Map<Integer, String> first = served();
+      startAfresh();
+      admit(new Replay(epochs));
+
+      assertThat(served()).as("%s", epochs).isEqualTo(first);
+    }
+  }
+
+  private void startAfresh() {
+    workers.close();
+    workers = new InMemoryWorkers(4, 1);
   }
 
   @Test
