@@ -51,6 +51,8 @@ The search alone, with rows in memory. Each has 200,000 mentions and ten days.
 
 **`news` would fail the same check, before and now,** and the order of arrival is not the cause: from scratch under the base's model it has .785. There the planted cases are a small source of their own, with no birth date or identifier until the days, which may be why the two fits differ. We left that.
 
+`days-of-prose-lag-behind`, which is the benchmark itself on three nodes, holds with seed 9315.
+
 ## The cost
 
-It is tried once for 65 of a day's mentions. In `WorkCountsTest` a day's mention allocates 0.5% more, and sends 0.2% more. A base and `resolve` do not attach, and are unchanged.
+It is tried once for 65 of a day's mentions. On 500,000 `ordinary` mentions (seed 9601), deciding and clustering again took 1.8 µs of the search's 142 for a day's mention, by the threads' CPU clocks in one run on a busy machine. In `WorkCountsTest` a day's mention allocates 0.5% more, and sends 0.2% more. A base and `resolve` do not attach, and are unchanged.

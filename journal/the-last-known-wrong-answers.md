@@ -34,6 +34,7 @@ A plain mention can bring an id such as `DOC#40`, which a later line of that fil
 A note is a withdrawal of `DOC###`. It held its number as the first kept revision, and so would have withdrawn a sender's own mention with that id. The number now lies far below any revision.
 
 Another form had no gap at all. The numbering saw only stored mentions, so it missed plain ones of its own pass, and in a replay those of all earlier epochs. An id that is asked now also answers with the bodies that are on their way to it. They count in the order of epochs and revisions, and after a line of their own revision. Only a pass with one-line filings pays, by one look-up in a set for each body.
+Random histories then showed that a replay let the first of two bodies of one revision keep a number, where admission ranks them. It now ranks them too.
 A plain mention that comes in a later epoch than the line is a further party, since its sender has chosen the id.
 
 ### Gone mentions after a merge
