@@ -10,7 +10,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from command_line import at, within
-from harness import PORT, birth_date, coref, person, person_name, require, street_address, wait_for, word
+from harness import PORT, birth_date, coref, ndjson, person, person_name, require, street_address, wait_for, word
 from upkeep import Restartable, call, catch_up, decide
 
 OPTIONS = ["--threads", 2]
@@ -41,6 +41,12 @@ def restored(home, *arguments, options=OPTIONS):
         done = command(new, "restore", *arguments, check=False)
         settle(new)
         yield new, done
+
+
+def quarantine_in(saved: Path, ids: list[str]) -> None:
+    """Puts these mentions of an export into quarantine. No input is known that a service would put there."""
+    (saved / "quarantine-00000.ndjson").write_bytes(ndjson({"id": it, "error": "a bug"} for it in ids))
+    subprocess.run(["java", "-cp", "apps/cli/target/jars/*", "tests/cases/support/SealExport.java", saved], check=True)
 
 
 class Disk:
