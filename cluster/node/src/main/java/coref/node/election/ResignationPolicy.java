@@ -31,7 +31,7 @@ final class ResignationPolicy {
 
   private static final int QUIET_PERCENT = 15;
 
-  /** A successor has to learn the nodes' speeds again, so a passing crowd is sat out. */
+  /** A successor begins with cold code, so a passing crowd is sat out. */
   private static final Duration MAX_CROWDED = Duration.ofMinutes(2);
 
   private final Duration retention;
