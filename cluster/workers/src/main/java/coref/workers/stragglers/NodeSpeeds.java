@@ -48,7 +48,8 @@ public final class NodeSpeeds {
   private final Map<String, Double> excess = new HashMap<>();
   private double weight;
 
-  public synchronized void record(TaskTimes stage, IntFunction<String> runnerOfShard) {
+  /** It calls {@code runnerOfShard} without this lock, since that may take another. */
+  public void record(TaskTimes stage, IntFunction<String> runnerOfShard) {
     Map<String, Double> byNode =
         stage.tasks().stream()
             .collect(
@@ -56,9 +57,12 @@ public final class NodeSpeeds {
                     task -> runnerOfShard.apply(task.shard()),
                     collectingAndThen(toList(), NodeSpeeds::millisOfUsualTask)));
     double usual = byNode.isEmpty() ? 0 : Quantiles.median().compute(byNode.values());
-    if (usual < MIN_TASK_MILLIS) {
-      return;
+    if (usual >= MIN_TASK_MILLIS) {
+      add(byNode, usual);
     }
+  }
+
+  private synchronized void add(Map<String, Double> byNode, double usual) {
     double kept = Math.exp(-Math.min(usual / MEMORY_MILLIS, 1 / MIN_STAGES));
     double keptIfAbsent = Math.pow(kept, 1 / ABSENT_MEMORY_FACTOR);
     double weightOfPast = kept * Math.max(weight, MIN_WEIGHT);

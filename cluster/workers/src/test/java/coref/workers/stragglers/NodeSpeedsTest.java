@@ -58,6 +58,17 @@ class NodeSpeedsTest {
     assertThat(speeds.slowness("twice")).isGreaterThan(2.5);
   }
 
+  /** The registry names the runners under its own lock, and holds that while it asks for speeds. */
+  @Test
+  void theRunnersAreLookedUpWithoutTheLock() {
+    speeds.record(
+        stage(900, 900, 900),
+        shard -> {
+          assertThat(Thread.holdsLock(speeds)).isFalse();
+          return THREE_EACH.apply(shard);
+        });
+  }
+
   @Test
   void shortStagesCountForNothing() {
     speeds.record(stage(2, 2, 2, 2, 2, 2, 90, 90, 90), THREE_EACH);
