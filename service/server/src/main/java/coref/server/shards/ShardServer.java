@@ -83,16 +83,18 @@ public final class ShardServer implements AutoCloseable {
 
   /** Never blocks. */
   public CompletableFuture<byte[]> answer(ShardReadRequest read) {
-    return answer(read, queries::call);
+    return answer(read, null);
   }
 
-  /** The same for another node, which has asked the other copy once a read is very late. */
-  public CompletableFuture<byte[]> answerPeer(ShardReadRequest read) {
-    return answer(read, dispatcher::run);
+  /**
+   * For the one thread that serves other nodes. It may block on the disk, since they hedge their
+   * reads.
+   */
+  public CompletableFuture<byte[]> answerInlineIfFast(ShardReadRequest read) {
+    return answer(read, Thread.currentThread());
   }
 
-  private CompletableFuture<byte[]> answer(
-      ShardReadRequest read, Function<Callable<byte[]>, CompletableFuture<byte[]>> pool) {
+  private CompletableFuture<byte[]> answer(ShardReadRequest read, Thread mayBlock) {
     return using(
         read.stack(),
         read.bulk(),
@@ -100,7 +102,12 @@ public final class ShardServer implements AutoCloseable {
         view -> {
           Callable<byte[]> work =
               () -> ShardQueryHandler.answer(view, read.generation(), read.request());
-          return read.bulk() ? streams.call(work) : pool.apply(work);
+          if (read.bulk()) {
+            return streams.call(work);
+          }
+          return Thread.currentThread() == mayBlock
+              ? dispatcher.runInlineIfFast(work)
+              : queries.call(work);
         });
   }
 
