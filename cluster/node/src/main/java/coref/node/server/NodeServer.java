@@ -94,7 +94,7 @@ public final class NodeServer implements Deployment {
   private final BackupUploader uploader;
   private final EventLoop loop = new EventLoop();
 
-  /** It answers the peers, so that the gateway goes on if this node's disk stands still. */
+  /** It answers the peers, so that they do not wait behind this node's own clients. */
   private final EventLoop peerLoop = new EventLoop();
 
   private final BoundedThreadPool surveys = new BoundedThreadPool("cluster-state", 1);
@@ -215,7 +215,7 @@ public final class NodeServer implements Deployment {
 
   private CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload) {
     return switch (call) {
-      case READ -> server.answerInlineIfFast(ShardReadRequest.fromBytes(payload));
+      case READ -> server.answerPeer(ShardReadRequest.fromBytes(payload));
       case REGISTER_READ -> relay.answer(call, payload);
       case SHARE_RESPONSE -> responseOwner.answer(call, payload);
       case LOAD -> {

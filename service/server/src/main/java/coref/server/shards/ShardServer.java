@@ -83,18 +83,16 @@ public final class ShardServer implements AutoCloseable {
 
   /** Never blocks. */
   public CompletableFuture<byte[]> answer(ShardReadRequest read) {
-    return answer(read, null);
+    return answer(read, queries::call);
   }
 
-  /**
-   * For the one thread that serves other nodes. It may block on the disk, since they hedge their
-   * reads.
-   */
-  public CompletableFuture<byte[]> answerInlineIfFast(ShardReadRequest read) {
-    return answer(read, Thread.currentThread());
+  /** The same for another node, which has asked the other copy once a read is very late. */
+  public CompletableFuture<byte[]> answerPeer(ShardReadRequest read) {
+    return answer(read, dispatcher::run);
   }
 
-  private CompletableFuture<byte[]> answer(ShardReadRequest read, Thread mayBlock) {
+  private CompletableFuture<byte[]> answer(
+      ShardReadRequest read, Function<Callable<byte[]>, CompletableFuture<byte[]>> pool) {
     return using(
         read.stack(),
         read.bulk(),
@@ -102,12 +100,7 @@ public final class ShardServer implements AutoCloseable {
         view -> {
           Callable<byte[]> work =
               () -> ShardQueryHandler.answer(view, read.generation(), read.request());
-          if (read.bulk()) {
-            return streams.call(work);
-          }
-          return Thread.currentThread() == mayBlock
-              ? dispatcher.runInlineIfFast(work)
-              : queries.call(work);
+          return read.bulk() ? streams.call(work) : pool.apply(work);
         });
   }
 

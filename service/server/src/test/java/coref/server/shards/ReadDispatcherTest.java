@@ -25,38 +25,10 @@ class ReadDispatcherTest {
     pool.close();
   }
 
-  private boolean isReadHere(long takes) throws Exception {
-    Thread caller = Thread.currentThread();
+  @Test
+  void aReadThatFailsFailsItsFuture() {
     var reply =
-        dispatcher.runInlineIfFast(
-            () -> {
-              millis.addAndGet(takes);
-              return new byte[Thread.currentThread() == caller ? 1 : 0];
-            });
-    return reply.get(1, MINUTES).length == 1;
-  }
-
-  @Test
-  void quickReadsNeedNoOtherThread() throws Exception {
-    for (int i = 0; i < 1000; i++) {
-      assertThat(isReadHere(1)).isTrue();
-      millis.addAndGet(3);
-    }
-  }
-
-  @Test
-  void aSlowDiskHoldsTheCallerUpForAThirdOfItsTime() throws Exception {
-    int here = 0;
-    for (int i = 0; i < 300; i++) {
-      here += isReadHere(500) ? 1 : 0;
-    }
-    assertThat(here).isEqualTo(100);
-  }
-
-  @Test
-  void aReadThatFailsHereFailsItsFuture() {
-    var reply =
-        dispatcher.runInlineIfFast(
+        dispatcher.run(
             () -> {
               throw new IOException("bad");
             });
@@ -64,33 +36,31 @@ class ReadDispatcherTest {
   }
 
   @Test
-  void afterASlowReadOneThatWaitsForTheDiskHoldsUpNoOther() throws Exception {
+  void aReadThatWaitsForTheDiskHoldsUpNeitherTheCallerNorAnotherRead() throws Exception {
     CompletableFuture<byte[]> disk = new CompletableFuture<>();
     try (BoundedThreadPool two = new BoundedThreadPool("two", 2)) {
       ReadDispatcher both = new ReadDispatcher(two, () -> MILLISECONDS.toNanos(millis.get()));
-      both.runInlineIfFast(() -> new byte[(int) millis.addAndGet(500)]).join();
-      var stuck = both.runInlineIfFast(() -> disk.get(1, MINUTES));
-      assertThat(both.runInlineIfFast(() -> new byte[1]).get(1, MINUTES)).hasSize(1);
+      var stuck = both.run(() -> disk.get(1, MINUTES));
+      assertThat(both.run(() -> new byte[1]).get(1, MINUTES)).hasSize(1);
       disk.complete(new byte[2]);
       assertThat(stuck.get(1, MINUTES)).hasSize(2);
     }
   }
 
   @Test
-  void aReadThatThePoolRefusesFails() throws Exception {
-    assertThat(isReadHere(500)).isTrue();
+  void aReadThatThePoolRefusesFails() {
     pool.close();
-    assertThatThrownBy(() -> isReadHere(1)).hasCauseInstanceOf(RejectedExecutionException.class);
+    assertThatThrownBy(() -> dispatcher.run(() -> new byte[1]).join())
+        .hasCauseInstanceOf(RejectedExecutionException.class);
   }
 
   @Test
   void aReadThatHasWaitedTooLongIsRefusedAndTheNextIsDone() throws Exception {
     CompletableFuture<byte[]> disk = new CompletableFuture<>();
     var unused = pool.call(disk::get);
-    assertThat(isReadHere(60_000)).isTrue();
-    var stale = dispatcher.runInlineIfFast(() -> new byte[1]);
+    var stale = dispatcher.run(() -> new byte[1]);
     millis.addAndGet(5000);
-    var fresh = dispatcher.runInlineIfFast(() -> new byte[2]);
+    var fresh = dispatcher.run(() -> new byte[2]);
     disk.complete(new byte[0]);
     assertThatThrownBy(() -> stale.get(1, MINUTES)).hasCauseInstanceOf(BusyException.class);
     assertThat(fresh.get(1, MINUTES)).hasSize(2);
