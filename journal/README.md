@@ -246,6 +246,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Smaller profiles and patches, and why a third of the bytes did not go](smaller-profiles-and-patches.md)
 - [Prefetching a day's tables, and what a node writes](resident-tables.md)
 - [Cheaper queries: spellings, relays, similar names and screening](cheaper-queries.md)
+- [What a query waits for in a large cluster: its relay](waiting-for-a-relay.md)
 - [The cost of a score](the-cost-of-a-score.md)
 - [Less work in a day's stages](less-work-in-a-day.md)
 - [Cold code in a day, and what a warm one costs](cold-code-in-a-day.md)

@@ -1,5 +1,7 @@
 # Cheaper queries: spellings, relays, bounded similar names and batched screening
 
+Later, [a gateway's reads through a relay came to overlap](waiting-for-a-relay.md).
+
 ## The problem
 
 On 32 real one-core nodes, ten queries a second for each node made a day of 90 s take 137. A query cost about 20 ms of CPU over all nodes, where `serve` needs 0.5, and made about 23 calls between nodes at some 0.8 ms each.

@@ -25,7 +25,7 @@ A query made 4.5 calls, of which three are its round. Two thirds of the time are
 
 ## Queries during a feed
 
-They are still slower than in 0.3.0. `coref bench --nodes 12 --first-cpu 0 --mentions 90000 --day-mentions 15000 --days 1 --queries 240 --seed 7311 --warm-up 5 --pace 600 --pace-seconds 15 --set idle-search=off --no-verify`, in turn on an idle machine. The first run of 0.3.0 passed our limit of two minutes, and has no figures.
+They were slower than in 0.3.0, [until later](waiting-for-a-relay.md#what-it-gains). `coref bench --nodes 12 --first-cpu 0 --mentions 90000 --day-mentions 15000 --days 1 --queries 240 --seed 7311 --warm-up 5 --pace 600 --pace-seconds 15 --set idle-search=off --no-verify`, in turn on an idle machine. The first run of 0.3.0 passed our limit of two minutes, and has no figures.
 
 | | `1622d81b` | `3c96d6d85` |
 | --- | --- | --- |
