@@ -10,6 +10,6 @@ class PlantedBugs(unittest.TestCase):
         self.assertLessEqual(set(FAULTS_THAT_SHOW_IT), {patch.stem for patch in patches})
         for patch in [*patches, CHECKER.parents[1] / "bench/quarantine/bugs.patch"]:
             with self.subTest(patch.name):
-                command = ["patch", "-p1", "--dry-run", "--force", "--input", patch]
+                command = ["patch", "-p1", "--dry-run", "--force", "--fuzz=0", "--input", patch]
                 done = subprocess.run(command, cwd=CHECKER.parents[1], capture_output=True, text=True, check=False)
                 self.assertEqual(0, done.returncode, done.stdout + done.stderr)
