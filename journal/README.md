@@ -122,6 +122,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Wrong answers that a new user met](wrong-answers.md)
 - [Pages without a build tool](pages-without-a-build.md)
 - [Named users, and an audit trail beside erasure](named-users.md)
+- [Tokens that expire, and the right to export](expiry-and-the-right-to-export.md)
 - [Stored watchlists](stored-watchlists.md)
 - [Ranges of dates](ranges-of-dates.md)
 - [A release: an archive, and a wheel with its own Java](release.md)
@@ -210,8 +211,6 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A large run that loses machines](lost-machines-in-a-run.md)
 - [The distributor runs its own resident workers](resident-workers.md), and [both engines on real machines](engines-on-real-machines.md); [the full size](the-full-size.md), and [its heaviest tasks](the-heaviest-task.md); [a second attempt](three-billion.md)
 - [Preparing for a thousand workers](a-thousand-workers.md)
-- [A large run that loses machines](lost-machines-in-a-run.md)
-- [The distributor runs its own resident workers](resident-workers.md)
 - [Spark leaves the service](spark-leaves-the-service.md)
 - [Reads are confirmed by registers](reads-from-registers.md)
 - [The service on a stock Spark, and what that costs](stock-spark.md)

@@ -70,6 +70,6 @@ Light mail that a leader holds is lost with the view. The stage before is then o
 
 ## A day that waits for a restart
 
-When all of 64 nodes were restarted with a day in the log, its first stage took 85 s in place of 5, and its epoch 231 s. Six workers were left out for silence, two of them twice, and at least two lost their sessions with ZooKeeper. **This is not mended.**
+When all of 64 nodes were restarted with a day in the log, its first stage took 85 s in place of 5, and its epoch 231 s. Six workers were left out for silence, some of them more than once, and at least two lost their sessions with ZooKeeper. **This is not mended.**
 We looked at three of them. Their cores were full for 50 to 90 s: the starting server took up to 48%, the store up to 29%, and the benchmark's client, which was making up the next day, about 38%. The worker got a tenth, and its tasks 1%. A node that was done with starting after 30 s then idled for a minute.
 No single process is at fault, and longer timeouts after a start would only have the stage wait for the same nodes.

@@ -72,5 +72,5 @@ With four shards a node, uneven speeds and the quick compiler, on a busy machine
 
 ## After a restart of all nodes
 
-With a day waiting, the first stage took 85 s and the epoch 231, against about 75. Six of the slowest machines' workers were given up as silent, three of them more than once, and two lost their sessions with ZooKeeper. The old build did the same.
+With a day waiting, the first stage took 85 s and the epoch 231, against about 75. Six of the slowest machines' workers were given up as silent, some of them more than once, and two lost their sessions with ZooKeeper. The old build did the same.
 Those machines had next to no idle time in that minute: their server, store and client were starting too, and three workers got under 8 s of CPU. We did not find out why that silences an event loop for seconds. One guess is that the JVM waits at a safepoint for a thread of low priority. It is not mended. [Another entry](a-feed-on-160-nodes.md#a-day-that-waits-for-a-restart) has more.
