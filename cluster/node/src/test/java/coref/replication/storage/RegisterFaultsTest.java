@@ -122,6 +122,29 @@ class RegisterFaultsTest {
   }
 
   @Test
+  void readsThatOverlapRefuseAPointerThatHasGoneBackUntilItReturns() throws Exception {
+    Manifest second = ClusterStorageTest.after(retry(pointer::latest));
+    CuratorFramework curator = fixture.curator(0);
+    curator.blockUntilConnected();
+    curator.create().forPath(EpochPointerState.outlineZnode(2), second.toOutline());
+    EpochPointerReader writer = new EpochPointerReader(fixture.node(0), fixture.storage(0).blobs());
+    try (writer) {
+      for (long epoch : List.of(2L, 1L, 2L)) {
+        byte[] moved = new EpochPointerState(epoch, 0, Set.of()).toBytes();
+        curator.setData().forPath(EpochPointerState.ZNODE, moved);
+        writer.announce();
+        for (var read : List.of(pointer.latestAsync(), pointer.latestAsync())) {
+          if (epoch == 1) {
+            assertThatThrownBy(read::get).hasMessageContaining("has known epoch 2");
+          } else {
+            assertThat(read.get().epoch()).isEqualTo(2);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
   void restartedVotersLoadTheirRegistersAndForgetATableThatWasLost() throws Exception {
     assertThat(retry(access::readUsers).bytes()).isEqualTo(USERS);
     CuratorFramework curator = fixture.curator(0);
