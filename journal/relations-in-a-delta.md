@@ -28,6 +28,10 @@ A party with a higher revision keeps its body, since a delta's row would lose, a
 
 One run each of `coref ingest --wait` against `coref serve` with three threads, on a machine with a load of 120. Loading 200,000 parties with 100,000 ownerships took 44 s. A delta of 30,000 lines, a third of them ownerships and a third deletions, took 18 s, and sent 14,442 stored mentions again. A delta of one line took 3.1 s.
 
-## What is left
+## BODS
 
-A file of only the new statements of BODS has the same fault (`bods-update-forgets-owners`). Nothing marks it as one, and a relationship's dates follow from all its earlier statements, which are not stored.
+A file of only the new statements of BODS had the same fault (`bods-update-forgets-owners`). It cannot be applied as a delta: nothing marks it as one, and a relationship's dates follow from all its earlier statements, which are not stored. So it is refused.
+
+A further statement may end a relation, but seldom changes its party, kind, share, start or role. So the command reads the stored mentions of the file's parties, and wants each of their relations in the file, with any end date. Comparing only the parties would let in a changed share, and lose the earlier one. A relationship whose subject is not in the file would lie at its other end, beside the stored one that it replaces, so that is refused too if the subject holds owners.
+
+The price is one more reading of the files, and a request for each 250 parties; a base is not checked. Sending 50,000 stored parties with 50,000 relations again took 25 and 23 s, against 17 and 10 s with `--yes`, on a busy machine. A whole file that corrects a share on the same date, or changes a role, is refused as well, and needs `--yes`. The check takes no fence, so it does not see a command that runs at the same time. A relationship with neither end in the file is still left out and counted.

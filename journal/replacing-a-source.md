@@ -33,6 +33,15 @@ Its rows came after the next replacement had listed the source, and so stayed (`
 
 **What is left:** a gateway that has passed the fence, and stalls before its append until the later command has taken its barrier, still adds its rows (`stalled-replacement-adds-a-row`). The fence and the log are two stores, and only the first option above makes them one.
 
+We looked for a smaller rule, on paper, and found none:
+
+| option | why not |
+| --- | --- |
+| Check again just before the append | The gap is shorter, and the case would miss it, but a gateway can stall after any check |
+| A request notes that it is under way, and the later command waits for it | A dead gateway looks like a stalled one, so the wait is endless or ends by a clock |
+| The late row loses by its ticket | Its id is in neither the listing nor the later files, so there is nothing for it to lose to |
+| The later command seals all streams, and a request may go only to a stream that was open before its check | Exact, and needs no new format. But an appender now moves a refused group to a new stream by itself, and a gateway may forward to another's stream. The condition would have to pass through both logs and the forwarding, which every acknowledgement depends on. Not built; it is the one to try |
+
 ## Tombstones
 
 A topic used to send no ticket. Then a key that is deleted and inserted again would stay out, and a tombstone that is read again would withdraw a later revision. Now each window of records has a ticket, and withdraws the ids whose last record in it is a tombstone. Any replay ends in the state of each key's last record.

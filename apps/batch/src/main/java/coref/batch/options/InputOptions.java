@@ -214,6 +214,10 @@ public final class InputOptions implements Serializable {
     }
   }
 
+  public boolean readsBods() {
+    return format == TableFormat.BODS;
+  }
+
   private boolean hasAny(TableFormat... formats) {
     return Stream.of(formats).anyMatch(tableFormats::containsValue);
   }

@@ -39,13 +39,15 @@ final class FileIngest {
    * @param base whether the user has asked for a base
    * @param part null if this is the only client
    * @param replacement null unless the files are all of their source
+   * @param confirmed whether files of BODS may lack statements that were loaded before
    */
   record Options(
       boolean unchecked,
       boolean base,
       InputPart part,
       Duration failureTimeout,
-      SourceReplacement replacement) {}
+      SourceReplacement replacement,
+      boolean confirmed) {}
 
   private final Options options;
   private final InputPart part;
@@ -138,7 +140,11 @@ final class FileIngest {
       if (baseClient == null && options.replacement == null && sendsDeltas()) {
         delta = new DeltaIngest(files, client, ingestClient);
       }
-      if (baseClient != null || delta != null || checksLinesFirst() || checksIds()) {
+      if (baseClient != null
+          || delta != null
+          || checksLinesFirst()
+          || checksIds()
+          || checksHistory()) {
         progress.setActivity("checking the files");
         check(baseClient, progress);
       }
@@ -286,6 +292,10 @@ final class FileIngest {
         }
         ids.requireNoStrangers(client, command.getErr()::println);
       }
+      if (baseClient == null && checksHistory()) {
+        progress.setActivity("comparing the relations with those of the service");
+        requireEarlierStatements();
+      }
       if (options.replacement != null) {
         load.beginReplacing(input.source(), part == null ? null : part.idOfAllRows());
       }
@@ -305,6 +315,21 @@ final class FileIngest {
                   ? ". Nothing was stored."
                   : ". Nothing of that part's share was stored."));
     }
+  }
+
+  /** A replacement says that its files are whole. */
+  private boolean checksHistory() {
+    return input.readsBods() && options.replacement == null && !options.confirmed;
+  }
+
+  private void requireEarlierStatements() throws IOException, InterruptedException {
+    BodsHistoryCheck history = new BodsHistoryCheck();
+    FileLines lines = silentLines(history);
+    for (InputFile file : files) {
+      lines.read(file, (line, number) -> {});
+    }
+    Barrier.awaitHeld(client, new EpochFailureMonitor(client, options.failureTimeout));
+    history.requireEarlierStatements(new StoredRecords(client));
   }
 
   private boolean checksIds() {

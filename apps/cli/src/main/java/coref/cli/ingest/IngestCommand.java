@@ -104,7 +104,10 @@ public final class IngestCommand implements Callable<Integer> {
           "The files are now all of --source: once they are in, its other mentions are withdrawn.")
   boolean replace;
 
-  @Option(names = "--yes", description = "Lets --replace withdraw over half of the source.")
+  @Option(
+      names = "--yes",
+      description =
+          "Lets --replace withdraw over half of the source, or BODS lack earlier statements.")
   boolean confirmed;
 
   @ArgGroup(exclusive = false)
@@ -143,7 +146,7 @@ public final class IngestCommand implements Callable<Integer> {
       deletions = new Deletions(client, spec.commandLine().getErr());
       FileIngest.Options options =
           new FileIngest.Options(
-              unchecked, base, part, Duration.ofSeconds(failureTimeout), replacement);
+              unchecked, base, part, Duration.ofSeconds(failureTimeout), replacement, confirmed);
       FileIngest files =
           new FileIngest(options, input, client, ingestClient, load, deletions, spec.commandLine());
       return ingest(files, client, ingestClient, receipts);
@@ -229,8 +232,8 @@ public final class IngestCommand implements Callable<Integer> {
   /** A line that is not read would have its mention withdrawn. */
   private void requireWholeSource() {
     if (!replace) {
-      if (confirmed) {
-        throw new BadInputException("--yes is for --replace; leave it out.");
+      if (confirmed && !input.readsBods()) {
+        throw new BadInputException("--yes is for --replace and --format bods; leave it out.");
       }
       return;
     }
