@@ -53,6 +53,12 @@ final class EvaluateLabelsTest {
   }
 
   @Test
+  void answersThatPandasHasSavedAsFloatsAreRead() throws IOException {
+    assertThat(evaluate("first_id,second_id,same\na,b,1.0\na,c,0.0\na,v,\n"))
+        .isEqualTo(evaluate("first_id,second_id,same\na,b,yes\na,c,no\n"));
+  }
+
+  @Test
   void pairsAreScoredOnceEachInEitherOrder() throws IOException {
     String pairs =
         "same,first_id,second_id\nYes,a,b\nTRUE,b,a\n0,c,a\ny,é,c\nno,a,v\n,a,unanswered\n";

@@ -38,8 +38,8 @@ public final class QuestionTable {
   private static final String HEADER = "\uFEFFsame,first,second,first_id,second_id,question\n";
 
   private static final int MAX_DESCRIPTION = 400;
-  private static final Set<String> YES = Set.of("yes", "y", "true", "1", "same");
-  private static final Set<String> NO = Set.of("no", "n", "false", "0", "different");
+  private static final Set<String> YES = Set.of("yes", "y", "true", "1", "1.0", "same");
+  private static final Set<String> NO = Set.of("no", "n", "false", "0", "0.0", "different");
 
   private QuestionTable() {}
 
