@@ -20,6 +20,8 @@ Reading and then writing can lose an update. So a delta takes [the fence of a re
 
 A party with a higher revision keeps its body, since a delta's row would lose, and only its relations with ids change. If it is deleted and added again, that body returns. The first version missed this, and brought old relations back. Now the body is emptied of them before it goes, and is brought back before the command plans. What an erased party would hold is dropped, as in a whole load. A relation of which neither end is stored is left out and counted, and does not return with an end.
 
+A row that names another party becomes a conflict, and the stored body stays. At first the row carried the changed relations with it into the conflict: a sold company had both owners from then on, a new ownership was lost, and the command counted both as done (`delta-conflict-keeps-an-owner`). Now the command compares the row as the service will, and treats such a party as one with a higher revision. For that it holds the delta's rows in memory, as JSON.
+
 ## How it is judged
 
 `random-deltas` changes a data set at random, kills or doubles the command, and erases and corrects parties. After each delta it compares the stored relations and the owners with those of the whole data set. It is apart from `random-histories`, whose model has no loads of tables.

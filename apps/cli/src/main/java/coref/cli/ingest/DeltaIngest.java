@@ -25,11 +25,12 @@ final class DeltaIngest {
   private final IngestClient ingestClient;
   private final DeltaRelations relations;
 
-  DeltaIngest(List<InputFile> files, CorefClient client, IngestClient ingestClient) {
+  DeltaIngest(
+      List<InputFile> files, CorefClient client, IngestClient ingestClient, boolean sharesIds) {
     this.files = files;
     this.client = client;
     this.ingestClient = ingestClient;
-    this.relations = new DeltaRelations(new StoredRecords(client));
+    this.relations = new DeltaRelations(new StoredRecords(client), sharesIds);
   }
 
   /**

@@ -4,7 +4,9 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import coref.batch.registers.Edge;
+import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import coref.model.mentions.Relation;
 import coref.model.mentions.RelationJson;
 import java.io.IOException;
@@ -27,8 +29,8 @@ final class DeltaRelations implements InputObserver {
   private static final Comparator<Relation> ORDER =
       Comparator.comparing(Relation::other).thenComparing(Relation::toString);
 
-  /** The parties that the delta sends, with those of their relations that have no id. */
-  private final Map<String, List<Relation>> sent = new HashMap<>();
+  /** The parties that the delta sends, as JSON, which takes little memory. */
+  private final Map<String, byte[]> sent = new HashMap<>();
 
   private final Map<String, List<Edge>> changed = new TreeMap<>();
   private final Set<String> deleted = new HashSet<>();
@@ -38,16 +40,18 @@ final class DeltaRelations implements InputObserver {
   private final Map<String, Set<Relation>> planned = new TreeMap<>();
 
   private final StoredRecords stored;
+  private final boolean sharesIds;
   private long leftOut;
 
-  DeltaRelations(StoredRecords stored) {
+  DeltaRelations(StoredRecords stored, boolean sharesIds) {
     this.stored = stored;
+    this.sharesIds = sharesIds;
   }
 
   @Override
   public void mention(Mention party) {
     deleted.remove(party.id());
-    sent.put(party.id(), RelationJson.of(party).stream().filter(it -> it.id() == null).toList());
+    sent.put(party.id(), MentionJson.toBytes(party));
   }
 
   @Override
@@ -78,7 +82,7 @@ final class DeltaRelations implements InputObserver {
   private void fetchNamed(Sender sender) throws IOException, InterruptedException {
     stored.fetch(
         Sets.union(sent.keySet(), Sets.union(changed.keySet(), deleted)),
-        it -> RelationJson.isStatedBy(it) || isCorrected(it));
+        it -> RelationJson.isStatedBy(it) || isCorrected(it) || isStranger(it));
     Set<String> returning =
         new HashSet<>(Maps.filterValues(stored.withdrawn(), revision -> revision > 0).keySet());
     returning.retainAll(sent.keySet());
@@ -115,18 +119,36 @@ final class DeltaRelations implements InputObserver {
     return mention.revision() > 0;
   }
 
+  /** A row that names another party becomes a conflict, and the stored body stays. */
+  private boolean isStranger(Mention mention) {
+    return !sharesIds
+        && sent.containsKey(mention.id())
+        && PartyComparison.areStrangers(rowOf(mention.id()), mention);
+  }
+
   private boolean isReplaced(Mention mention) {
-    return sent.containsKey(mention.id()) && !isCorrected(mention);
+    return sent.containsKey(mention.id()) && !isCorrected(mention) && !isStranger(mention);
+  }
+
+  private Mention rowOf(String id) {
+    byte[] row = sent.get(id);
+    return MentionJson.parse(row, 0, row.length);
+  }
+
+  /** Those relations of a party of the delta that have no id. */
+  private Set<Relation> ownOf(String id) {
+    Set<Relation> own = new HashSet<>(RelationJson.of(rowOf(id)));
+    own.removeIf(it -> it.id() != null);
+    return own;
   }
 
   private Set<Relation> keptOf(Mention holder) {
-    Set<Relation> kept = new HashSet<>(isReplaced(holder) ? sent.get(holder.id()) : List.of());
+    boolean isReplaced = isReplaced(holder);
+    Set<Relation> kept = isReplaced ? ownOf(holder.id()) : new HashSet<>();
     for (Relation relation : RelationJson.of(holder)) {
       if (deleted.contains(relation.id())) {
         deletedRelations.add(relation.id());
-      } else if (relation.id() == null
-          ? !isReplaced(holder)
-          : !changed.containsKey(relation.id())) {
+      } else if (relation.id() == null ? !isReplaced : !changed.containsKey(relation.id())) {
         kept.add(relation);
       }
     }
@@ -153,8 +175,7 @@ final class DeltaRelations implements InputObserver {
       return false;
     }
     Set<Relation> own =
-        planned.computeIfAbsent(
-            edge.holder(), id -> old == null ? new HashSet<>(sent.get(id)) : keptOf(old));
+        planned.computeIfAbsent(edge.holder(), id -> old == null ? ownOf(id) : keptOf(old));
     if (own.size() < RelationJson.MAX_PER_MENTION) {
       own.add(edge.relation());
     }
@@ -164,11 +185,11 @@ final class DeltaRelations implements InputObserver {
   /** A party of the delta, as it is to be sent. */
   Mention completed(Mention party) {
     Mention old = stored.mentions().get(party.id());
-    if (deleted.contains(party.id()) || (old != null && isCorrected(old))) {
+    if (deleted.contains(party.id()) || (old != null && !isReplaced(old))) {
       return party;
     }
     return withRelations(
-        party, planned.getOrDefault(party.id(), new HashSet<>(sent.get(party.id()))));
+        party, planned.containsKey(party.id()) ? planned.get(party.id()) : ownOf(party.id()));
   }
 
   /**

@@ -138,7 +138,7 @@ final class FileIngest {
       throws IOException, InterruptedException {
     try (baseClient) {
       if (baseClient == null && options.replacement == null && sendsDeltas()) {
-        delta = new DeltaIngest(files, client, ingestClient);
+        delta = new DeltaIngest(files, client, ingestClient, input.sharesIds());
       }
       if (baseClient != null
           || delta != null
