@@ -294,8 +294,20 @@ A discrete-event model of uneven nodes and barriers was given the second day's s
 
 **The question, written before the run.** Do the mends for slow machines and for a feed shorten a day and a feed's epoch? Only uneven machines with shared cores show that, and ten were too alike. We keep one cluster of 64, and run each build on the same machines. Each is built with relays from 32 nodes on, so that mail has two hops, as in a large cluster.
 
-## 550 nodes
+Each node had 2.5 million mentions, and a day 100,000 (seed 41877). Four clients asked 50 queries a second each. The load took 1,169 s. Each later build followed a restart of all nodes.
+
+| in this order | days, s | a feed of 1,200 a second: the four clients' p99, s |
+| --- | --- | --- |
+| `2cb2c6cc0`, right after the load | 66, 59 | 5.3 to 6.1 |
+| `114a1fbcc`, with [light mail in the orders](a-feed-on-160-nodes.md) | 127, 79, 74 | 4.3 to 5.2 |
+| `2cb2c6cc0` again | 158, 80 | |
+| `3927f478c`, with [the mends for the last node](the-last-node.md#measured-on-real-machines) | 192, 237 | |
+
+**This did not answer the question on days.** The last build ran on the eleventh and twelfth day, when the corpus had grown by 44% and the disks were nearly full. Ingest then held part of each day back, and a day took three epochs and merges.
+**A wrong guess** was that a restart costs only the first day. In the fourth epoch after one, compilers still took half as much again of the core. A fair trial needs a new load for each build.
+
+## 500 nodes
 
 **The questions, written before the run.** Do the mends for slow machines, for a feed and for queries hold on hundreds of machines, with default settings, 2,000 queries a second and one name on 5 million? What does a day with three lost nodes cost there? Does `verify` pass?
 
-**Why not 1,000.** Starting the machines, the load, four days, a feed and the check take about 90 minutes. On 1,000 nodes that is 1,550 core-hours, and we can borrow 930. They would last 54 minutes there, which ends about when the load does. So we run the largest cluster that can be verified, at the same density.
+**Why not 1,000.** More than 500 machines were not to be had: we asked for 550, and were refused. Nor could we have held 1,000 for the 90 minutes that the start, the load, four days, a feed and the check take.
