@@ -268,6 +268,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [Planted bugs and mutation testing](mutation-testing.md)
 - [An outside check of the promises](an-outside-check.md)
 - [The checks of release 0.1.0](checks-of-0.1.0.md), [of 0.2.0](checks-of-0.2.0.md), [of 0.3.0](checks-of-0.3.0.md) and [of 0.4.0](checks-of-0.4.0.md)
+- [The cases outside CI, on a new seed](cases-on-a-new-seed.md)
 - [A review of the tests that were changed or loosened](review-of-changed-tests.md)
 - [A review of the tests that were changed for 0.4.0](review-of-changed-tests-0.4.0.md)
 - [The cases outside the tests, and the data and guides of earlier releases](cases-and-earlier-releases.md)
