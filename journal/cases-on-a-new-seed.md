@@ -55,4 +55,4 @@ No case here ran on a later commit, and most of those on clusters ran before the
 
 ## Not run
 
-The controls, and the variants that a case offers by a variable, such as `LONG=1` and `BY=purge`. `many-tokens` took 52 minutes, which is more than the 30 that `tests/cases/run` allows by default.
+The controls, and the variants that a case offers by a variable, such as `LONG=1` and `BY=purge`. `many-tokens` took 51 minutes, which is more than the 30 that `tests/cases/run` allows by default.
