@@ -147,3 +147,52 @@ It now allows none, and demands two things more. A standing decision on entities
 | `LinkReaderTest`, `UnsupportedFiltersTest`, `InputOptionsTest`, `RegisterFormatsTest` | Sampling is asked for, with the old bounds. A closed range is accepted, and four bad ones are refused. Relations are demanded |
 | `SearchNameTest`'s hash, the digests and the counts | They follow intended changes. The directory's format was raised, and no count has risen |
 | All others | Names, signatures and further assertions only. The checker's planted patches still apply |
+
+## The changes since `2cb2c6cc0`
+
+A reader who wrote none of them read the diff of every existing test, case, checker rule and promise, and of the manual.
+
+### Made strict again
+
+| test | what it had lost | now |
+|-|-|-|
+| The checker's planted bug `forward` | **Its subject.** Gateways now read the epoch by another method than the one that it broke. Its patch still applied, because `patch` overlooks a line that differs | It breaks the method that they use, and a run on five nodes reported 320 violations of that promise. `test_planted.py` allows no fuzz. `bench/quarantine/bugs.patch` had drifted likewise, and compiles again |
+| `_ended_by_upgrade` | It demands far more evidence than before. But it took the entry that was listed last for the newest | Another reader found that, and added a test |
+
+The checker also found a deadlock of the distributor, which the simulation cannot show on its one thread. `NodeSpeedsTest.theRunnersAreLookedUpWithoutTheLock` fails without the fix.
+
+### Weaker, with a reason
+
+| test | what is no longer checked | verdict |
+|-|-|-|
+| `placeholder-across-a-restore` | That 960 companies are at least 948 entities. The two worst of ten identifiers now only have to match a twin's total | The old bound failed without any restore. With the old bug planted, the new case fails for a restore (54 merges against the twin's 16) and for a purge (25). **A placeholder that the sample misses is now a line in docs/model.md, and no test fails for it** |
+| `promises-of-serve`, P31 | That a heap which is too small fills the quarantine, and that more memory releases it | The old input is now refused. `QuarantineTest` and `mentions-exhaust-the-workers` fill it by planted bugs. No test adds memory |
+| `random-histories` | That a command succeeds with its default patience when the service is killed before its first answer. **This changes a fault test's timing** | The test was wrong: the manual gives such a URL 10 s. The 300 s are no more than those commands' own default once a URL has answered, and the exit codes are judged as before |
+| `NodeSpeedsTest.aHeavyShard…` | That one long task with little CPU is not held against its node | A new test demands the opposite, on purpose. The heavy shard has its old bounds |
+| `ReadDispatcherTest` | Two tests of reading on the caller's thread | That code is gone. The other four are as strict |
+| `bods-update-forgets-owners` | That a file of only new statements loads and keeps the owners. It has to be refused, and to change nothing | **A refusal in place of the feature.** No answer is wrong any more, and five kinds of update are tried in place of one |
+| `coref bench` | A gateway that takes no connection no longer fails each query that is its turn | bench/README.md says so. Errors of runs that lost a machine cannot be compared with earlier ones |
+
+### As strict, or stricter
+
+| tests | |
+|-|-|
+| P303 | It has lost its exception |
+| `linked.py`, `labelled.py` | They demand the new answers exactly: a flag for an erased owner, and null for a score without pairs |
+| `PartyNumberingTest.anUpgradeNotes…` | It clears the notes that admission now writes, or it would pass without the upgrade |
+| `ModelRelayTest`, `MailCostsTest` | The number of rows follows the new grid, and is as exact |
+| `RegisterSimulationTest` | The old runs have their seeds, and draw what they drew |
+| The checker's `links-and-lists-under-faults` | It has a further subject, so a seed may take another course |
+| The cases of `upgrades` | They build their earlier release, and judge what they did |
+| The digests and the counts | They follow an intended change. A day allocates 0.5% more |
+| All others | Names, signatures, rights and further assertions only |
+
+### Limits that stand in place of a fix
+
+Neither costs a right answer, and neither has a test that fails: a day that waits for a restart of all nodes takes three times as long, and a starved node keeps its shards if one has no other sound holder.
+The changelog now also admits that the upgrade can lead a retired id to another part of its mentions.
+
+### Seen once, and not explained
+
+In the run with the planted bug, all nodes were killed three seconds after one had begun to join as a new voter. At its next start that voter missed a file `snapshot.200001455` while it loaded its tree. It set its files aside, copied the leader's, and was a voter six seconds later.
+That is the intended recovery, but the checker counts it as a violation if no file was damaged. The planted bug does not touch a voter, and the voters' code had not changed. The files were not kept, so we do not know why one was missing.
