@@ -131,3 +131,7 @@ class IdsThatAnEarlierVersionRetired(AnalysisTest):
     def test_an_epoch_that_was_not_read(self):
         del self.record.events["assignments 1"]
         self.noticed_by(successors.ids_answer_as_the_feed_says)
+
+    def test_an_entry_since_the_upgrade_that_was_listed_first(self):
+        self.record.feed(5, [change(3, "merged", "e2", "e1")], [change(5, "redirected", "e2", "e3")])
+        self.noticed_by(successors.ids_answer_as_the_feed_says)

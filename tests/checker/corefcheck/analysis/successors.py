@@ -58,7 +58,7 @@ def _ended_by_upgrade(history: History, entity_id: str, epoch: int) -> bool:
     """
     feed, upgraded = feed_of(history), history.upgraded_epoch
     entries = [change for change in feed.changes if change["entity"] == entity_id and change["epoch"] <= epoch]
-    if not feed.is_retired(entity_id, upgraded) or entries[-1]["epoch"] > upgraded:
+    if not feed.is_retired(entity_id, upgraded) or any(change["epoch"] > upgraded for change in entries):
         return False
     retired = max(change["epoch"] for change in entries if change["kind"] in RETIRING)
     named = [_named_by_ids(history, earlier) for earlier in range(1, retired)]

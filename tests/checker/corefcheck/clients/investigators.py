@@ -69,6 +69,48 @@ class Group(Subject):
         self._send("/v1/mentions", {**body, "relations": relations})
 
 
+class ErasedOwners(Subject):
+    """A company names its owners, and those are erased one by one. Its own mention goes on naming them."""
+
+    def __init__(self, caller: Caller, name: str):
+        super().__init__(caller, name)
+        self._company = "".join(self._rng.choices(string.ascii_lowercase, k=14)) + " Ltd"
+        self._present: list[str] = []
+        self._resolved: list[str] = []
+        self._erased: list[str] = []
+        self._add_owner()
+
+    def step(self) -> None:
+        if self._resolved and self._rng.random() < 0.6:
+            owner = self._resolved.pop(self._rng.randrange(len(self._resolved)))
+            self._caller.call("/v1/mentions/" + owner, method="DELETE", statuses=(200, 410))
+            self._present.remove(owner)
+            self._erased.append(owner)
+        else:
+            self._add_owner()
+
+    def check(self, _copy: dict[str, int]) -> None:
+        self._resolved = list(self._present)
+        entity = json.loads(self._caller.call("/v1/mentions/" + self._name).text)["entity"]
+        for route in ("links", "network", "owners", "owners?on=1990-01-01"):
+            answer = self._caller.call(f"/v1/entities/{entity}/{route}")
+            named = sorted(owner for owner in self._present + self._erased if owner in answer.text)
+            self._expect(f"those in {route}", named, [] if "on=" in route else sorted(self._present), answer.epoch)
+            if route.startswith("owners"):
+                own = next(it for it in json.loads(answer.text)["entities"] if it["id"] == entity)
+                self._expect(f"an unknown one in {route}", own["has_unknown_owner"], bool(self._erased), answer.epoch)
+
+    def _add_owner(self) -> None:
+        self._revision += 1
+        owner = f"{self._name}-owner{self._revision:04}"
+        self._present.append(owner)
+        name = "".join(self._rng.choices(string.ascii_lowercase, k=14)) + " Ltd"
+        self._send("/v1/mentions", {"id": owner, "type": "company", "name": name})
+        relations = [{"from": it, "kind": "owns", "start": "2001-01-01"} for it in self._present + self._erased]
+        body = {"id": self._name, "type": "company", "name": self._company, "revision": self._revision}
+        self._send("/v1/mentions", {**body, "relations": relations})
+
+
 class Watchlist(Subject):
     """Ids of companies are added and removed, and the companies revised. The caller's user has no other list."""
 

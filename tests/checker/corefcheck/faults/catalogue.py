@@ -13,6 +13,7 @@ from . import (
     far_reaching,
     first_load,
     gray_failures,
+    grid,
     growth,
     hangs,
     hard_input,
@@ -27,6 +28,7 @@ from . import (
     operations,
     outages,
     purge,
+    relayed_reads,
     reruns,
     salvage_and_restore,
     security,
@@ -51,6 +53,7 @@ class Kind:
 
 
 ALWAYS_RELAYS = "server-java-options=-Dcoref.relay.reads=0"
+SCALED_DOWN = "a build with scaled-down.patch"
 ROLES = ["executor", "server", "bookie", "voter", "zookeeper-leader", "distributor", "successor"]
 
 
@@ -154,6 +157,8 @@ def _two_copies():
         )
     inject = two_copies.destroy_both_servers_while_idle
     yield "both-servers-destroyed-while-idle", Kind(inject, *needs, "--set derived-copies=2")
+    inject = two_copies.destroy_both_servers_among_takeovers
+    yield "both-servers-destroyed-among-takeovers", Kind(inject, *needs, "--set derived-copies=2")
     for moment in ("begun", "published"):
         inject = partial(two_copies.lose_node_in_one_copy_rebuild, moment=moment)
         yield f"one-copy-rebuild-{moment}", Kind(inject, *needs, "--set derived-copies=2")
@@ -163,6 +168,17 @@ def _two_copies():
         "links-and-lists-under-faults",
         Kind(investigations.investigate_under_faults, *needs, "--set derived-copies=2"),
     )
+
+
+def _large_clusters():
+    yield "lose-row-leaders", Kind(grid.lose_row_leaders, "rows", "namespaces")
+    yield "lose-row-leaders-on-bad-links", Kind(grid.lose_row_leaders_on_bad_links, "rows", "namespaces")
+    yield "halt-between-pieces", Kind(grid.halt_between_pieces, SCALED_DOWN, "four nodes", "a larger --backlog")
+    yield "crowded-hosts", Kind(grid.crowd_hosts, SCALED_DOWN, "four nodes")
+    needs = ("five nodes", "loop devices", "a larger --backlog", "no setting of derived-copies")
+    yield "automatic-switch", Kind(grid.fail_in_automatic_switch, SCALED_DOWN, *needs)
+    needs = ("six nodes", "namespaces", f"--set {ALWAYS_RELAYS}")
+    yield "revocations-through-relays", Kind(relayed_reads.revoke_under_stalling_relays, *needs)
 
 
 def _purge(inject, *needs):
@@ -184,6 +200,7 @@ KINDS = {
     **dict(_impairments()),
     **dict(_hangs()),
     **dict(_two_copies()),
+    **dict(_large_clusters()),
     "two-at-once": Kind(outages.two_at_once),
     "several-at-once": Kind(combinations.several_at_once),
     "stale-disk-among-outages": Kind(combinations.stale_disk_among_outages),
@@ -304,6 +321,7 @@ KINDS = {
     "idle-depose-distributor": Kind(partial(idle.while_idle, inject=idle.depose_distributor)),
     "idle-kill-node": Kind(partial(idle.while_idle, inject=idle.kill_any_node)),
     "idle-interrupted": Kind(partial(idle.while_idle, inject=idle.interrupt)),
+    "idle-interrupted-while-writing": Kind(partial(idle.while_idle, inject=idle.interrupt_writing)),
     "failing-mentions": Kind(hard_input.failing_mentions, "--failing-name"),
     "search-disks": _purge(purge.search_disks),
     "erase-much-decided": Kind(far_reaching.erase_much_decided),
@@ -356,6 +374,9 @@ def missing_requirement(name, injector, number):
         "--set derived-copies=2": "derived-copies=2" in cluster.settings,
         "--set derived-copies=3": "derived-copies=3" in cluster.settings,
         f"--set {ALWAYS_RELAYS}": ALWAYS_RELAYS in cluster.settings,
+        "no setting of derived-copies": not any(it.startswith("derived-copies") for it in cluster.settings),
+        SCALED_DOWN: cluster.is_scaled_down,
+        "rows": len(cluster.nodes) in (5, 6) if cluster.is_scaled_down else len(cluster.nodes) > 24,
         "--old-coref": cluster.newer,
         "--failing-name": cluster.failing_name,
         "--erasures": injector.workload.erasing,

@@ -6,8 +6,10 @@ import time
 from pathlib import Path
 
 from ..testbed.sandbox import sh
+from ..waiting import wait_for
 from . import hard_input
 from .outages import kill_node, kill_role, pause_role
+from .succession import blobs
 from .timing import await_moment
 
 MENTIONS = 30_000
@@ -43,6 +45,14 @@ def interrupt(injector):
     with injector.fault([]):
         hard_input.send(injector, injector.node_with("node"), injector.workload.writers.new_batch(injector.rng, 100))
         injector.expect("they are resolved", lambda: injector.cluster.status().get("waiting") == 0)
+
+
+def interrupt_writing(injector):
+    """They arrive as the slice stores its first file."""
+    known = blobs(injector)
+    writing = wait_for(lambda: blobs(injector) - known, HOLD, every=0.002)
+    interrupt(injector)
+    injector.log(f"the slice was {'writing' if writing else 'not writing'}")
 
 
 def while_idle(injector, inject):

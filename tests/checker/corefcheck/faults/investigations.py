@@ -5,7 +5,7 @@ import threading
 from functools import partial
 
 from ..clients.correctors import Caller, correct_until, mentions_and_filings
-from ..clients.investigators import Group, Watchlist, poll_until
+from ..clients.investigators import ErasedOwners, Group, Watchlist, poll_until
 from ..clients.registers import OvertakenRegister
 from ..waiting import spawn
 from . import storage, two_copies
@@ -62,4 +62,5 @@ def _subjects(injector: Injector, caller: Caller, prefix: str) -> list:
         "a token is made", lambda: injector.workload.api.create_token(injector.cluster.nodes[0].url, user)
     )
     owner = _caller(injector, token["token"])
-    return [Group(caller, prefix + "group"), Watchlist(caller, prefix + "watched", owner)]
+    owned = ErasedOwners(caller, prefix + "owned")
+    return [Group(caller, prefix + "group"), owned, Watchlist(caller, prefix + "watched", owner)]

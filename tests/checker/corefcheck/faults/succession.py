@@ -90,8 +90,8 @@ def await_mid_day(injector: Injector, node: Node, start: int, after: float = 1) 
 def _await_first_files(injector: Injector, node: Node, start: int) -> int | None:
     """Only an epoch's last stage stores segments."""
     epoch = await_mid_day(injector, node, start)
-    known = _blobs(injector)
-    wait_for(lambda: len(_blobs(injector) - known) > len(injector.cluster.nodes), 60, every=0.005)
+    known = blobs(injector)
+    wait_for(lambda: len(blobs(injector) - known) > len(injector.cluster.nodes), 60, every=0.005)
     return epoch
 
 
@@ -113,7 +113,7 @@ def _day_in(injector: Injector, log: str) -> tuple[int | None, str]:
     return (int(days[-1][1]), log[days[-1].end() :]) if days else (None, "")
 
 
-def _blobs(injector: Injector) -> set[str]:
+def blobs(injector: Injector) -> set[str]:
     return {file.name for node in injector.cluster.nodes for file in node.folder.glob("bookie/blobs/*")}
 
 

@@ -64,7 +64,7 @@ def lose_both_servers(injector: Injector, loss: Loss, until: str) -> None:
             injector.expect_progress(others)
             injector.expect_answers(others)
             injector.log("the others answer every kind of query")
-    _await_healing(injector, before)
+    await_healing(injector, before)
 
 
 def destroy_both_servers_while_idle(injector: Injector) -> None:
@@ -79,7 +79,21 @@ def destroy_both_servers_while_idle(injector: Injector) -> None:
             injector.expect("a rebuild begins", lambda: _rebuilds(others) > rebuilds)
             injector.log("a rebuild has begun")
             injector.expect_answers(others)
-    _await_healing(injector, before)
+    await_healing(injector, before)
+
+
+def destroy_both_servers_among_takeovers(injector: Injector) -> None:
+    """Three distributors are killed before their wait for the servers is over. The rebuild has to come all the same."""
+    victims, before = both_servers(injector), injector.workload.readers.newest
+    others = injector.cluster.others(*victims)
+    with destroyed(injector, victims), injector.fault(victims, what="and three distributors"):
+        for _ in range(3):
+            time.sleep(injector.rng.uniform(10, 20))
+            injector.node_with("distributor").signal(signal.SIGKILL, "distributor")
+        injector.log("the last distributor is killed")
+        injector.expect_progress(others)
+        injector.expect_answers(others)
+    await_healing(injector, before)
 
 
 def switch_copies(injector: Injector, copies: int) -> None:
@@ -102,7 +116,7 @@ def switch_copies(injector: Injector, copies: int) -> None:
     with destroyed(injector, victims), injector.fault(victims, what=f"in the switch to {copies} copies"):
         time.sleep(injector.rng.uniform(0, 3))
     power_loss(injector, moment="any")
-    _await_healing(injector, before)
+    await_healing(injector, before)
 
 
 def lose_node_in_one_copy_rebuild(injector: Injector, moment: str) -> None:
@@ -127,7 +141,7 @@ def lose_node_in_one_copy_rebuild(injector: Injector, moment: str) -> None:
         injector.log(f"{victims[0].name} has the only copy of {single.count(victims)} files")
         with destroyed(injector, victims):
             time.sleep(injector.rng.uniform(0, 10))
-    _await_healing(injector, before)
+    await_healing(injector, before)
 
 
 def _is_rebuilt_in_one_copy(injector: Injector, room: float, filled: contextlib.ExitStack) -> bool:
@@ -154,7 +168,7 @@ def _with_copies(words: list, copies: int) -> list:
     return [f"{SETTING}={copies}" if SETTING in str(word) else word for word in words]
 
 
-def _await_healing(injector: Injector, before: int) -> None:
+def await_healing(injector: Injector, before: int) -> None:
     injector.recover()
     injector.workload.read_changes_since(injector.rng, before)
     injector.expect("nothing is listed as lost", lambda: not injector.read("/v1/salvage")["lost"]["ledgers"], "status")

@@ -9,6 +9,7 @@ import json
 import random
 import re
 import secrets
+from pathlib import Path
 
 from ..clients.api import request, status_of
 from ..waiting import wait_for
@@ -46,6 +47,9 @@ class Cluster:
         self.newer = coref if old_coref else None
         self.failing_name = failing_name
         self.folder = folder
+        self.is_scaled_down = Path(coref[0]).with_name("SCALED_DOWN").exists()
+        self.controls = folder / "controls"
+        """What a build with `planted/scaled-down.patch` is told from outside."""
         self.network = Namespaces() if sandboxed else Loopback()
         self.has_images = sandboxed and Image.available(folder)
         self.secret = secrets.token_hex(32)
@@ -201,6 +205,9 @@ class Cluster:
         }
         settings = [word for setting in self.settings for word in ("--set", setting)]
         node.command = [*self.coref, "node", *itertools.chain(*options.items()), *settings]
+        if self.is_scaled_down:
+            (self.controls / node.name).mkdir(parents=True, exist_ok=True)
+            node.environment["COREF_CONTROLS"] = str(self.controls / node.name)
         node.start()
 
 

@@ -1,9 +1,10 @@
 """Passes frames between two interfaces, and holds each for a while. The kernel may lack netem.
 
-delay.py FIRST SECOND MILLIS JITTER_MILLIS SPARED_HOST
+delay.py FIRST SECOND MILLIS JITTER_MILLIS SPARED_HOST in-order|any-order
 """
 
-import collections
+import heapq
+import itertools
 import random
 import select
 import socket
@@ -25,10 +26,11 @@ def open_raw(interface: str) -> socket.socket:
     return raw
 
 
-def main(first: str, second: str, millis: str, jitter: str, spared_host: str) -> None:
+def main(first: str, second: str, millis: str, jitter: str, spared_host: str, order: str) -> None:
     ends = [open_raw(first), open_raw(second)]
     spared = socket.inet_aton(spared_host)
-    held: collections.deque[tuple[float, socket.socket, bytes]] = collections.deque()
+    held: list[tuple[float, int, socket.socket, bytes]] = []
+    numbers, due = itertools.count(), 0.0
     print("ready", flush=True)
     while True:
         wait = max(0.0, held[0][0] - time.monotonic()) if held else None
@@ -38,9 +40,10 @@ def main(first: str, second: str, millis: str, jitter: str, spared_host: str) ->
                 other.send(frame)
             else:
                 delay = float(millis) + random.uniform(-float(jitter), float(jitter))
-                held.append((time.monotonic() + delay / 1000, other, frame))
+                due = max(time.monotonic() + delay / 1000, due if order == "in-order" else 0)
+                heapq.heappush(held, (due, next(numbers), other, frame))
         while held and held[0][0] <= time.monotonic():
-            _, other, frame = held.popleft()
+            _, _, other, frame = heapq.heappop(held)
             other.send(frame)
 
 

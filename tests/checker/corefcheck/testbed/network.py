@@ -61,8 +61,8 @@ class Namespaces:
             sh("nft", f"delete table {table}")
 
     @contextlib.contextmanager
-    def delaying(self, node, millis, jitter):
-        """Holds each packet between the node and the other nodes for about so long, both ways and in order."""
+    def delaying(self, node, millis, jitter, in_order=True):
+        """Holds each packet between the node and the other nodes for about so long, both ways."""
         name = node.name
         self._ip(
             f"link add name {name}a type veth peer name {name}b",
@@ -70,6 +70,7 @@ class Namespaces:
             f"link set {name}b master lab up",
         )
         words = [Path(__file__).with_name("delay.py"), name, f"{name}a", millis, jitter, CLIENTS]
+        words.append("in-order" if in_order else "any-order")
         with subprocess.Popen([sys.executable, "-I", *map(str, words)], stdout=subprocess.PIPE) as relay:
             try:
                 if not relay.stdout.readline():
