@@ -116,7 +116,7 @@ def _parser():
     local.add_argument("--zones", type=int, default=0, help="the nodes are dealt out to so many zones")
     local.add_argument("--backlog", type=int, default=BACKLOG, help="for each shard; *large-epoch need 8000")
     local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="for every coref node")
-    local.add_argument("--old-coref", type=Path, help="an older version's command, for upgrade-under-kills")
+    local.add_argument("--old-coref", type=Path, help="an older version's command, for upgrade-*")
     local.add_argument("--failing-name", help="mentions of this name make a stage of --coref throw: see README.md")
     local.add_argument("--at-size", action="store_true", help=f"stands for {AT_SIZE}; later options override it")
     local.add_argument("--no-namespaces", action="store_true", help="runs as on a machine that allows none")
@@ -168,7 +168,7 @@ def _local(arguments):
         )
     options = {name: getattr(arguments, name) for name in ("memory", "shards", "zones", "backlog", "failing_name")}
     options["settings"] = arguments.set
-    if arguments.old_coref and plan[:1] == ["upgrade-under-kills"]:
+    if arguments.old_coref and plan and plan[0].startswith("upgrade-"):
         options["old_coref"] = [str(arguments.old_coref.resolve())]
     return _run(runs.local, arguments, nodes=arguments.nodes, plan=plan, sandboxed=sandboxed, **options)
 

@@ -187,6 +187,7 @@ def _purge(inject, *needs):
 
 KINDS = {
     "upgrade-under-kills": Kind(upgrade.upgrade_under_kills, "to come first", "--old-coref"),
+    "upgrade-killed-in-recount": Kind(upgrade.upgrade_killed_in_recount, "to come first", "--old-coref"),
     "base-under-kills": Kind(first_load.base_under_kills, "to come first", "four nodes", "a larger --base"),
     "lose-founder": Kind(membership.lose_founder, "to come first"),
     "grow-from-three": Kind(membership.grow_from_three, "to come first"),

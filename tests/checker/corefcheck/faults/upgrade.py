@@ -3,7 +3,11 @@
 import signal
 import time
 
+from ..waiting import wait_for
 from .outages import kill_together
+
+EPOCHS_WITH_DECISIONS = 40
+FORGETTING = "ForgetIdsStage"
 
 
 def upgrade_under_kills(injector):
@@ -36,6 +40,47 @@ def upgrade_under_kills(injector):
         workload.coref = cluster.coref
     workload.use_current_version()
     workload.read_changes_since(injector.rng, before)
+
+
+def upgrade_killed_in_recount(injector):
+    """Ids in use forget mentions that are elsewhere, and their histories are counted again. Each try of that fails."""
+    cluster, workload = injector.cluster, injector.workload
+    injector.expect_progress(cluster.nodes, epochs=EPOCHS_WITH_DECISIONS)
+    with workload.without_exports():
+        kill_together(cluster.nodes)
+        before = workload.readers.newest
+        for node in cluster.nodes:
+            node.environment["COREF_STAGE_LOG"] = "debug"
+        with injector.fault(cluster.nodes, what="upgraded"):
+            cluster.upgrade()
+            injector.record.add("upgrade", end=injector.record.now(), epoch=before + 1)
+            _await_recount(injector).signal(signal.SIGKILL, "executor")
+            for node in cluster.nodes:
+                node.signal(signal.SIGKILL, "distributor")
+            _await_recount(injector)
+            kill_together(cluster.nodes)
+            for node in cluster.nodes:
+                node.start()
+            _await_recount(injector).signal(signal.SIGKILL, "executor")
+            injector.expect_progress(cluster.nodes)
+        workload.coref = cluster.coref
+    workload.use_current_version()
+    workload.read_changes_since(injector.rng, before)
+
+
+def _await_recount(injector):
+    """A node whose worker has just had mentions forget an id."""
+    time.sleep(1)
+    known = {node: node.log("executor").count(FORGETTING) for node in injector.cluster.nodes}
+    found = wait_for(
+        lambda: [node for node, count in known.items() if node.log("executor").count(FORGETTING) > count],
+        injector.timeout,
+        every=0.002,
+    )
+    if not found:
+        injector.give_up("the upgrade counts some id's history again", "checker")
+    injector.log(f"{found[0].name} is about to count histories again")
+    return found[0]
 
 
 def _await_conversion(injector, rebuilds, published):
