@@ -20,7 +20,7 @@ class Analysts:
             return
         decision, ruling = rng.choice(self._made[-rng.choice([3, 30, len(self._made)]) :])
         if rng.random() < 0.6:
-            self._send(url, "revoke", f"/v1/decisions/{quote(decision)}?author=checker", ruling, method="DELETE")
+            self.revoke(url, decision, ruling)
         else:
             self._decide(rng, url, ruling)
 
@@ -60,6 +60,11 @@ class Analysts:
         body = {"kind": ruling[0], "mentions": rng.sample(ruling[1:], 2), "author": "checker"}
         exchange = self._send(url, "decide", "/v1/decisions", ruling, data=json.dumps(body).encode())
         return exchange["body"]["id"] if exchange["status"] == 200 else None
+
+    def revoke(self, url, decision, ruling):
+        """Whether that is acknowledged."""
+        path = f"/v1/decisions/{quote(decision)}?author=checker"
+        return self._send(url, "revoke", path, ruling, method="DELETE")["status"] == 200
 
     def _decide(self, rng, url, ruling):
         if decision := self.rule(rng, url, ruling):

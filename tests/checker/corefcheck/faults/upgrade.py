@@ -1,12 +1,16 @@
 """A cluster that an older version founded and filled is started with this one, while its clients go on."""
 
 import signal
+import string
 import time
+from functools import partial
 
 from ..waiting import wait_for
+from . import hard_input
 from .outages import kill_together
 
-EPOCHS_WITH_DECISIONS = 40
+GROUPS = 12
+SIZES = (3, 2, 2)
 FORGETTING = "ForgetIdsStage"
 
 
@@ -45,7 +49,7 @@ def upgrade_under_kills(injector):
 def upgrade_killed_in_recount(injector):
     """Ids in use forget mentions that are elsewhere, and their histories are counted again. Each try of that fails."""
     cluster, workload = injector.cluster, injector.workload
-    injector.expect_progress(cluster.nodes, epochs=EPOCHS_WITH_DECISIONS)
+    _leave_ids_with_smaller_parts(injector)
     with workload.without_exports():
         kill_together(cluster.nodes)
         before = workload.readers.newest
@@ -66,6 +70,31 @@ def upgrade_killed_in_recount(injector):
         workload.coref = cluster.coref
     workload.use_current_version()
     workload.read_changes_since(injector.rng, before)
+
+
+def _leave_ids_with_smaller_parts(injector):
+    """An entity of three is joined to two of two, and both decisions are revoked."""
+    rng, workload, url = injector.rng, injector.workload, injector.cluster.nodes[0].url
+
+    def company(size):
+        name = "".join(rng.choices(string.ascii_lowercase, k=14))
+        body = {"type": "company", "name": name + " Ltd", "attrs": {"identifier": name, "email": f"{name}@example.com"}}
+        return [{"id": workload.writers.new_id(), **body} for _ in range(size)]
+
+    groups = [[company(size) for size in SIZES] for _ in range(GROUPS)]
+    hard_input.resolve(injector, [mention for group in groups for part in group for mention in part], reused=False)
+    made = []
+    for other in range(1, len(SIZES)):
+        for group in groups:
+            for mention in group[other]:
+                ruling = ["same", *sorted([group[0][0]["id"], mention["id"]])]
+                decision = injector.expect("it is ruled", partial(workload.analysts.rule, rng, url, ruling))
+                made.append((decision, ruling))
+        hard_input.await_due_epoch(injector)
+    with workload.without_writes():
+        for decision, ruling in made:
+            injector.expect("it is revoked", partial(workload.analysts.revoke, url, decision, ruling))
+    hard_input.await_due_epoch(injector)
 
 
 def _await_recount(injector):
