@@ -3,7 +3,7 @@
 [The checker](../tests/checker/README.md) ran on 10 January 2027, apart from the work on the product. Each run had five nodes on one machine of 32 cores, at a load of 45 to 190, so no speed was judged (`--stall 0`).
 
 **No acknowledged data was lost, and no answer was found to be wrong.** All three upgrades raised alarms, which [are explained below](#the-false-alarms). For four ids that explanation is an inference.
-The runtime and the read path changed after these runs, and [were checked again](#after-the-changes-to-the-runtime-and-the-read-path), and [once more](#after-two-copies-parcels-links-and-watchlists).
+The runtime and the read path changed after these runs, and [were checked again](#after-the-changes-to-the-runtime-and-the-read-path), and [once more](#after-two-copies-parcels-links-and-watchlists). [The last check](#the-last-check) is of the release's final code.
 
 | commit | seed | what | faults | requests | mentions acknowledged | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -273,7 +273,7 @@ A seed does not fix the timing, so 10302 need not have met such an id again. The
 
 **The alarms about a 404 were false.** The checker now streams the assignment and the mentions of every epoch of the earlier version. In 10101 four retired ids answered 404, 28 times in all. Each had been shown in one epoch, for one mention, which was then revised to a stranger: "Nute Pelogar" became "Ordre Garanil". The records of the earlier runs are gone, so for those it stays an inference.
 
-The judge is stricter than before. It excused a 404 if the mentions that *some* streams showed had *ever* been sent with two names. Now every epoch before the id's retirement has to be in the record, and each body that the id named needs a higher revision with another name. It still flags a retired id that the upgrade makes ambiguous, or leads to another part. No run has met one.
+The judge is stricter than before, but for [one case, since mended](#the-judge-of-a-404-after-an-upgrade). It excused a 404 if the mentions that *some* streams showed had *ever* been sent with two names. Now every epoch before the id's retirement has to be in the record, and each body that the id named needs a higher revision with another name. It still flags a retired id that the upgrade makes ambiguous, or leads to another part. No run has met one.
 
 ### An upgrade of three million mentions
 
@@ -285,3 +285,92 @@ The judge is stricter than before. It excused a 404 if the mentions that *some* 
 | look-ups and searches get a 503 until the first new snapshot, at | 211 | 166 |
 
 Both times all mentions were the same bytes afterwards, and each had the same entity id. Of 31,577 retired ids, 470 became ambiguous. Another 7 had parted evenly, and now lead to the other half, whose mentions are all from the base. In the second run two epochs of the idle search and a day followed. They changed 74,355 entities, and renamed none whose mentions stayed the same.
+
+## The last check
+
+This check covers `2cb2c6cc0` to `1da122009`, the release's final code, and was made by somebody who wrote none of that. The machine's load was 70 to 190, so no speed was judged. [The promises](../tests/checker/PROMISES.md#large-clusters-crowded-hosts-and-erased-owners) are P354 to P363.
+
+**On the final commit no acknowledged data was lost, no answer was found to be wrong, and the service always healed by itself.** Five of its six runs passed. In the sixth, [a fault missed its moment](#two-alarms-that-show-no-bug), which the checker counts as a failure.
+Before that, three runs met [a deadlock that stopped all epochs](#a-deadlock-of-the-distributor). It is mended.
+
+| commit | seed | what | faults | requests | mentions acknowledged | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `b144669c6` | 11101 | revocations through a relay; a purge; empty disks | 9 | 88,538 | 16,924 | all 29 held |
+| `b144669c6` † | 11102 | rows' leaders; crowded hosts; loans | 19 | 84,114 | 147,381 | **deadlock.** `progress` violated, and so `durable` and `exact` could not be shown |
+| `b144669c6` † | 11103 | an upgrade; rows' leaders; the idle search | 12 | 31,523 | 58,030 | 28 held; `progress` 1 false alarm |
+| `b144669c6` † | 11104 | two copies: takeovers, links, erased owners | 6 | 15,786 + 14,881 | 9,471 | **deadlock,** ended by hand. All 29 held otherwise |
+| `b144669c6` † | 11105 | the automatic switch; starved tasks | 5 | 25,510 | 153,517 | **deadlock,** ended by hand. All 29 held otherwise |
+| `fa0e9a090` † and the mend | 11106 | loans; successors; paused workers | 8 | 40,785 | 265,817 | all 29 held |
+| **`1da122009`** | 11201 | kills, a split, power, empty and old disks, a purge, withdrawals | 13 | 36,598 + 8,018 | 15,571 | all 29 held |
+| **`1da122009`** † | 11202 | rows' leaders on bad links; crowded hosts; loans; starved tasks | 16 | 41,093 | 164,184 | 28 held; **`progress` failed,** since no starved task was overtaken |
+| **`1da122009`** | 11203 | an upgrade under kills; a backup, a purge and a restore | 7 | 11,130 | 10,767 | all 29 held |
+| **`1da122009`** | 11204 | an upgrade that is killed in its recount | 2 | 7,760 | 6,916 | all 29 held |
+| **`1da122009`** | 11205 | two copies: revocations through a relay, links, erased owners | 9 | 29,209 + 9,187 | 6,172 | all 29 held |
+| **`1da122009`** † | 11207 | rows' leaders; the automatic switch | 10 | 18,697 | 112,248 | all 29 held |
+
+† With [`scaled-down.patch`](../tests/checker/planted/scaled-down.patch). Five or six nodes then form rows of two, all mail that is not light takes two hops, and a loan's piece has 128 KB. A crowded distributor resigns after 5 s, and two copies come a hundred times sooner.
+
+The second number counts the further clients' requests. No run had a quarantine, a salvage of the record or an overload.
+Two more runs were stopped, and not judged. 11108 made way for the final commit. In 11107 the first form of `upgrade-killed-in-recount` waited in vain, since the usual decisions had left no id with a smaller part. The kind now makes such ids. No failed run was repeated, though 11106 has the faults that 11102 did not finish.
+
+### The commands of the last check
+
+All have `--follow-every 2 --export-every 3600 --stall 0`, a `--timeout` of 400 or 150, and 30 to 60 mentions a second. "Old" is `--backlog 10000 --old-coref` with `1622d81b`, "days" is `--backlog 8000`, and "relays" is `--set server-java-options=-Dcoref.relay.reads=0` with 150 or 200 queries a second.
+
+| seed | options | `--kinds` |
+| --- | --- | --- |
+| 11101 | relays, `--nodes 6 --shards 6 --base 4000` | `revocations-*,kill-node-of-relay,deposed-distributor-before-publishing,purge-among-erasures,two-empty-disks` |
+| 11102 | days, three copies, `--nodes 6 --shards 12 --base 4000` | `lose-row-leaders,crowded-hosts,lose-row-leaders-on-bad-links,halt-between-pieces,kill-two-distributors-mid-day` |
+| 11103 | old, `--nodes 5 --base 12000` | `upgrade-under-kills,lose-row-leaders,idle-interrupted-while-writing` |
+| 11104 | days, two copies, `--nodes 6 --shards 8 --base 4000` | `both-servers-destroyed-among-takeovers,links-*` |
+| 11105 | days, `--nodes 5 --shards 4 --base 20000 --set idle-search=off` | `automatic-switch,starved-tasks-mid-day,slow-node` |
+| 11106 | as 11102 | `halt-between-pieces,kill-two-distributors-mid-day,depose-distributor-in-last-stage,cut-distributor-and-plain-node-mid-day,pause-executors-at-any-stage,slow-node-of-distributor` |
+| 11201 | `--nodes 5 --loads 2 --entity-analysts 2 --inspect-every 10` | `kill-node-of-distributor,pause-node-of-zookeeper-leader,split,deposed-distributor-before-publishing,power-loss-on-all,two-empty-disks,old-disk,purge-and-kill-distributor,withdrawals-under-faults` |
+| 11202 | days, three copies, `--nodes 6 --shards 6` | `lose-row-leaders-on-bad-links,crowded-hosts,halt-between-pieces,starved-tasks-mid-day` |
+| 11203 | old, `--nodes 5 --base 8000` | `upgrade-under-kills,backup-and-purge,restore-last-backup` |
+| 11204 | old, `--nodes 5 --base 5000` | `upgrade-killed-in-recount` |
+| 11205 | relays, two copies, `--nodes 6 --shards 6` | `revocations-*,links-*` |
+| 11207 | as 11105, with `--base 10000` | `lose-row-leaders,automatic-switch` |
+
+### A deadlock of the distributor
+
+The epochs' thread held the lock of the nodes' speeds while it asked the registry for a name. A heartbeat's answer took the two locks in the other order. In 11105 that needed no fault, on five nodes. It also struck a run on 500 real nodes.
+**No epoch came for as long as we waited, and no successor took over,** since other threads kept the process's session. Ingest and queries went on.
+
+`a5ba579fc` removes the cause, and none of the seven judged runs with that mend met it. Since `de0ce6163` a deadlocked distributor also ends itself.
+To see that, we took the mend out of the final commit, and had the first holder of the lock sleep for 2 s (seed 11206, four nodes). The distributor exited 8 s after its last stage, and logged the threads. A successor was elected within a second, and continued the epoch. All 29 groups held.
+
+### What the last check's records showed
+
+- **Rows' leaders** were struck 35 times in a feed's epochs: 14 times on the final commit, and 14 times on links that lost, delayed and reordered packets. No log shows mail that was missing, or two runs of a task that differed. The checker takes the node that gets the most bytes from the distributor for a leader.
+- **Loans.** In each of three runs, one worker died as it sent a further piece, and one as it received one. The days were published, except in 11102, whose distributor deadlocked two seconds later.
+- **Crowded hosts.** All six distributors resigned. Four of them were then killed or paused.
+- **Revocations.** After 110 of them in 11101 and 11205, none of 3,403 requests with such a token was answered with data. 3,198 were refused, and the rest got a 503 or no answer. No epoch went back.
+- **Erased owners.** In 11205, 34 were erased. None was shown afterwards, and all 170 readings of `has_unknown_owner` were right.
+- **The recount of an upgrade** was struck three times in a row. No entity with the same mentions got another id.
+- **Takeovers during the wait for both servers.** After three of them, the others answered every kind of query 125 s after the loss. Each takeover still begins the wait anew.
+- **Queries that failed at other nodes.** In the split, 21 of 1,338 did. Nearly all asked for a shard with both servers on the smaller side, in the first 3 s, and four did so 15 s after the cut. In 11102 two requests for an older snapshot lost their connection to ZooKeeper, as one node became deaf.
+
+### Two alarms that show no bug
+
+We changed neither check, so both can come again.
+
+1. **11202:** `starved-tasks-mid-day` requires that a running task is overtaken in one of four days. With one shard for each node, and after the earlier faults, three nodes ran nearly all tasks. Twice the starved node was not among them, and twice it left the pass as slow, after 4 to 6 s. Each day was published within 15 s, and the export verified. The run then skipped `lose-all-segments`. Seven tasks had been overtaken earlier in it.
+2. **11103:** `idle-*` allow no epoch once the idle search has converged. One came 50 s after the last write, with the same mentions, entities and score. That is when an idle service [merges its segments](merges-between-days.md), which P236 allows. The log does not name that job, so this is an inference.
+
+### The judge of a 404 after an upgrade
+
+Its new form asks for more evidence than the old one, **but it was laxer in one case.** It took the id's last *listed* entry for its newest, and redirects are listed before merges. So it excused a 404 of an id that the feed had redirected since the upgrade. A new unit test passes with the old judge, and failed with the new one. It now looks at all entries. The upgrades above were judged with that.
+
+### Not judged in the last check
+
+- **Rows on the real build,** which needs 25 nodes. So neither its sizes for light mail and loans, nor rows of more than two, nor more than one leaf.
+- P355, P357, P360, P361 and P363. Slow nodes left passes, but we did not judge who is listed, who relays, or when one is tried again. Nor that steal time really moved a shard.
+- Whether a lent task also ran on its lender, and whether a fault fell between a server's load and the count of the copies. The record shows neither.
+- **A distributor whose loop is stuck for another reason than a cycle of locks.** Nothing that we know of would replace it. Nor a deadlock in another process.
+- Idle work that is abandoned while it writes: the new mentions came too late, and the slice was published first. `merges-interrupted`. Takeovers during a large corpus's wait of four minutes.
+- On the final commit: a hung disk, a day whose distributor is killed, and takeovers during the wait.
+- More than one relay for reads. A retired id that the upgrade makes ambiguous, which the checker would still flag.
+- P351 and P352. Upgrades with two copies, from before 0.3.0, and of an export or a backup.
+- Salvage, growth, drains, zones, full disks, wrong clocks, overload, Kafka, S3, Python and the pages.
+- More than six nodes or 266,000 mentions, real machines, and all times.
