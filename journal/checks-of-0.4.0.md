@@ -348,7 +348,7 @@ To see that, we took the mend out of the final commit, and had the first holder 
 - **Revocations.** After 110 of them in 11101 and 11205, none of 3,403 requests with such a token was answered with data. 3,198 were refused, and the rest got a 503 or no answer. No epoch went back.
 - **Erased owners.** In 11205, 34 were erased. None was shown afterwards, and all 170 readings of `has_unknown_owner` were right.
 - **The recount of an upgrade** was struck three times in a row. No entity with the same mentions got another id.
-- **Takeovers during the wait for both servers.** After three of them, the others answered every kind of query 125 s after the loss. Each takeover still begins the wait anew.
+- **Takeovers during the wait for both servers.** After three of them, the others answered every kind of query within 125 s of the loss. Each takeover still begins the wait anew.
 - **Queries that failed at other nodes.** In the split, 21 of 1,338 did. Nearly all asked for a shard with both servers on the smaller side, in the first 3 s, and four did so 15 s after the cut. In 11102 two requests for an older snapshot lost their connection to ZooKeeper, as one node became deaf.
 
 ### Two alarms that show no bug
