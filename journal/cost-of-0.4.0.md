@@ -1,6 +1,6 @@
 # What 0.4.0 costs the main job
 
-0.4.0 first had only features and fixes. The question was what they cost against 0.3.0 (`1622d81b`). The speed work came later, and is timed below, after its [first](#six-small-days-after-the-speed-work) and [second](#six-small-days-after-the-second-round-of-speed-work) round.
+0.4.0 first had only features and fixes. The question was what they cost against 0.3.0 (`1622d81b`). The speed work came later, and is timed below, after its [first](#six-small-days-after-the-speed-work) and [second](#six-small-days-after-the-second-round-of-speed-work) round, and [on the final code](#six-small-days-on-the-final-code).
 At `037bf6ff4` the days take 3% longer and 5% more CPU time. The load's time, the queries' p99 and F1 are the same.
 The medians of the feed's delay and of the load's CPU time are 15% higher, but three runs cannot tell that from noise.
 
@@ -195,3 +195,60 @@ The method is the same, on another VM and with a new seed. "New" is `6f5b511b2`.
 - **Queries during the feed are slower in every run:** by 79% at the median, and 27% at p99. During the days their median was higher in each pair, by 10 to 14%.
   The later `298f69939` [slows the servers' warm-up under a feed](warm-workers.md#the-servers-warm-up-slowed-a-feed), which may be the cause of the first. It was not timed here.
 - **The search loses more recall,** .0121 for .0107. Precision is higher, so F1 is only .0001 lower.
+
+## Six small days, on the final code
+
+    ./coref bench --nodes 24 --first-cpu 0 --mentions 2000000 --day-mentions 60000 --days 6 --queries 240 --seed 77531 \
+        --warm-up 3 --pace 1200 --pace-seconds 15 --set idle-search=off --json
+
+The method is the same, on another VM and with a new seed. "New" is `1da122009`. Every run exited with 0, passed `verify` and had no failed query. No run is left out.
+
+| | 0.3.0 | new | 0.3.0 | new | 0.3.0 | new | medians, new over old |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the load, seconds | 65.49 | 59.04 | 61.69 | 63.97 | 67.28 | 61.01 | 0.93 |
+| its CPU seconds | 1,048 | 1,017 | 1,090 | 1,055 | 1,016 | 1,034 | 0.99 |
+| day 1, seconds | 5.02 | 4.57 | 4.97 | 4.64 | 5.42 | 4.80 | 0.92 |
+| day 2, seconds | 4.32 | 3.87 | 4.24 | 4.05 | 4.27 | 3.73 | 0.91 |
+| day 3, seconds | 4.01 | 3.48 | 4.06 | 3.55 | 4.03 | 3.65 | 0.88 |
+| day 4, seconds | 4.02 | 3.38 | 3.82 | 3.68 | 4.06 | 3.70 | 0.91 |
+| day 5, seconds | 3.62 | 3.24 | 3.92 | 3.58 | 3.87 | 3.58 | 0.93 |
+| day 6, seconds | 3.97 | 3.18 | 4.05 | 3.43 | 3.72 | 3.33 | 0.84 |
+| all days, seconds | 24.95 | 21.72 | 25.07 | 22.92 | 25.36 | 22.79 | 0.91 |
+| their CPU seconds | 499 | 435 | 491 | 469 | 495 | 456 | 0.92 |
+| their tasks' seconds | 212 | 168 | 213 | 175 | 214 | 171 | 0.80 |
+| days 2 to 6, seconds | 19.93 | 17.15 | 20.10 | 18.28 | 19.95 | 17.99 | 0.90 |
+| their CPU seconds | 381 | 331 | 370 | 358 | 378 | 342 | 0.90 |
+| the epoch of queued expansions, seconds | | 2.22 | | 1.92 | | 1.98 | |
+| its tasks' seconds | | 6.6 | | 7.0 | | 6.8 | |
+| from day 6 until that epoch ends, seconds | | 6.20 | | 5.79 | | 5.91 | |
+| the VM's CPU seconds in that time | | 82 | | 82 | | 78 | |
+| all days and that epoch, seconds | 24.95 | 23.95 | 25.07 | 24.84 | 25.36 | 24.77 | 0.99 |
+| queries during the days, p50 in ms | 5.5 | 6.4 | 5.5 | 6.7 | 5.7 | 6.4 | 1.15 |
+| p99 | 33.8 | 31.8 | 34.0 | 31.1 | 31.1 | 31.7 | 0.94 |
+| the slowest | 134 | 111 | 111 | 86 | 113 | 95 | 0.84 |
+| the feed, acknowledged to found, p50 in seconds | 3.62 | 0.96 | 3.57 | 0.92 | 3.39 | 0.89 | 0.26 |
+| p99 | 5.10 | 1.55 | 5.08 | 1.54 | 4.95 | 1.49 | 0.30 |
+| queries during the feed, p50 in ms | 5.8 | 5.3 | 5.8 | 5.4 | 5.7 | 5.2 | 0.92 |
+| p99 | 49.1 | 27.4 | 48.6 | 28.2 | 46.8 | 28.6 | 0.58 |
+| the slowest | 94 | 62 | 97 | 54 | 106 | 58 | 0.60 |
+| B-cubed F1 | .9663 | .9664 | .9663 | .9664 | .9663 | .9664 | |
+| its precision | .9724 | .9733 | .9724 | .9733 | .9724 | .9733 | |
+| its recall | .9603 | .9595 | .9603 | .9595 | .9603 | .9595 | |
+| F1 on "touched" | .9735 | .9733 | .9735 | .9733 | .9735 | .9733 | |
+| on "revised" | .8905 | .9071 | .8905 | .9072 | .8904 | .9067 | |
+| recall lost to the search, in a sample | .0100 | .0116 | .0100 | .0116 | .0100 | .0116 | |
+| the whole command, seconds | 275 | 268 | 237 | 248 | 244 | 251 | 1.03 |
+| its CPU seconds, as the host counts them | 4,207 | 3,866 | 3,837 | 3,848 | 3,847 | 3,890 | 1.00 |
+| the VM's CPUs waiting for the host, seconds | 9 | 11 | 2 | 5 | 4 | 8 | |
+
+- **The days run 142 stages in place of 158,** send 545 MB in place of 867, and write 408 MB in place of 462, alike in every run.
+- **They settle 9% sooner, and take 8% less CPU time.** Each new run beat each old one in both. The CPU time includes the queries', and shorter days have fewer of those.
+  The two earlier rounds had 0.90 and 0.92 of 0.3.0's time, so this shows no gain over them.
+- **With the work that is put off, the days take about as long as before:** 1% less. The one epoch of queued expansions had 24 stages, sent 2.1 MB and wrote 0.3 MB.
+  Its own CPU time was again not measured. The 78 to 82 s are the whole VM's, from `/proc/stat`, between the end of day 6 and the start of the feed. That is twice what the days saved, but it includes all background work, and 0.3.0 has no such pause to compare.
+- **The feed's mentions are found in a quarter of the time,** and in under a third at p99. As before, only the new commit has a pause before the feed, which has only 150 requests.
+  Each commit was measured by its own client: the old one asks for a new epoch every 20 ms, and the new one waits for it in a request.
+- **Queries during the feed are now faster than in 0.3.0,** in every run: by 8% at the median, and 42% at p99.
+- **Queries during the days are slower in every run at the median,** by 15% or 0.9 ms. We have not looked for the cause. Their p99 lies inside the old range.
+- **The load takes 7% less time by medians,** but the ranges overlap, and it was slower in the second pair. Its CPU time is the same, and so are the whole command's time and CPU time.
+- **The search still loses more recall,** .0116 for .0100. Precision is higher, so F1 is the same.
