@@ -53,7 +53,24 @@ A day of 4 million took 28 s, and 58 s with the distributor's node and two other
 
 ## 500 nodes
 
-[The results](../docs/results.md#500-real-machines) have the set-up and the figures. The first try, at `96544b8b`, stopped after ten minutes on [a bug in the index of values](bugs/queries/first-entry-of-a-tail.md). The second used the same VMs.
+This is half of the size that coref is meant for, with the same 3 million generated mentions on each node. One name is on 5 million. It misses our aims for speed.
+The virtual machines had one core, 4 GiB for each core, and 8 GiB of disk. The five seeds had four cores, and the six gateways that took the 2,000 queries a second had three. Their network is a tunnel on the same cores, and their speeds differ severalfold.
+It is one run of [the ladder](../bench/ladder/README.md), a little before `7fda83f4`, without the idle search and without [the reserve for rebuilds](../docs/deploy.md#how-much-disk). Two machines were lost for good during the load, unplanned.
+
+    bench/ladder/client $HOSTS --mentions 1500000000 --day-mentions 50000000 --hot-name-share 0.00333 --seed 904 --days 3 ...
+
+| | | aim |
+| --- | --- | --- |
+| loading 1.5 billion mentions, minutes | 37 | 15 |
+| two days of 50 million, seconds | 168, 155 | 100 |
+| a day in which three nodes are killed, the distributor's among them, and one is slowed tenfold | 230 | |
+| 1.09 million queries during those days: p50 and p99 in ms; failed | 16, 152; none | 100; none |
+| a feed of 1,200 a second, acknowledged to found: p50 and p99 in seconds | 28, 36 (20 s of feed, beside the end of `verify`) | 6 |
+| B-cubed precision, recall | .974, .929 | .97, .92 |
+| recall lost to the search, in a sample | .019 | .02 |
+| `verify`, on 1.65 billion mentions | passed, in 8 minutes | |
+
+The first try, at `96544b8b`, stopped after ten minutes on [a bug in the index of values](bugs/queries/first-entry-of-a-tail.md). The second used the same VMs.
 
 ### The load
 

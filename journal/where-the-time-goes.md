@@ -310,4 +310,125 @@ Each node had 2.5 million mentions, and a day 100,000 (seed 41877). Four clients
 
 **The questions, written before the run.** Do the mends for slow machines, for a feed and for queries hold on hundreds of machines, with default settings, 2,000 queries a second and one name on 5 million? What does a day with three lost nodes cost there? Does `verify` pass?
 
-**Why not 1,000.** More than 500 machines were not to be had: we asked for 550, and were refused. Nor could we have held 1,000 for the 90 minutes that the start, the load, four days, a feed and the check take.
+**This is half of the full size,** since we could borrow no more than 500 machines. It has the same density: 1.5 billion mentions, and days of 50 million.
+It is one run of `3b036a3b8` with default settings, on seed 902417. The five seeds had four cores, and the ten gateways that were asked had three. The machines' tasks took 0.74 to 1.83 times the median one's CPU. None was lost.
+
+| | took | must | the limit |
+| --- | --- | --- | --- |
+| the load | 2,245 s, of which a deadlock cost 361 | 1,200 | 420 |
+| the first and second day | 92 and 109 s | 100 | 14 |
+| their queued expansions | 31 s | | |
+| the third day's rest, after the feed | an epoch of 91 s | | |
+| a day with three nodes killed, the distributor's among them, and one slowed tenfold | 254 s | 30 s more | |
+| 2,000 queries a second during the two days: the eight clients' p50; p99; failed | 22 to 26 ms; 60 to 96 ms; 0 of 399,000 | p99 100; 0 | 6 |
+| the same in the day with faults | 20 to 24 ms; 55 to 64 ms; 0 of 507,000 | | |
+| the same during the feed | 23 to 28 ms; 60 to 76 ms at seven clients; **303 of 254,000 failed,** all at the eighth | | |
+| a feed of 1,200 a second for two minutes: p50, p99 | 4.6 s, 8.5 s | p99 6 | |
+| GB on a disk after four days: the median; the fullest | 4.8; 5.6 | | |
+| B-cubed precision and recall of all 1.7 billion; of the hot name's 5.7 million | .974, .930; .951, .816 | .97, .92 | |
+| the worst false merge, which we did not look into | 2,221 of 2,238 mentions, of 1,760 true entities | | |
+| `verify`, with the three nodes still dead | passed, in 13 minutes | passes | |
+
+The failed queries went to one gateway, at the feed's start. One of its connections timed out after 8 s just then, so we take it for that machine's network, but have not shown it. Some queries also failed in the 45 s of warm-up after the load, which the table leaves out.
+
+**The brief's three failures,** in the two days:
+
+- **Skew.** The longest task of each stage, summed, took 4.3 times the mean one's wall time. That includes slow machines. In `WriteSegments` it was 8.7 times.
+- **Reshuffling.** A day moved 4.8 million mentions, which is 0.32% of the base, and 0.10 for each new one.
+- **Waste.** 86.6% of the proposals were rejected. Within stages, the workers waited at barriers for 55% of the time.
+
+**The distributor deadlocked in the load's fourth epoch,** and kept its post. [The checker had found that](checks-of-0.4.0.md#a-deadlock-of-the-distributor) as the run began. We gave the seeds the mended class of `a5ba579fc`, and killed their distributors. The epoch began again, and a short one followed. A deadlocked distributor now exits.
+
+### The first day
+
+| phase | runs | half | 90% | last | tasks | mail | JVM | server | store | client | kernel, network | disk | stolen | idle | why the last was last, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the first stage | 1 | 12.0 | 12.0 | 12.0 | 1 | 0 | 1 | 10 | 3 | 4 | 13 | 0 | 3 | 63 |  |
+| ReadMentions | 1 | 2.7 | 3.5 | 4.5 | 16 | 7 | 15 | 3 | 5 | 0 | 24 | 1 | 7 | 21 | more work 0.9 |
+| between stages | 24 | 2.5 | 2.5 | 2.5 | 7 | 1 | 1 | 2 | 1 | 0 | 9 | 0 | 3 | 74 |  |
+| AdmitMentions+DetectCommonValues | 1 | 0.5 | 0.6 | 1.2 | 29 | 1 | 4 | 2 | 1 | 0 | 11 | 3 | 3 | 46 | a shared core 0.6 |
+| SummarizeMentions | 1 | 4.3 | 5.4 | 6.7 | 43 | 4 | 6 | 3 | 1 | 0 | 13 | 0 | 5 | 25 | a shared core 1.3 |
+| LookUpKeys | 1 | 2.1 | 2.6 | 3.5 | 45 | 5 | 2 | 2 | 1 | 0 | 17 | 0 | 6 | 21 | a shared core 0.9 |
+| RouteMentions+SendRevisions | 1 | 1.4 | 1.9 | 2.5 | 32 | 6 | 3 | 2 | 1 | 0 | 19 | 0 | 6 | 30 | a shared core 0.6 |
+| InitialClustering | 1 | 6.1 | 7.4 | 9.3 | 52 | 2 | 9 | 2 | 1 | 1 | 13 | 0 | 5 | 16 | more work 1.9 |
+| Blocking | 3 | 3.2 | 4.3 | 6.8 | 45 | 2 | 3 | 2 | 1 | 0 | 12 | 0 | 4 | 30 | a shared core 1.5, its host 1.0 |
+| SelectCandidates | 2 | 2.8 | 3.5 | 5.1 | 21 | 8 | 5 | 3 | 1 | 0 | 24 | 0 | 9 | 29 | a shared core 1.6 |
+| ScoreCandidates | 2 | 3.2 | 4.1 | 5.5 | 55 | 1 | 2 | 2 | 1 | 0 | 10 | 0 | 3 | 24 | a shared core 1.4 |
+| SampleSuperEntities | 2 | 1.2 | 1.6 | 2.4 | 44 | 4 | 2 | 2 | 1 | 0 | 12 | 0 | 4 | 31 | a shared core 0.6, more work 0.2 |
+| ClaimEntities | 1 | 0.7 | 0.9 | 1.9 | 19 | 2 | 1 | 2 | 1 | 0 | 24 | 11 | 4 | 35 | its host 1.0 |
+| Blocking+EmitIndexDeltas+LogMentions+ReportMoves | 1 | 5.6 | 7.1 | 8.6 | 41 | 3 | 6 | 2 | 1 | 1 | 21 | 3 | 5 | 17 | a shared core 1.5 |
+| UpdateQueryIndex+LogEntities+ReportLists | 1 | 3.3 | 4.0 | 5.4 | 50 | 2 | 5 | 2 | 1 | 0 | 15 | 1 | 3 | 19 | more work 1.3 |
+| IndexSharedTerms+NoteFormerIds+WriteDirectory | 1 | 1.0 | 1.3 | 2.6 | 40 | 3 | 3 | 2 | 1 | 1 | 12 | 1 | 3 | 34 | its host 1.2 |
+| StoreSizes+IndexAllTerms+TrimChangeLog+WriteSegments | 1 | 4.0 | 5.1 | 8.0 | 2 | 3 | 27 | 2 | 10 | 0 | 24 | 0 | 11 | 21 | a shared core 2.9 |
+| shorter ones | 6 | 1.6 | 2.2 | 3.5 | 10 | 3 | 2 | 6 | 1 | 2 | 12 | 1 | 3 | 60 | its host 0.6, polling 0.2, waiting 0.2 |
+| **all** | 51 | 58.3 | 70.2 | 92.0 | 29 | 3 | 6 | 4 | 2 | 1 | 16 | 1 | 5 | 33 | a shared core 13.0, more work 4.4, its host 3.8 |
+| meanwhile: sending | 1 | 7.7 | 8.8 | 10.6 | 2 | 0 | 1 | 13 | 4 | 5 | 15 | 0 | 4 | 56 |  1.8 |
+
+The second day's 17 s more are mostly two slow nodes that left the pass, and whose shards were replayed for 10 s.
+
+### The day with faults
+
+| phase | runs | half | 90% | last | tasks | mail | JVM | server | store | client | kernel, network | disk | stolen | idle | why the last was last, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the first stage | 1 | 9.1 | 9.1 | 9.1 | 0 | 0 | 1 | 12 | 5 | 8 | 15 | 0 | 3 | 56 |  |
+| ReadMentions | 2 | 6.0 | 6.7 | 10.1 | 9 | 8 | 15 | 2 | 4 | 1 | 25 | 1 | 7 | 28 | a shared core 2.6, its mail 0.8 |
+| between stages | 37 | 10.4 | 10.4 | 10.4 | 2 | 1 | 1 | 2 | 2 | 1 | 8 | 0 | 2 | 81 |  |
+| SummarizeMentions | 2 | 3.5 | 4.7 | 10.7 | 47 | 5 | 2 | 2 | 2 | 1 | 14 | 0 | 5 | 23 | a shared core 4.0, more work 1.9 |
+| LookUpKeys | 2 | 2.3 | 3.1 | 4.9 | 42 | 4 | 1 | 2 | 2 | 1 | 17 | 0 | 6 | 24 | a shared core 1.8 |
+| RouteMentions+SendRevisions | 2 | 1.4 | 1.9 | 3.3 | 25 | 6 | 2 | 2 | 2 | 1 | 19 | 0 | 6 | 36 | a shared core 1.2, more work 0.3 |
+| InitialClustering | 2 | 7.2 | 9.0 | 15.5 | 47 | 3 | 4 | 2 | 2 | 1 | 15 | 0 | 5 | 21 | a shared core 4.0, more work 2.5 |
+| between epochs | 1 | 15.1 | 15.1 | 15.1 | 0 | 0 | 1 | 3 | 2 | 1 | 8 | 0 | 3 | 82 |  |
+| Blocking | 3 | 3.7 | 5.3 | 10.9 | 41 | 2 | 2 | 2 | 2 | 1 | 13 | 1 | 3 | 32 | a shared core 3.8, its host 1.8 |
+| SelectCandidates | 3 | 4.7 | 6.4 | 10.3 | 12 | 9 | 3 | 2 | 2 | 1 | 25 | 1 | 7 | 37 | a shared core 2.9, its mail 1.0 |
+| replaying a node's shards | 3 | 54.8 | 66.7 | 71.0 | 0 | 0 | 0 | 2 | 2 | 0 | 7 | 0 | 2 | 85 | a late start 3.2, a shared core 1.1 |
+| ScoreCandidates | 2 | 3.6 | 5.0 | 7.7 | 50 | 1 | 2 | 2 | 2 | 0 | 11 | 1 | 3 | 27 | more work 1.7, a shared core 1.0 |
+| SampleSuperEntities | 2 | 1.4 | 2.0 | 5.2 | 39 | 3 | 2 | 2 | 2 | 0 | 12 | 0 | 3 | 37 | its host 2.9, a shared core 0.3 |
+| Blocking+StoreRenamed | 2 | 0.3 | 0.6 | 3.3 | 16 | 1 | 1 | 2 | 2 | 1 | 12 | 3 | 3 | 60 | its host 2.3, a late start 0.4 |
+| Blocking+EmitIndexDeltas+LogMentions+ReportMoves | 1 | 10.5 | 11.5 | 16.0 | 27 | 4 | 5 | 2 | 2 | 1 | 20 | 2 | 5 | 33 | waiting 4.5 |
+| UpdateQueryIndex+LogEntities+ReportLists | 2 | 4.2 | 6.4 | 13.4 | 35 | 3 | 4 | 2 | 4 | 1 | 17 | 1 | 4 | 29 | a shared core 4.9, more work 2.1 |
+| IndexSharedTerms+NoteFormerIds+WriteDirectory | 1 | 1.1 | 2.1 | 15.2 | 29 | 2 | 2 | 2 | 3 | 0 | 14 | 1 | 3 | 42 | a shared core 13.1 |
+| StoreSizes+IndexAllTerms+TrimChangeLog+WriteSegments | 1 | 3.9 | 5.4 | 12.6 | 2 | 3 | 26 | 2 | 10 | 0 | 22 | 0 | 10 | 26 | waiting 7.2 |
+| shorter ones | 10 | 4.4 | 5.7 | 9.3 | 10 | 2 | 1 | 3 | 2 | 1 | 14 | 3 | 3 | 62 | a shared core 1.5, its host 1.3, its mail 0.5 |
+| **all** | 79 | 147.8 | 177.0 | 253.9 | 12 | 2 | 3 | 3 | 2 | 1 | 12 | 1 | 4 | 61 | a shared core 42.4, waiting 11.7, more work 8.4 |
+| meanwhile: sending | 1 | 5.3 | 6.3 | 11.5 | 0 | 0 | 0 | 17 | 6 | 11 | 17 | 1 | 4 | 44 |  5.2 |
+
+We picked the two other victims by number, without looking at their shards. The successor was elected after 8 s, and continued with all seven stages 18 s later. Then two nodes that we had not touched were left out as slow. **One left in stage 22, and all nodes waited 61 s for the replay of its six shards,** since the node that we had slowed was given some of them. It then held up the next stage for 15 s too. No query failed.
+
+### The load
+
+| phase | runs | half | 90% | last | tasks | mail | JVM | server | store | client | kernel, network | disk | stolen | idle | why the last was last, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before the first stage | 1 | 163.2 | 163.2 | 163.2 | 0 | 1 | 6 | 6 | 2 | 48 | 9 | 0 | 3 | 26 |  |
+| ReadMentions | 14 | 96.2 | 120.6 | 150.0 | 14 | 5 | 9 | 8 | 8 | 3 | 22 | 0 | 9 | 22 | a shared core 24.2, a late start 3.4, more work 1.8 |
+| between stages | 309 | 30.1 | 30.1 | 30.1 | 5 | 1 | 2 | 2 | 1 | 2 | 8 | 0 | 2 | 76 |  |
+| AdmitMentions+DetectCommonValues | 13 | 12.2 | 17.5 | 34.7 | 29 | 1 | 9 | 8 | 3 | 3 | 13 | 2 | 4 | 29 | a shared core 15.6, its host 1.6 |
+| SummarizeMentions+SendRevisions | 14 | 112.5 | 140.8 | 186.2 | 43 | 3 | 5 | 7 | 3 | 2 | 16 | 0 | 7 | 14 | a shared core 39.2, more work 6.2 |
+| InitialClustering | 17 | 124.2 | 156.2 | 201.5 | 47 | 3 | 5 | 3 | 2 | 1 | 16 | 1 | 7 | 15 | a shared core 27.1, more work 15.3, its host 2.9 |
+| Blocking | 35 | 87.0 | 109.8 | 173.0 | 44 | 4 | 5 | 1 | 1 | 0 | 15 | 0 | 6 | 24 | a shared core 32.2, its host 20.0, more work 10.8 |
+| SelectCandidates | 21 | 87.3 | 107.7 | 166.3 | 21 | 9 | 7 | 1 | 1 | 0 | 26 | 0 | 11 | 23 | a shared core 57.5, its host 0.7, a late start 0.2 |
+| ScoreCandidates | 20 | 61.6 | 77.2 | 113.0 | 60 | 1 | 4 | 1 | 1 | 0 | 9 | 0 | 3 | 20 | more work 20.5, a shared core 8.4, its host 6.6 |
+| SampleSuperEntities | 20 | 63.1 | 80.0 | 110.5 | 50 | 4 | 5 | 1 | 1 | 0 | 15 | 0 | 6 | 18 | more work 19.3, its host 6.3, a shared core 4.6 |
+| StoreSizes+IndexAllTerms+TrimChangeLog+WriteSegments | 13 | 90.3 | 111.7 | 161.4 | 2 | 3 | 30 | 1 | 10 | 0 | 22 | 0 | 10 | 21 | a shared core 48.7, more work 0.9 |
+| between epochs | 24 | 288.0 | 288.0 | 288.0 | 0 | 0 | 1 | 1 | 1 | 0 | 7 | 0 | 2 | 87 |  |
+| Blocking+EmitIndexDeltas+LogMentions+ReportMoves | 11 | 92.0 | 112.9 | 149.7 | 50 | 4 | 4 | 1 | 1 | 0 | 16 | 1 | 7 | 16 | a shared core 21.8, more work 15.0 |
+| Discard+Discard+UpdateQueryIndex+LogEntities+RecordOrigins+NoteCorrections | 8 | 29.2 | 37.8 | 69.7 | 51 | 3 | 6 | 1 | 1 | 0 | 12 | 1 | 3 | 23 | more work 11.2, its host 11.1, a shared core 9.6 |
+| IndexSharedTerms | 12 | 10.2 | 14.5 | 27.9 | 40 | 3 | 4 | 1 | 1 | 0 | 12 | 0 | 4 | 35 | more work 6.0, a shared core 4.9, its host 2.3 |
+| shorter ones | 137 | 100.8 | 138.8 | 219.9 | 29 | 3 | 7 | 1 | 1 | 1 | 13 | 1 | 4 | 39 | a shared core 38.2, its host 24.5, more work 10.4 |
+| **all** | 669 | 1447.8 | 1706.7 | 2244.8 | 26 | 3 | 6 | 3 | 2 | 5 | 14 | 0 | 6 | 34 | a shared core 332.1, more work 117.5, its host 76.0 |
+| meanwhile: sending | 1 | 1957.1 | 2092.1 | 2096.4 | 20 | 3 | 5 | 3 | 2 | 4 | 13 | 0 | 5 | 45 |  4.2 |
+
+The deadlock is in "between epochs", and in the stages that ran twice.
+
+### 1,000 and 2,000 nodes, simulated
+
+The same model was given the first day's stages. Three levels of noise give 93 to 100 s on 500 nodes, **96 to 102 s on 1,000, and 102 to 106 s on 2,000,** each the mean of three seeds. These are not measurements, and the model drops no slow node.
+Fitted to the 160 nodes, it had given 124 to 156 s on 1,000. So the machines that one gets matter more than their number. We cannot say how much of the gain since then is the mends', and how much these machines'.
+
+### What stands in the way
+
+1. **The median node alone needs 58 s,** so no cure for the tail reaches 50. Tasks have 29% of its core, and the kernel, the network and the host 22%. The first 8 to 12 s pass before any stage, since a day is not read while it arrives.
+2. **The tail: 34 to 47 s** from the median node to the last, summed over 22 barriers. Other nodes are last in each stage, because their hosts or their other work take the core in bursts. Nothing runs beside a barrier.
+3. **Leaving a slow node behind late in a pass can cost more than the node does.** Replays took 10 s of the second day, and 71 s of the one with faults. `StragglerPolicy` prices a move at one mean shard's work on a usual node, and does not ask who would replay it. That is the largest cause of this day's miss. It is not mended: the price should follow the speed of the nodes that would take the shards.
+4. **A successor needs 26 s** from its predecessor's death until it continues.
+5. **A feed's epochs take 1.7 to 4 s,** and a mention waits for up to two. The slowest came in its first half minute.
+6. **The load** is eleven epochs that each wait like a day, after 163 s in which the clients make up and sort their parts.
