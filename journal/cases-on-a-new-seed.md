@@ -28,6 +28,7 @@ A copy of `chain-outgrows-heap` without the limit measured the time from the las
 
 Epochs never stopped, and the threads waited two to four times as long as they ran. [The case has failed so before](bugs/decisions/chain-outgrows-heap.md#the-cases-45-seconds).
 But one run needed 48 s of CPU, which one whole core would not have given in time. Two runs do not tell whether the builds differ.
+The unchanged case then ran once on a quiet machine, with the same seed, on `1da122009`. It held, and took 47 s with its set-up.
 
 ## Random histories
 

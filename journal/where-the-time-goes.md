@@ -419,6 +419,17 @@ We picked the two other victims by number, without looking at their shards. The 
 
 The deadlock is in "between epochs", and in the stages that ran twice.
 
+### A split and a loss of power
+
+After the check, ten gateways took 200 mentions a second. 33 nodes were cut off for about 30 s, with the distributor's and two of those gateways, which acknowledged nothing meanwhile. The other eight refused no request. Half a minute after the split, all nodes lost power, and all 500 were started at once.
+
+**All 13,575 acknowledged mentions were there afterwards, but the cluster did not return by itself.** That breaks P96. When a seed had been killed, a slow machine with one core had taken its place as a voter. After a loss of power each voter [waits to hear from all others](../docs/operations.md#a-voter-waits), and four of them never heard this one.
+Every process of every node asks the voters for their status, gives up after a second, and connects again. That voter had 12,000 open connections on its status port, and had run out of files. The voters' own questions stood in the same queue.
+After five minutes we paused the other nodes with one core. The voters formed a quorum within 15 s. We let the nodes go on, the seeds served at once, and 75 s later a snapshot had all mentions.
+
+It is not mended. `waiting-nodes-flood-a-slow-voter` counts the connections on five nodes, which would be about 1,700 a second on 500. A node should ask a silent voter ever less often, and voters should not queue behind other nodes. A new voter should also be the largest machine at hand.
+[On 32 nodes](#faults) the same test passed, with voters of two cores.
+
 ### 1,000 and 2,000 nodes, simulated
 
 The same model was given the first day's stages. Three levels of noise give 93 to 100 s on 500 nodes, **96 to 102 s on 1,000, and 102 to 106 s on 2,000,** each the mean of three seeds. These are not measurements, and the model drops no slow node.
