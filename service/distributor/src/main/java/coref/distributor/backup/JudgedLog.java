@@ -98,7 +98,7 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
     for (PointName name : backup.catalog().points()) {
       if (name.epoch() > plan.base().epoch()) {
         for (BackupPoint.PublishedCut cut : backup.point(name).epochs()) {
-          if (cut.model() == FormatVersions.CURRENT.model()) {
+          if (FormatVersions.judgesRowsAsToday(cut.model())) {
             return cut.epoch() - 1;
           }
         }

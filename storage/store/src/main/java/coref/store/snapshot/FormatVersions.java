@@ -23,7 +23,13 @@ import java.util.List;
 public record FormatVersions(
     int record, int tables, int model, long words, int generations, int directory)
     implements Serializable {
-  private static final int RECORD = 10;
+  private static final int RECORD = 11;
+
+  /**
+   * The version of admission's rule for strangers: the model format that came with its last change.
+   * Backups name the model format of each epoch. {@code RuleVersionTest} keeps it true.
+   */
+  private static final int STRANGER_RULE_SINCE_MODEL = 37;
 
   // When a derived table changes, set its family's number to one above the higher of these two.
   private static final int GENERATIONS = 16;
@@ -87,12 +93,13 @@ public record FormatVersions(
     return record >= 8;
   }
 
-  /**
-   * Whether it tells corrections from strangers as this build does. {@code RuleVersionTest} keeps
-   * it true.
-   */
+  /** Whether it tells corrections from strangers as this build does. */
   public boolean judgesRowsAsToday() {
-    return model == CURRENT.model;
+    return judgesRowsAsToday(model);
+  }
+
+  public static boolean judgesRowsAsToday(int model) {
+    return model >= STRANGER_RULE_SINCE_MODEL;
   }
 
   private boolean isCurrent(TableFamily family) {

@@ -10,12 +10,12 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 
-/** A replay trusts today's rule for a log of today's model format, so the two change together. */
+/** A replay trusts today's rule for a log of the rule's version, so the two change together. */
 final class RuleVersionTest {
   private static final long CHECKSUM = 3713304611L;
 
   @Test
-  void theRuleForStrangersIsThatOfTheModelsFormat() throws IOException {
+  void theRuleForStrangersIsThatOfItsVersion() throws IOException {
     Path admission = Path.of("src/main/java/coref/inference/stages/admission");
     String ranking = Files.readString(admission.resolve("BodyRanking.java"));
     int start = ranking.indexOf("boolean isKeptOutToday(");
@@ -33,7 +33,8 @@ final class RuleVersionTest {
     assertThat(checksum.getValue())
         .as(
             "The rule's code has changed. If any row can get another verdict, raise Model.FORMAT"
-                + " above that of the last release. Then set CHECKSUM to the actual value")
+                + " above that of the last release, and FormatVersions.STRANGER_RULE_SINCE_MODEL to"
+                + " the same. Then set CHECKSUM to the actual value")
         .isEqualTo(CHECKSUM);
   }
 }
