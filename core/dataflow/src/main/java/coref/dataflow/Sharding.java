@@ -62,6 +62,9 @@ public record Sharding(int shards, int keyParts) implements Serializable {
   }
 
   public int shardOf(long key) {
+    if (key < 0) {
+      throw new IllegalArgumentException("the key is " + key + "; expected 0 or more");
+    }
     return (int) ((key >>> LOW_BITS) * shards / BUCKETS);
   }
 

@@ -150,7 +150,7 @@ record EmitIndexDeltasStage(
     boolean done =
         mention != null
             ? add(mention, now.entity(), combiner)
-            : indexed == now.entity() || move(lookup, handle, indexed, now.entity(), combiner);
+            : reindex(lookup, handle, indexed, now.entity(), combiner);
     if (!done) {
       shard.put(
           IndexTables.POSTPONED_MENTIONS,
@@ -172,16 +172,24 @@ record EmitIndexDeltasStage(
         (handle, row) -> {
           long from = indexedEntity(row);
           long to = lookup.assignment(handle).entity();
-          if (resumed.size() < MAX_RESUMED
-              && (from == EntityIds.NONE
-                  ? add(lookup.effectiveMention(handle), to, combiner)
-                  : move(lookup, handle, from, to, combiner))) {
+          if (resumed.size() < MAX_RESUMED && reindex(lookup, handle, from, to, combiner)) {
             return resumed.add(handle);
           }
           counters.add(QueryIndex.BEHIND, 1);
           return false;
         });
     resumed.forEach((long handle) -> shard.delete(IndexTables.POSTPONED_MENTIONS, handle));
+  }
+
+  /**
+   * Brings a stored mention from where the index has it, which may be {@link EntityIds#NONE}, to
+   * its entity. Returns whether there was room for that.
+   */
+  private static boolean reindex(
+      ShardLookup lookup, long handle, long indexed, long entity, DeltaCombiner combiner) {
+    return indexed == EntityIds.NONE
+        ? add(lookup.effectiveMention(handle), entity, combiner)
+        : indexed == entity || move(lookup, handle, indexed, entity, combiner);
   }
 
   /** Returns whether its lists had room for it. */
