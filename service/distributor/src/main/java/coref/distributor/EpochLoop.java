@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -123,6 +124,10 @@ public final class EpochLoop implements AutoCloseable {
   private final StallTimer stall = new StallTimer(this::progress, System::nanoTime);
   private volatile Thread runner;
   private volatile BackupSource backupSource;
+  private volatile IntPredicate givesUp = failuresInARow -> false;
+
+  /** Null between attempts, and during idle work. */
+  private volatile Long attemptBeganAt;
 
   /** Whether the last turn of the loop published an epoch, so that none has begun on the next. */
   private boolean justPublished;
@@ -209,6 +214,7 @@ public final class EpochLoop implements AutoCloseable {
           try {
             worked = advance(collector, maintenance, publisher);
           } finally {
+            attemptBeganAt = null;
             builder.workers().release();
           }
           status = LoopStatus.IDLE;
@@ -280,6 +286,7 @@ public final class EpochLoop implements AutoCloseable {
             builder.keepOrders(
                 published.covering(base.cut().streams()),
                 epochs.build(published, base, cut, refitRequests, erasures));
+    attemptBeganAt = task.isPresent() ? Long.valueOf(System.nanoTime()) : null;
     Manifest next = task.isPresent() ? task.get().step(turn, epoch) : epoch.buildOn(published);
     publisher.publish(erasures.countedIn(next));
     endTurn(published, next);
@@ -290,6 +297,9 @@ public final class EpochLoop implements AutoCloseable {
   }
 
   private void takeUp(long mentions) {
+    if (attemptBeganAt == null) {
+      attemptBeganAt = System.nanoTime();
+    }
     status = new LoopStatus(mentions, status.failuresInARow, status.lastError);
   }
 
@@ -306,6 +316,7 @@ public final class EpochLoop implements AutoCloseable {
 
   private void endTurn(Manifest base, Manifest published)
       throws InterruptedException, DeposedException {
+    attemptBeganAt = null;
     debouncer.published(Duration.ofMillis(published.report().millis()));
     idle.epochPublished();
     expansions.epochPublished(base, EpochStarter.waiting(base, published.cut()), published);
@@ -376,6 +387,9 @@ public final class EpochLoop implements AutoCloseable {
     }
     attempts.failed(failure);
     status = new LoopStatus(status.backlog, status.failuresInARow + 1, failure.toString());
+    if (givesUp.test(status.failuresInARow)) {
+      throw new InterruptedException();
+    }
     Thread.sleep(BACKOFF.after(status.failuresInARow - 1).toMillis());
   }
 
@@ -388,6 +402,20 @@ public final class EpochLoop implements AutoCloseable {
   /** Has backups made beside the epochs. Call it before {@link #run}. */
   public void makeBackupsOf(BackupSource source) {
     backupSource = source;
+  }
+
+  /**
+   * Has {@link #run} return after a failure, if the test holds for the number of failures in a row.
+   * It is asked after each, and never while an attempt is computing.
+   */
+  public void giveUpIf(IntPredicate test) {
+    givesUp = test;
+  }
+
+  /** For how long the attempt under way has been at work, with its maintenance; or zero. */
+  public Duration timeInAttempt() {
+    Long began = attemptBeganAt;
+    return began == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - began);
   }
 
   public LoopStatus status() {

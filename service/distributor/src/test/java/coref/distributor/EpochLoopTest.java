@@ -21,6 +21,7 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
 import coref.query.changelog.EpochSummary;
 import coref.query.index.PassPosition;
+import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.changelog.Publication;
@@ -454,6 +455,82 @@ final class EpochLoopTest {
     await(() -> loop.status().failuresInARow() >= 2);
     assertThat(loop.status().lastError()).contains("no server");
     assertThat(pointer().latest().epoch()).isZero();
+  }
+
+  @Test
+  void failuresAreJudgedOnlyAtAFailureSoALaterAttemptIsKept() throws Exception {
+    append("a");
+    List<Integer> judged = new CopyOnWriteArrayList<>();
+    List<Duration> atStake = new CopyOnWriteArrayList<>();
+    CountDownLatch watching = new CountDownLatch(1);
+    start(
+        candidate -> {
+          watching.await();
+          atStake.add(loop.timeInAttempt());
+          if (judged.size() < 3) {
+            throw new IOException("no server has loaded it");
+          }
+        });
+    loop.giveUpIf(failures -> judged.add(failures) && !loop.timeInAttempt().isZero());
+    watching.countDown();
+    await(() -> pointer().latest().epoch() == 1);
+    awaitIdle();
+    assertThat(judged).containsExactly(1, 2, 3);
+    assertThat(atStake).hasSize(4).allMatch(time -> !time.isZero());
+    assertThat(loop.timeInAttempt()).isZero();
+  }
+
+  @Test
+  void aLoopCanGiveUpAPublishWhoseOutcomeStaysUnknown() throws Exception {
+    publisher =
+        next -> {
+          throw new IOException("the connection was lost");
+        };
+    append("a");
+    start(candidate -> {});
+    loop.giveUpIf(failures -> failures >= 3);
+    running.get();
+    assertThat(refits).hasSize(1);
+  }
+
+  @Test
+  void noAttemptIsMadeWhileNodesAreAwaitedAndASuccessorGoesOnWithTheWait() throws Exception {
+    Manifest first = publish("a", "b", "c");
+    long lost = local.storage.blobs().write(new byte[1], 1);
+    ModelRef model = new ModelRef("v", lost + ":v", 3, 0, 3);
+    pointer().publish(build("d").with(first.resolution().with(model, null)));
+    record WithNodeDown(
+        IngestLog log, BlobStore blobs, EpochPointer pointer, AccessStore access, long lost)
+        implements Storage {
+      @Override
+      public boolean suspectsDamage() {
+        return true;
+      }
+
+      @Override
+      public List<UnreadableData> findUnreadable(Set<Long> blobs, Cut published, Cut cut) {
+        return List.of(new UnreadableData(lost, false, List.of("node7")));
+      }
+
+      @Override
+      public void close() {}
+    }
+    Storage storage =
+        new WithNodeDown(
+            local.storage.log(), local.storage.blobs(), pointer(), local.storage.access(), lost);
+    start(storage, candidate -> {}, SETTINGS);
+    await(() -> "UnreadableDerivedTables".equals(pointer().progress().attempts().cause()));
+    refits.clear();
+    append("e");
+    loop.close();
+
+    Duration earlier = Duration.ofSeconds(10);
+    pointer().progress().recordWaitForNodes(earlier);
+    start(storage, candidate -> {}, SETTINGS);
+    await(() -> !pointer().progress().waitForNodes().equals(earlier));
+    assertThat(pointer().progress().waitForNodes()).isGreaterThan(earlier);
+    assertThat(refits).isEmpty();
+    assertThat(loop.status().failuresInARow()).isZero();
   }
 
   @Test

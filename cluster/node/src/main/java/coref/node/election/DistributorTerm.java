@@ -135,6 +135,7 @@ final class DistributorTerm {
                 node.idleDelay(),
                 node.erasureDeadline(),
                 node.autoSplitMentions()));
+    epochs.giveUpIf(this::hasFailedTooOften);
     epochs.makeBackupsOf(
         new BackupSource(
             "",
@@ -202,7 +203,7 @@ final class DistributorTerm {
       return;
     }
     engine.setImpaired(impairments.avoided());
-    Optional<String> reason = impairments.reasonToMakeWay(policy.workAtStake(isWorkAtStake()));
+    Optional<String> reason = impairments.reasonToMakeWay(workAtStake());
     if (reason.isPresent()) {
       new Thread(() -> LOG.warn("{}. Resigning", reason.get()), "last-line").start();
       endTrial();
@@ -212,13 +213,8 @@ final class DistributorTerm {
 
   private boolean shouldResign() {
     Optional<String> reason =
-        policy
-            .reasonToResign(
-                epochs.sinceProgress(),
-                epochs.status().failuresInARow(),
-                engine.hasSharedFault(),
-                DiskProbe.isFull(Path.of(node.dir())))
-            .or(() -> policy.reasonToMakeWay(stalls.stalled(), isWorkAtStake()));
+        ResignationPolicy.reasonToAbandonAttempt(epochs.sinceProgress())
+            .or(() -> policy.reasonToMakeWay(stalls.stalled(), workAtStake()));
     if (reason.isPresent()) {
       LOG.warn(reason.get());
       endTrial();
@@ -226,8 +222,16 @@ final class DistributorTerm {
     return reason.isPresent();
   }
 
-  private boolean isWorkAtStake() {
-    return (epochs.status().backlog() > 0 || engine.stage() != null) && !engine.canBeContinued();
+  private boolean hasFailedTooOften(int failuresInARow) {
+    Optional<String> reason =
+        policy.reasonAfterFailure(
+            failuresInARow, engine.hasSharedFault(), DiskProbe.isFull(Path.of(node.dir())));
+    reason.ifPresent(LOG::warn);
+    return reason.isPresent();
+  }
+
+  private Duration workAtStake() {
+    return engine.canBeContinued() ? Duration.ZERO : epochs.timeInAttempt();
   }
 
   /** Or else the successor would blame the mentions on trial for this distributor's end. */

@@ -7,7 +7,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
-/** When a distributor that is alive makes way for another. No error's text decides that. */
+/**
+ * When a distributor that is alive makes way for another. No error's text decides that.
+ *
+ * <p>A running attempt is judged only by its progress. Failures are judged at the moment of one,
+ * when there is no work to lose.
+ */
 final class ResignationPolicy {
   /** Longer than the wait for a shard's holder, or for a silent worker. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
@@ -38,8 +43,7 @@ final class ResignationPolicy {
   private final LongSupplier nanoTime;
   private volatile boolean predecessorFailed;
   private volatile boolean hasBuilt;
-  private volatile long epochBeganAt;
-  private long healthyAt;
+  private long firstFailedAt;
   private Long crowdedSince;
   private boolean sharedFault;
 
@@ -50,8 +54,6 @@ final class ResignationPolicy {
     this.retention = retention;
     this.nanoTime = nanoTime;
     predecessorFailed = inheritedFailures >= MAX_FAILED_EPOCHS;
-    healthyAt = nanoTime.getAsLong();
-    epochBeganAt = healthyAt;
   }
 
   /** A step of setting up a term, which may be repeated. */
@@ -80,7 +82,6 @@ final class ResignationPolicy {
 
   void onEpochBuilt() {
     predecessorFailed = false;
-    epochBeganAt = nanoTime.getAsLong();
     hasBuilt = true;
   }
 
@@ -88,9 +89,11 @@ final class ResignationPolicy {
    * Every stage waits for the distributor, so one whose node keeps stalling leaves once that has
    * cost more than beginning the epoch again would. It first builds one epoch, since the other
    * nodes may be no better. See journal/a-day-under-faults.md.
+   *
+   * @param workAtStake for how long it has been in an attempt that no successor could continue
    */
-  Optional<String> reasonToMakeWay(Duration stalled, boolean workIsAtStake) {
-    Duration worked = workAtStake(workIsAtStake).minus(stalled);
+  Optional<String> reasonToMakeWay(Duration stalled, Duration workAtStake) {
+    Duration worked = workAtStake.minus(stalled);
     return hasBuilt && stalled.compareTo(HANDOVER) > 0 && stalled.compareTo(worked) > 0
         ? Optional.of("This node keeps stalling, which has cost " + stalled.toSeconds() + " s")
         : Optional.empty();
@@ -115,29 +118,25 @@ final class ResignationPolicy {
     return Optional.empty();
   }
 
-  /** For how long it has been in an epoch that a successor would have to begin again. */
-  Duration workAtStake(boolean isAtStake) {
-    if (!isAtStake) {
-      epochBeganAt = nanoTime.getAsLong();
-    }
-    return Duration.ofNanos(nanoTime.getAsLong() - epochBeganAt);
+  static Optional<String> reasonToAbandonAttempt(Duration sinceProgress) {
+    return sinceProgress.compareTo(STALL_TIMEOUT) > 0
+        ? Optional.of("The epoch has made no progress for " + sinceProgress.toSeconds() + " s")
+        : Optional.empty();
   }
 
   /**
-   * A distributor stays through failures only if they are shown not to be its own: tasks fail on
+   * Ask once after each failure.
+   *
+   * <p>A distributor stays through failures only if they are shown not to be its own: tasks fail on
    * several nodes, and another distributor has failed at the same epoch. That happens when the
    * disks are full. Each successor would restart the retention period, and so put off the garbage
    * collection that frees them.
    */
-  Optional<String> reasonToResign(
-      Duration sinceProgress, int failuresInARow, boolean tasksFailOnSeveral, boolean diskFull) {
-    if (sinceProgress.compareTo(STALL_TIMEOUT) > 0) {
-      return Optional.of("The epoch has made no progress for " + sinceProgress.toSeconds() + " s");
-    }
-    if (failuresInARow == 0) {
+  Optional<String> reasonAfterFailure(
+      int failuresInARow, boolean tasksFailOnSeveral, boolean diskFull) {
+    if (failuresInARow == 1) {
       sharedFault = false;
-      healthyAt = nanoTime.getAsLong();
-      return Optional.empty();
+      firstFailedAt = nanoTime.getAsLong();
     }
     if (diskFull) {
       return Optional.of("An attempt has failed, and this node's disk is full");
@@ -145,7 +144,7 @@ final class ResignationPolicy {
     sharedFault |= tasksFailOnSeveral && predecessorFailed;
     Duration timeout = sharedFault ? retention.plus(GC_DELAY) : OUTAGE_GRACE;
     return failuresInARow >= MAX_FAILED_EPOCHS
-            && nanoTime.getAsLong() - healthyAt > timeout.toNanos()
+            && nanoTime.getAsLong() - firstFailedAt > timeout.toNanos()
         ? Optional.of(failuresInARow + " attempts in a row have failed")
         : Optional.empty();
   }

@@ -1,9 +1,11 @@
 package coref.node.election;
 
 import static java.time.Duration.ZERO;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -24,10 +26,8 @@ class ResignationPolicyTest {
 
   @Test
   void aLongEpochIsLeftAloneUntilNothingMoves() {
-    ResignationPolicy policy = after(0);
-    pass(Duration.ofHours(3));
-    assertThat(policy.reasonToResign(Duration.ofSeconds(45), 0, false, false)).isEmpty();
-    assertThat(policy.reasonToResign(Duration.ofSeconds(61), 0, false, false)).isPresent();
+    assertThat(ResignationPolicy.reasonToAbandonAttempt(Duration.ofSeconds(45))).isEmpty();
+    assertThat(ResignationPolicy.reasonToAbandonAttempt(Duration.ofSeconds(61))).isPresent();
   }
 
   @Test
@@ -60,31 +60,55 @@ class ResignationPolicyTest {
     assertThatIOException().isThrownBy(() -> ResignationPolicy.withGrace(read, () -> now));
   }
 
+  /** Every history of four failures, against the rule as the manual states it. */
   @Test
-  void theFirstDistributorThatFailsMakesWayWhateverTheFailureLooksLike() {
-    ResignationPolicy policy = after(1);
-    assertThat(policy.reasonToResign(ZERO, 3, true, false)).isEmpty();
-    pass(Duration.ofSeconds(21));
-    assertThat(policy.reasonToResign(ZERO, 3, true, false)).isPresent();
+  void failuresEndATermOnlyIfTheyAreThreeAndHaveLastedOrTheDiskIsFull() {
+    List<Duration> pauses = List.of(ZERO, Duration.ofSeconds(11), Duration.ofHours(13));
+    List<Boolean> either = List.of(false, true);
+    List<List<Duration>> timings = Lists.cartesianProduct(nCopies(4, pauses));
+    List<List<Boolean>> flags = Lists.cartesianProduct(nCopies(4, either));
+    for (int inherited : List.of(0, 2, 3)) {
+      ResignationPolicy policy = after(inherited);
+      for (List<Duration> timing : timings) {
+        for (List<Boolean> onSeveral : flags) {
+          for (List<Boolean> full : flags) {
+            check(policy, inherited, timing, onSeveral, full);
+          }
+        }
+      }
+    }
   }
 
-  @Test
-  void aSuccessorStaysOnlyWhileTasksFailOnSeveralNodesAndItsOwnDiskHasRoom() {
-    ResignationPolicy policy = after(3);
-    pass(Duration.ofHours(1));
-    assertThat(policy.reasonToResign(ZERO, 3, false, false)).isPresent();
-    assertThat(policy.reasonToResign(ZERO, 3, true, false)).isEmpty();
-    assertThat(policy.reasonToResign(ZERO, 3, true, true)).isPresent();
-    assertThat(policy.reasonToResign(Duration.ofSeconds(61), 3, true, false)).isPresent();
-    pass(RETENTION);
-    assertThat(policy.reasonToResign(ZERO, 3, true, false)).isPresent();
+  private void check(
+      ResignationPolicy policy,
+      int inherited,
+      List<Duration> pauses,
+      List<Boolean> onSeveral,
+      List<Boolean> full) {
+    now = 0;
+    Duration lasted = pauses.get(0).negated();
+    for (int i = 0; i < pauses.size(); i++) {
+      pass(pauses.get(i));
+      lasted = lasted.plus(pauses.get(i));
+      boolean notItsOwn = inherited >= 3 && onSeveral.subList(0, i + 1).contains(true);
+      Duration limit = notItsOwn ? RETENTION.plusMinutes(5) : Duration.ofSeconds(20);
+      boolean resigns = full.get(i) || (i >= 2 && lasted.compareTo(limit) > 0);
+      assertThat(policy.reasonAfterFailure(i + 1, onSeveral.get(i), full.get(i)).isPresent())
+          .as("failure %d after %d: %s, %s, %s", i + 1, inherited, pauses, onSeveral, full)
+          .isEqualTo(resigns);
+      if (resigns) {
+        return;
+      }
+    }
   }
 
   @Test
   void aPredecessorsFailuresSayNothingAboutLaterEpochs() {
     ResignationPolicy policy = after(3);
     policy.onEpochBuilt();
+    assertThat(policy.reasonAfterFailure(1, true, false)).isEmpty();
+    assertThat(policy.reasonAfterFailure(2, true, false)).isEmpty();
     pass(Duration.ofSeconds(21));
-    assertThat(policy.reasonToResign(ZERO, 3, true, false)).isPresent();
+    assertThat(policy.reasonAfterFailure(3, true, false)).isPresent();
   }
 }

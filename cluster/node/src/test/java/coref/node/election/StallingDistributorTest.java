@@ -11,6 +11,7 @@ class StallingDistributorTest {
   private final AtomicLong nanos = new AtomicLong();
   private final StallMeter meter = new StallMeter(nanos::get);
   private final ResignationPolicy policy = new ResignationPolicy(Duration.ZERO, 0, nanos::get);
+  private long attemptBeganAt;
 
   /** Whether the distributor resigns during so many ticks, each of which is so late. */
   private boolean resigns(int ticks, long lateMillis, boolean inEpoch) {
@@ -18,7 +19,9 @@ class StallingDistributorTest {
     for (int i = 0; i < ticks; i++) {
       nanos.addAndGet(StallMeter.TICK.plusMillis(lateMillis).toNanos());
       meter.tick();
-      resigns |= policy.reasonToMakeWay(meter.stalled(), inEpoch).isPresent();
+      attemptBeganAt = inEpoch ? attemptBeganAt : nanos.get();
+      Duration atStake = Duration.ofNanos(nanos.get() - attemptBeganAt);
+      resigns |= policy.reasonToMakeWay(meter.stalled(), atStake).isPresent();
     }
     return resigns;
   }

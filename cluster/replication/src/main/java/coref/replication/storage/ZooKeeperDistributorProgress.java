@@ -10,6 +10,7 @@ import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.IdleSearchProgress;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 
 /** One znode for each record, which only the leader writes. */
@@ -75,5 +76,18 @@ record ZooKeeperDistributorProgress(PointerZnodes znodes) implements Distributor
   @Override
   public void record(DataLoss dataLoss) throws IOException, DeposedException {
     znodes.writeAsLeader(EpochPointerState.DAMAGE, dataLoss.toBytes());
+  }
+
+  @Override
+  public Duration waitForNodes() throws IOException {
+    return znodes
+        .read(EpochPointerState.WAIT_FOR_NODES)
+        .map(bytes -> Duration.parse(new String(bytes, UTF_8)))
+        .orElse(Duration.ZERO);
+  }
+
+  @Override
+  public void recordWaitForNodes(Duration waited) throws IOException, DeposedException {
+    znodes.writeAsLeader(EpochPointerState.WAIT_FOR_NODES, waited.toString().getBytes(UTF_8));
   }
 }

@@ -2,9 +2,7 @@ package coref.distributor.maintenance;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Comparators;
 import coref.distributor.rebuild.RestoredTuning;
-import coref.store.RebuildReserve;
 import coref.store.Storage;
 import coref.store.Storage.UnreadableData;
 import coref.store.log.Cut;
@@ -33,21 +31,17 @@ final class DataLossMonitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataLossMonitor.class);
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
-  /** A rebuild reads the whole corpus, so nodes that are only restarting get this long. */
-  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(30);
-
-  /** A large corpus takes far longer to rebuild than a machine to reboot, so it waits longer. */
-  private static final long SHARD_BYTES_PER_SECOND = 1 << 20;
-
-  /** Less than a distributor stays through failures that are not its own: the next begins anew. */
-  private static final Duration MAX_RESTART_TIMEOUT = Duration.ofMinutes(4);
+  /** For the first search of a distributor that has inherited a loss. */
+  private static final Duration FIRST_SEARCH_TIMEOUT = Duration.ofSeconds(30);
 
   private final Storage storage;
   private final Thread thread = new Thread(this::repeat, "damage-monitor");
   private volatile Manifest newest;
   private volatile DataLoss found = DataLoss.NONE;
 
-  private volatile long undamagedAtNanos = System.nanoTime();
+  private final WaitForNodes wait;
+  private final long startedAt = System.nanoTime();
+  private volatile boolean hasSearched;
 
   /** What the attempt under way gives up. It stays listed until that attempt has ended. */
   private volatile DataLoss beingGivenUp = DataLoss.NONE;
@@ -57,6 +51,7 @@ final class DataLossMonitor implements AutoCloseable {
 
   DataLossMonitor(Storage storage) {
     this.storage = storage;
+    this.wait = new WaitForNodes(storage.pointer().progress(), System::nanoTime);
   }
 
   void start() {
@@ -64,16 +59,16 @@ final class DataLossMonitor implements AutoCloseable {
     thread.start();
   }
 
-  /** Records the newest snapshot, and returns the loss that its successor has to deal with. */
-  DataLoss onPublished(Manifest published) {
+  /** Records the newest snapshot, at the start of a turn. */
+  void onPublished(Manifest published) {
     newest = published;
     beingGivenUp = DataLoss.NONE;
+  }
+
+  /** The loss that the newest snapshot's successor has to deal with. */
+  DataLoss loss() {
+    Manifest published = newest;
     DataLoss last = found;
-    if (last.irreplaceable().isEmpty()
-        && last.ledgers().stream().anyMatch(ledger -> !ledger.downNodes().isEmpty())
-        && System.nanoTime() - undamagedAtNanos < restartTimeout(published).toNanos()) {
-      return DataLoss.NONE;
-    }
     if (last.ledgers().isEmpty() || last.epoch() == published.epoch()) {
       return last;
     }
@@ -87,10 +82,19 @@ final class DataLossMonitor implements AutoCloseable {
             .toList());
   }
 
-  private static Duration restartTimeout(Manifest snapshot) {
-    long shardBytes = RebuildReserve.forOneCopy(snapshot) / snapshot.sharding().shards();
-    return Comparators.min(
-        MAX_RESTART_TIMEOUT, RESTART_TIMEOUT.plusSeconds(shardBytes / SHARD_BYTES_PER_SECOND));
+  /** Whether the nodes that may have the loss's files still get time to restart. */
+  boolean awaitsNodes(DataLoss loss) {
+    return wait.holdsUp(loss, newest);
+  }
+
+  /**
+   * What an earlier distributor has found to be lost, until this one has searched. Epochs would
+   * only fail on it meanwhile.
+   */
+  DataLoss unconfirmed() throws IOException {
+    return hasSearched || System.nanoTime() - startedAt > FIRST_SEARCH_TIMEOUT.toNanos()
+        ? DataLoss.NONE
+        : storage.pointer().progress().dataLoss().ifCurrentAt(newest).only(it -> it != Kind.AUDIT);
   }
 
   /**
@@ -138,9 +142,7 @@ final class DataLossMonitor implements AutoCloseable {
     if (!includes(now, beingGivenUp)) {
       return;
     }
-    if (now.ledgers().size() == now.count(Kind.AUDIT)) {
-      undamagedAtNanos = System.nanoTime();
-    }
+    wait.update(now);
     if (!now.equals(stored)) {
       EpochPointer pointer = storage.pointer();
       if (!now.ledgers().isEmpty()) {
@@ -155,6 +157,7 @@ final class DataLossMonitor implements AutoCloseable {
     }
     // Last, so that the status lists the ledgers before epochs are said to wait for them.
     found = now.only(kind -> kind != Kind.AUDIT);
+    hasSearched = true;
   }
 
   private DataLoss find(Manifest snapshot) throws IOException {

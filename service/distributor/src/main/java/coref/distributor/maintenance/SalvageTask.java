@@ -22,6 +22,8 @@ import java.util.function.Supplier;
  */
 final class SalvageTask implements MaintenanceTask {
   private static final Duration BACKUP_CHECK_INTERVAL = Duration.ofSeconds(30);
+  private static final String AWAITING_NODES =
+      "Some derived tables have no copy that can be read. They are rebuilt unless their nodes return within four minutes at most.";
 
   private final Storage storage;
   private final DataLossMonitor monitor;
@@ -45,13 +47,27 @@ final class SalvageTask implements MaintenanceTask {
 
   @Override
   public Optional<Problem> status(Manifest published) throws IOException {
-    loss = monitor.onPublished(published);
+    monitor.onPublished(published);
+    DataLoss inherited = monitor.unconfirmed();
+    if (!inherited.ledgers().isEmpty()) {
+      return Optional.of(stoppedBy(inherited));
+    }
+    loss = monitor.loss();
+    if (monitor.awaitsNodes(loss)) {
+      return Optional.of(stoppedBy(loss));
+    }
     backedUp = !loss.irreplaceable().isEmpty() && isBackedUp(published);
     return loss.irreplaceable().isEmpty()
             || backedUp
             || storage.pointer().requests().consent().covers(loss)
         ? Optional.empty()
-        : Optional.of(new Problem("LostLedgers", loss.advice(), /* stopsEpochs= */ true));
+        : Optional.of(stoppedBy(loss));
+  }
+
+  private static Problem stoppedBy(DataLoss loss) {
+    return loss.irreplaceable().isEmpty()
+        ? new Problem("UnreadableDerivedTables", AWAITING_NODES, /* stopsEpochs= */ true)
+        : new Problem("LostLedgers", loss.advice(), /* stopsEpochs= */ true);
   }
 
   /** This reads the copies, so it is repeated for the same loss only now and then. */

@@ -12,6 +12,7 @@ import coref.store.snapshot.IdleSearchProgress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ final class LocalDistributorProgress implements DistributorProgress {
   private volatile IdleSearchProgress idleProgress = IdleSearchProgress.NONE;
   private volatile Publication publication = Publication.NONE;
   private volatile DataLoss dataLoss = DataLoss.NONE;
+  private volatile Duration waitForNodes = Duration.ZERO;
 
   LocalDistributorProgress(Path folder) throws IOException {
     this.folder = folder;
@@ -105,6 +107,17 @@ final class LocalDistributorProgress implements DistributorProgress {
     } catch (IOException e) {
       LOG.warn("{} stays behind for now: {}", lossFile(), e.toString());
     }
+  }
+
+  @Override
+  public Duration waitForNodes() {
+    return waitForNodes;
+  }
+
+  /** It needs no file, since one process has no other nodes. */
+  @Override
+  public void recordWaitForNodes(Duration waited) {
+    waitForNodes = waited;
   }
 
   private Path lossFile() {

@@ -3,6 +3,7 @@ package coref.store.snapshot;
 import coref.store.changelog.Publication;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import java.io.IOException;
+import java.time.Duration;
 
 /** What the distributor stores beside the snapshots, for the status and for its successor. */
 public interface DistributorProgress {
@@ -55,4 +56,14 @@ public interface DistributorProgress {
    * @throws DeposedException unless the caller leads
    */
   void record(DataLoss dataLoss) throws IOException, DeposedException;
+
+  /** For how long distributors have waited for the nodes that may have what is lost. It may lag. */
+  Duration waitForNodes() throws IOException;
+
+  /**
+   * Replaces that time.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void recordWaitForNodes(Duration waited) throws IOException, DeposedException;
 }
