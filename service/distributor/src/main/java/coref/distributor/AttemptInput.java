@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.dataflow.Counters;
 import coref.dataflow.KeyRange;
 import coref.distributor.backup.ReplayedMentions;
 import coref.inference.context.RecoveryPass;
@@ -7,6 +8,8 @@ import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.pass.PassKind;
 import coref.inference.pass.PassSpec;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.admission.ReadMentionsStage;
+import coref.inference.stages.decisions.DecisionStages;
 import coref.store.log.Cut;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.PassScope;
@@ -21,8 +24,6 @@ import java.util.concurrent.CancellationException;
 
 /** The mentions of a {@link BuildAttempt}, and what each of its passes is asked to do with them. */
 final class AttemptInput {
-  private static final int MAX_SHARES_BY_ID = 256;
-
   /** Moves the cut of a day on, for the requests that come while its first stage runs. */
   interface LaterCuts {
     LaterCuts NONE = last -> Optional.empty();
@@ -60,7 +61,7 @@ final class AttemptInput {
     LogMentionInput replayed = LogMentionInput.between(Cut.EMPTY, replay.mentions());
     this.mentions =
         cut.mentionsSince(base.cut())
-            + replayed.mentions()
+            + replay.mentions().mentionsSince(Cut.EMPTY)
             + replay.orders().mentionsSince(Cut.EMPTY);
     this.replayPlan =
         PassPlan.of(replayed, /* sorted= */ false, shared.search(), base.sharding().shards());
@@ -172,19 +173,20 @@ final class AttemptInput {
     if (scope.kind() == PassScope.Kind.RETRIED || scope.kind() == PassScope.Kind.CONFIRMED) {
       return MentionInput.NOTHING;
     }
-    MentionInput byPlace = replaying ? replayedIn(scope) : ownPlan.mentionsOf(scope);
-    return scope.keys().equals(KeyRange.ALL) ? byPlace : byPlace.within(scope.keys());
+    MentionInput share =
+        replaying
+            ? new ReplayedMentions(base.provenance().replay().mentions())
+                .split(scope.index(), scope.every())
+            : ownPlan.mentionsOf(scope);
+    return scope.keys().equals(KeyRange.ALL) ? share : share.within(scope.keys());
   }
 
-  /** Only a share that was halved again and again has the bodies of one id divided. */
-  private MentionInput replayedIn(PassScope scope) {
-    long shares = Math.min(scope.every(), (long) replayPlan.passes() * MAX_SHARES_BY_ID);
-    MentionInput ids =
-        new ReplayedMentions(base.provenance().replay().mentions())
-            .shareOfIds(scope.index() % shares, shares);
-    return shares == scope.every()
-        ? ids
-        : ids.split(scope.index() / shares, scope.every() / shares);
+  /** Throws unless the passes, which have these counters together, have taken each item once. */
+  void requireTakenWhole(Counters totals) {
+    long taken = totals.get(ReadMentionsStage.READ) + totals.get(DecisionStages.DECISION_EVENTS);
+    if (taken != mentions) {
+      throw new IncompleteEpochException(base.epoch() + 1, mentions, taken);
+    }
   }
 
   /** Null for an ordinary pass. */

@@ -240,6 +240,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   }
 
   private Manifest finish(long start) throws IOException {
+    input.requireTakenWhole(draft.totals());
     runFurtherPasses(
         QueryIndex.BEHIND,
         workers ->

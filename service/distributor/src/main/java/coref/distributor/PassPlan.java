@@ -7,14 +7,12 @@ import coref.store.snapshot.PassScope;
 /**
  * Which of a cut's mentions each pass of an epoch takes.
  *
- * <p>A few passes each read the whole cut and keep a random share. Many passes, and those of a
- * sorted cut, each read only their own stretch of every stream. That keeps a name in one pass.
+ * <p>Each reads the whole cut, and keeps a share of the ids. But those of a sorted base each read
+ * only their own stretch of every stream, which keeps a name in one pass.
  *
  * @param byStretches whether they do the latter
  */
 record PassPlan(LogMentionInput cut, int passes, boolean byStretches) {
-  private static final int MANY_PASSES = 4;
-
   /** For each pass and stream. Fewer would make uneven passes. */
   private static final int MIN_ENTRIES = 2;
 
@@ -26,21 +24,16 @@ record PassPlan(LogMentionInput cut, int passes, boolean byStretches) {
         sorted ? (long) (cut.mentions() / InferenceSettings.BASE_PASS_FACTOR) : cut.mentions();
     int passes = search.passes(mentions, shards);
     boolean divisible = cut.entries() >= (long) MIN_ENTRIES * passes * cut.ranges().size();
-    return new PassPlan(cut, passes, divisible && (sorted || passes >= MANY_PASSES));
+    return new PassPlan(cut, passes, divisible && sorted);
   }
 
   /** Those that the share's index selects, whatever their keys. */
   MentionInput mentionsOf(PassScope scope) {
-    if (scope.every() == 1) {
-      return cut;
-    }
     if (!byStretches) {
       return cut.split(scope.index(), scope.every());
     }
     MentionInput pass = cut.stretch((int) (scope.index() % passes), passes);
     // A share that was halved is a part of its pass.
-    return scope.every() == passes
-        ? pass
-        : pass.split(scope.index() / passes, scope.every() / passes);
+    return pass.split(scope.index() / passes, scope.every() / passes);
   }
 }

@@ -237,13 +237,22 @@ final class PassPlanner {
   /** Smaller shares that take its place, or none if it is one item without optional work. */
   private List<PassScope> halve(PassScope scope) throws IOException {
     CountInputStage.Result census = runner.countInput(scope);
-    if (census.items() <= 1 && scope.kind() == Kind.ORDINARY) {
-      return List.of(scope.as(Kind.ISOLATED));
+    if (!census.isDivisible()) {
+      return scope.kind() == Kind.ORDINARY ? List.of(scope.as(Kind.ISOLATED)) : List.of();
     }
-    if (census.items() <= 1) {
-      return List.of();
+    if (scope.kind() == Kind.RETRIED) {
+      return bisect(scope.within(census.keys()), 1);
     }
-    return scope.kind() == Kind.RETRIED ? bisect(scope.within(census.keys()), 1) : scope.halves();
+    return census.isOneFamily() ? firstHalvesThatPart(scope, census.items()) : scope.halves();
+  }
+
+  /** Counting costs less than a pass that overflows again with the same items. */
+  private List<PassScope> firstHalvesThatPart(PassScope scope, long items) throws IOException {
+    List<PassScope> halves = scope.halves();
+    long inFirst = runner.countInput(halves.get(0)).items();
+    return inFirst == 0 || inFirst == items
+        ? firstHalvesThatPart(halves.get(inFirst == 0 ? 1 : 0), items)
+        : halves;
   }
 
   /**

@@ -1,9 +1,11 @@
 package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.dataflow.KeyRange;
 import coref.inference.context.InferenceSettings;
+import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.decisions.DecisionEvent;
@@ -143,6 +145,62 @@ final class PassPlanTest {
     assertThat(runs).hasValue(9);
     assertThat(snapshot.resolution().mentions()).isEqualTo(sent.size());
     assertThat(snapshot.resolution().quarantine().mentions()).isZero();
+  }
+
+  @Test
+  void anAttemptWhosePassHasSkippedMentionsFails() throws IOException {
+    AtomicInteger runs = new AtomicInteger();
+    EpochBuilder builder =
+        new EpochBuilder(
+            local.environment,
+            local.workers,
+            SEARCH,
+            models ->
+                (workers, epoch, pass, previous, spec) ->
+                    EpochBuilder.inference(models, SEARCH)
+                        .resolve(
+                            workers,
+                            epoch,
+                            pass,
+                            previous,
+                            runs.incrementAndGet() == 1
+                                ? PassSpec.of(spec.mentions().split(0, 3))
+                                : spec));
+    sendEachCompanyOnce();
+
+    assertThatThrownBy(() -> builder.build(snapshot, cut(), 0))
+        .hasMessageContaining("is not published: the log has 320 mentions and decisions");
+    assertThat(builder.build(snapshot, cut(), 0).resolution().mentions()).isEqualTo(COMPANIES);
+  }
+
+  @Test
+  void theBodiesOfAnIdThatOverflowsAloneAreDivided() throws IOException {
+    InferenceSettings small = InferenceSettings.STANDARD.withTaskBytes(300_000);
+    List<Mention> bodies = new ArrayList<>();
+    for (int revision = 0; revision < 2000; revision++) {
+      bodies.add(
+          new Mention(
+              "x",
+              null,
+              Mention.Type.PERSON,
+              "Ann",
+              Map.of(),
+              "a".repeat(500),
+              revision,
+              Map.of()));
+    }
+    LogEntry.of(bodies).forEach(entry -> log.append(entry).join());
+
+    snapshot =
+        new EpochBuilder(
+                local.environment,
+                local.workers,
+                small,
+                models -> EpochBuilder.inference(models, small))
+            .build(snapshot, cut(), 0);
+
+    assertThat(snapshot.resolution().mentions()).isOne();
+    assertThat(snapshot.report().totals().get("passes")).isGreaterThan(2);
   }
 
   private void sendEachCompanyOnce() {

@@ -137,7 +137,7 @@ final class PassPlannerTest {
 
     @Override
     public CountInputStage.Result countInput(PassScope scope) {
-      return new CountInputStage.Result(1000, scope.keys());
+      return new CountInputStage.Result(1000, scope.keys(), true, false);
     }
 
     @Override

@@ -126,7 +126,7 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
       // The parties of filings are numbered only by the replay itself.
       workers.run(
           ReadMentionsStage.withoutNotes(
-              new ReplayedMentions(log).shareOfIds(share, shares), settings.taskBytes()));
+              new ReplayedMentions(log).split(share, shares), settings.taskBytes()));
       notes.add(workers.run(stamp));
     }
     return notes;

@@ -271,7 +271,7 @@ final class RecordSalvager {
     for (int share = 0; share < shares; share++) {
       var read =
           new ReadMentionsStage(
-              mentions.shareOfIds(share, shares), settings.taskBytes(), /* modelToCheck= */ null);
+              mentions.split(share, shares), settings.taskBytes(), /* modelToCheck= */ null);
       listParts.add(
           passes.run(
               pipeline -> {

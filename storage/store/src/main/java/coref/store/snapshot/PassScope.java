@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * The work of one pass of an epoch: the mentions whose ids have some keys, and of those about one
- * in {@code every}, chosen by their places in the log.
+ * in {@code every}, chosen by a hash of their id or filing.
  */
 public record PassScope(Kind kind, KeyRange keys, long index, long every) {
   /** Which mentions it is a share of, and what is done with them. */
@@ -40,7 +40,7 @@ public record PassScope(Kind kind, KeyRange keys, long index, long every) {
     return new PassScope(kind, keys, index, every);
   }
 
-  /** By place, which also divides the bodies of one id. */
+  /** Together they hold just what this one does. */
   public List<PassScope> halves() {
     return List.of(
         new PassScope(kind, keys, index, 2 * every),

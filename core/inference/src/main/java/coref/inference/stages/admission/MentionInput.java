@@ -10,14 +10,10 @@ import java.io.Serializable;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
 
 /** The mentions of one epoch: files, or a stretch of the ingest log. Repeats do no harm. */
 public interface MentionInput extends Serializable {
   MentionInput NOTHING = (part, parts, consumer) -> {};
-
-  /** The parties of a one-line filing are numbered together, unless a pass must be tiny. */
-  long MAX_SHARES_OF_WHOLE_FILINGS = 1 << 16;
 
   /** Reads one of {@code parts} shares, the same each time. Together they hold every mention. */
   void read(int part, int parts, Consumer<Mention> consumer);
@@ -37,60 +33,67 @@ public interface MentionInput extends Serializable {
     read(part, parts, mention -> mentions.accept(mention, 0), decisions);
   }
 
-  /** The mentions whose ids have these keys, and the decision events whose first mention has. */
+  /** The items for which {@code keyOf} is in this range. */
   default MentionInput within(KeyRange keys) {
-    return (WithDecisions)
-        (part, parts, mentions, decisions) -> {
-          if (!keys.equals(KeyRange.NONE)) {
-            read(
-                part,
-                parts,
-                onlyIf(mention -> keys.contains(keyOf(mention)), mentions),
-                onlyIf(event -> keys.contains(keyOf(event)), decisions));
-          }
-        };
+    return keys.equals(KeyRange.NONE)
+        ? NOTHING
+        : only(
+            (mention, place) -> keys.contains(keyOf(mention)),
+            (event, place) -> keys.contains(keyOf(event)));
   }
 
-  /** What {@link #within} goes by. */
+  /** That of its id. But the parties of a line stay together, under the key of their filing. */
   static long keyOf(Mention mention) {
-    return ShardLookup.keyOf(mention.id());
+    return ShardLookup.keyOf(
+        PartyId.ofUnnumbered(mention).map(PartyId::filing).orElse(mention.id()));
   }
 
   static long keyOf(DecisionEvent event) {
     return ShardLookup.keyOf(event.decision().first());
   }
 
-  /**
-   * One of several inputs that together hold what this one does. Items are divided by a hash of
-   * their position, so that repeated halving separates any two.
-   */
+  /** One of several inputs that together hold what this one does: see {@link PartitionKey}. */
   default MentionInput split(long index, long of) {
-    return (WithDecisions)
-        (part, parts, mentions, decisions) -> {
-          long[] dealt = {0};
-          String[] lastFiling = {null};
-          Predicate<Object> ours =
-              item -> {
-                String filing =
-                    of <= MAX_SHARES_OF_WHOLE_FILINGS && item instanceof Mention mention
-                        ? PartyId.ofUnnumbered(mention).map(PartyId::filing).orElse(null)
-                        : null;
-                if (filing == null || !filing.equals(lastFiling[0])) {
-                  dealt[0]++;
-                }
-                lastFiling[0] = filing;
-                return Math.floorMod(Hashes.of(part, dealt[0] - 1), of) == index;
-              };
-          read(part, parts, onlyIf(ours, mentions), onlyIf(ours, decisions));
-        };
+    return of == 1
+        ? this
+        : only(
+            (mention, place) -> PartitionKey.of(mention, place).isIn(index, of),
+            (event, place) -> PartitionKey.ofDecision(place).isIn(index, of));
   }
 
-  private static <T> Consumer<T> onlyIf(Predicate<? super T> wanted, Consumer<T> consumer) {
-    return item -> {
-      if (wanted.test(item)) {
-        consumer.accept(item);
+  /** Chooses among items, each of which has a place that no other of the input has. */
+  interface Filter<T> extends Serializable {
+    boolean keeps(T item, long place);
+  }
+
+  private MentionInput only(Filter<Mention> mentions, Filter<DecisionEvent> decisions) {
+    record Filtered(MentionInput all, Filter<Mention> mentions, Filter<DecisionEvent> decisions)
+        implements WithDecisions {
+      @Override
+      public void read(int part, int parts, Consumer<Mention> to, Consumer<DecisionEvent> events) {
+        readWithEpochs(part, parts, (mention, epoch) -> to.accept(mention), events);
       }
-    };
+
+      @Override
+      public void readWithEpochs(
+          int part, int parts, ObjLongConsumer<Mention> to, Consumer<DecisionEvent> events) {
+        long[] read = {0};
+        all.readWithEpochs(
+            part,
+            parts,
+            (mention, epoch) -> {
+              if (mentions.keeps(mention, Hashes.of(part, read[0]++))) {
+                to.accept(mention, epoch);
+              }
+            },
+            event -> {
+              if (decisions.keeps(event, Hashes.of(part, read[0]++))) {
+                events.accept(event);
+              }
+            });
+      }
+    }
+    return new Filtered(this, mentions, decisions);
   }
 
   /** The parts that join an input while it is being read. It stays in the distributor. */
