@@ -186,11 +186,23 @@ public final class PlacementController {
         now.available().stream()
             .filter(member -> owned.containsKey(member.address()))
             .collect(toMap(ClusterMember::id, member -> owned.get(member.address())));
-    if (!present.isEmpty()
-        && (split
+    boolean changed =
+        split
             || !full.equals(plannedFull)
             || !nodes.equals(plannedFor)
-            || !awaited.equals(awaitedBefore))) {
+            || !awaited.equals(awaitedBefore);
+    boolean calm =
+        !changed
+            && full.isEmpty()
+            && awaited.isEmpty()
+            && current.byNode(Replicas::joining).isEmpty();
+    Optional<List<List<String>>> separated =
+        calm ? new NeighbourSeparation(nodes).step(planned.byShard()) : Optional.empty();
+    if (separated.isPresent()) {
+      LOG.info("Moving some shards whose servers have adjacent names");
+      current = PlacementPlanner.plan(current, separated.get(), nodes, Set.of(), full);
+      notePlanned();
+    } else if (changed && !present.isEmpty()) {
       Set<String> away = Sets.difference(nodes.keySet(), present);
       LOG.info(
           "Placing {} shards on {}, and waiting up to {} s for {}",

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingInt;
 
 import com.google.common.collect.Sets;
 import coref.coordination.placement.ShardPlacement.Replicas;
+import coref.dataflow.codec.Hashes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +25,8 @@ import java.util.stream.Stream;
  *
  * <p>It starts from the last plan, and moves only the copies of nodes that are gone and those that
  * evenness demands. A node shares its shards with as many different partners as it can, so that its
- * load spreads when it fails.
+ * load spreads when it fails. Ties are broken by a hash and never by name, since nodes with
+ * adjacent names tend to fail together.
  *
  * <p>A full node serves only shards whose files it owns, since it could not fetch others. That
  * counts for more than zones.
@@ -35,6 +37,7 @@ final class PlacementPlanner {
   private final Set<String> away;
   private final Map<String, Set<Integer>> ownedByFull;
   private final boolean severalZones;
+  private final NeighbourSeparation neighbours;
   private final List<List<String>> planned = new ArrayList<>();
   private final Map<String, Set<Integer>> shardsOf = new LinkedHashMap<>();
 
@@ -52,7 +55,11 @@ final class PlacementPlanner {
     this.old = old;
     this.zoneByNode = zoneByNode;
     this.severalZones = Set.copyOf(zoneByNode.values()).size() > 1;
-    for (String node : new TreeSet<>(zoneByNode.keySet())) {
+    this.neighbours = new NeighbourSeparation(zoneByNode);
+    for (String node :
+        zoneByNode.keySet().stream()
+            .sorted(Comparator.<String>comparingLong(Hashes::of).thenComparing(it -> it))
+            .toList()) {
       shardsOf.put(node, new TreeSet<>());
       sharedWith.put(node, new HashMap<>());
     }
@@ -133,7 +140,9 @@ final class PlacementPlanner {
                 .thenComparing(node -> away.contains(node))
                 .thenComparing(node -> !holds(node, shard))
                 .thenComparingInt(this::load)
-                .thenComparingInt(node -> shared(node, planned.get(shard))))
+                .thenComparingInt(node -> shared(node, planned.get(shard)))
+                .thenComparing(node -> neighbours.isBeside(node, planned.get(shard)))
+                .thenComparingLong(node -> Hashes.of(shard, node.hashCode())))
         .orElseThrow();
   }
 
@@ -187,7 +196,8 @@ final class PlacementPlanner {
             comparing((Integer shard) -> !holds(to, shard))
                 .thenComparing(shard -> holds(from, shard))
                 .thenComparing(shard -> !old.servingNodes(shard).containsAll(planned.get(shard)))
-                .thenComparingInt(shard -> shared(to, planned.get(shard))));
+                .thenComparingInt(shard -> shared(to, planned.get(shard)))
+                .thenComparingLong(shard -> Hashes.of(shard, to.hashCode())));
   }
 
   private void add(int shard, String node) {

@@ -11,13 +11,27 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Tells the operator where the loss of one zone would cost more than it should. */
 public final class ZoneWarnings {
   private static final int MAX_NODES_NAMED = 5;
 
+  /** So many machines seldom share one rack, switch and supply of power. */
+  private static final int MIN_NODES_FOR_ZONES = 32;
+
   private ZoneWarnings() {}
+
+  /** For a large cluster in which no node names a zone. */
+  public static Optional<String> ofMissingZones(ClusterMembers members) {
+    List<ClusterMember> all = members.all();
+    return all.size() < MIN_NODES_FOR_ZONES || all.stream().anyMatch(it -> !it.zone().isEmpty())
+        ? Optional.empty()
+        : Optional.of(
+            "None of the %d nodes names a zone, so the loss of one rack can take all copies of some mentions. Give each its rack or room as --zone."
+                .formatted(all.size()));
+  }
 
   /** None for a cluster in which no node names a zone. */
   public static List<String> of(

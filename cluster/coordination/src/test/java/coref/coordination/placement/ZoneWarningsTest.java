@@ -12,15 +12,19 @@ import org.junit.jupiter.api.Test;
 
 class ZoneWarningsTest {
   /** A letter for each node's zone, or a dash. The first five vote, and the first two serve. */
-  private static List<String> warnings(String zones, long poorlySpreadLedgers) {
+  private static ClusterMembers members(String zones) {
     List<ClusterMember> all = new ArrayList<>();
     for (String zone : zones.split("", 0)) {
       String id = "n" + all.size();
       all.add(new ClusterMember(id, new NodeAddress(id, 100), zone.replace("-", ""), true, false));
     }
+    return new ClusterMembers(all, all.stream().limit(5).map(ClusterMember::address).toList());
+  }
+
+  private static List<String> warnings(String zones, long poorlySpreadLedgers) {
     List<String> servers = List.of("n0", "n1");
     return ZoneWarnings.of(
-        new ClusterMembers(all, all.stream().limit(5).map(ClusterMember::address).toList()),
+        members(zones),
         new ShardPlacement(List.of(new Replicas(servers, servers))),
         poorlySpreadLedgers);
   }
@@ -29,6 +33,13 @@ class ZoneWarningsTest {
   void threeLikeZonesOrNoneAtAllNeedNoWarning() {
     assertThat(warnings("abcabc", 0)).isEmpty();
     assertThat(warnings("-----", 0)).isEmpty();
+  }
+
+  @Test
+  void aLargeClusterIsToldToNameZones() {
+    assertThat(ZoneWarnings.ofMissingZones(members("-".repeat(40)))).isPresent();
+    assertThat(ZoneWarnings.ofMissingZones(members("abcd".repeat(10)))).isEmpty();
+    assertThat(ZoneWarnings.ofMissingZones(members("-----"))).isEmpty();
   }
 
   @Test

@@ -176,6 +176,7 @@ final class ClusterView {
   private List<String> warnings(StorageHealth storage, Optional<NodeTls> tls) throws IOException {
     List<String> warnings =
         new ArrayList<>(ZoneWarnings.of(members(), placements.current(), storage.poorlySpread()));
+    ZoneWarnings.ofMissingZones(members()).ifPresent(warnings::add);
     warnings.addAll(storage.warnings());
     adviceOnAbsentVoter(storage).ifPresent(warnings::add);
     tls.flatMap(it -> it.expiryWarning(Instant.now())).ifPresent(warnings::add);

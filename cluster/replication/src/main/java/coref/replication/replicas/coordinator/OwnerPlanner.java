@@ -103,6 +103,7 @@ public final class OwnerPlanner {
     for (int shard = 0; shard < shards; shard++) {
       planner.owners.add(new ArrayList<>());
       planner.keep(shard, serving.get(shard));
+      planner.keep(shard, former.apply(shard).stream().skip(THIRD).limit(1).toList());
       planner.keep(shard, former.apply(shard));
     }
     IntStream.range(0, shards).forEach(planner::fill);
