@@ -12,12 +12,10 @@ from collections.abc import Iterator
 
 from ..testbed.node import Node
 from ..testbed.sandbox import sh
-from ..waiting import wait_for
-from . import outages, two_copies
+from . import outages
 from .injector import Injector
-from .storage import power_loss
 from .succession import await_mid_day, send_day
-from .timing import MOMENTS, await_moment
+from .timing import await_moment
 
 MAX_DAYS = 8
 CROWDED_PERCENT = 70
@@ -150,22 +148,3 @@ def _stealing(injector: Injector, percents: dict[Node, int]) -> Iterator[None]:
     finally:
         for node in cluster.nodes:
             (cluster.controls / node.name / "stat").unlink(missing_ok=True)
-
-
-def fail_in_automatic_switch(injector: Injector) -> None:
-    """The corpus grows until the derived tables get two copies. Then a node loses its disk, and all lose power."""
-    cluster, before = injector.cluster, injector.workload.readers.newest
-
-    def switched() -> bool:
-        return any("Derived tables now have 2 copies" in node.log("distributor") for node in cluster.nodes)
-
-    injector.expect_copies()
-    injector.record.probe("checker", not switched(), "the derived tables still have three copies")
-    victims = injector.any_nodes(1)
-    with injector.repeating(lambda: switched() or send_day(injector, cluster.others(*victims))(), pause=5):
-        if not wait_for(switched, injector.timeout, every=0.02):
-            injector.give_up("the derived tables get two copies")
-        with two_copies.destroyed(injector, victims), injector.fault(victims, what="in the automatic switch"):
-            time.sleep(injector.rng.uniform(0, 3))
-    power_loss(injector, moment=injector.rng.choice(list(MOMENTS)))
-    two_copies.await_healing(injector, before)

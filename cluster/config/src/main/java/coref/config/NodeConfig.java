@@ -163,15 +163,15 @@ public record NodeConfig(
     return value.equals("on");
   }
 
-  /** How many copies derived tables have. It is absent if that follows how full the disks are. */
+  /** How many copies derived tables have. It is absent for three, of which one can be lent. */
   public OptionalInt derivedCopies() {
     return derivedCopiesIn(settings);
   }
 
   private static OptionalInt derivedCopiesIn(Map<String, String> settings) {
-    // With "2", epochs send two fifths less to other disks even while those are empty. That is not
-    // the default, since two nodes that are down together can then stop the epochs and some
-    // queries. See journal/two-copies-of-derived-tables.md.
+    // With "2", epochs send two fifths less to other disks. That is not the default, since two
+    // nodes that are down together can then stop the epochs and some queries. Choose it if a day's
+    // time counts for more. See journal/a-third-copy-in-the-reserve.md.
     String value = settings.getOrDefault("derived-copies", "auto");
     if (!value.matches("auto|2|3")) {
       throw new BadInputException(

@@ -61,7 +61,7 @@ final class EpochBuilder {
       LongSupplier clock) {
     this.diskBudget =
         new DiskBudget(
-            environment.storage().blobs()::copiesOf,
+            environment.storage().blobs(),
             environment.storage().blobs().keepsRebuildReserve(),
             environment.segments().freeBytes(),
             clock);

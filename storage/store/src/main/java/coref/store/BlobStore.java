@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Durable, immutable files that any node can fetch: segments and models. */
-public interface BlobStore {
+public interface BlobStore extends Redundancy {
   /** A blob, and the epoch that it was written for. */
   record ListedBlob(long id, long epoch) {
     /** Whether it was uploaded for a restore or a base, and so belongs to no epoch. */
@@ -105,15 +105,15 @@ public interface BlobStore {
     return true;
   }
 
-  /** On how many a segment of this family is kept at present. */
+  @Override
   default int copiesOf(TableFamily family) {
     return replicationFactor();
   }
 
   /**
    * For a rebuild that is short of room: until the result is closed, derived segments are stored on
-   * one disk only. The other copies are made once the epoch is published. Only the leading
-   * distributor may call it.
+   * one disk only, and the old ones lose their {@linkplain #spareCopies spare copies}. The other
+   * copies are made once the epoch is published. Only the leading distributor may call it.
    */
   default Closeable writeDerivedOnce(long epoch) {
     return () -> {};

@@ -9,8 +9,8 @@ import coref.store.snapshot.TableFamily;
 /**
  * The free disk that a rebuild needs, since it writes its derived tables beside the old ones. Where
  * room is short it writes one copy of them, and the others are made once the old tables are gone.
- * Ingest leaves that much free, and an upgrade does not begin without it. See
- * journal/room-for-a-rebuild.md.
+ * Ingest leaves that much free or in {@linkplain Redundancy#spareCopies spare copies}, and an
+ * upgrade does not begin without it. See journal/room-for-a-rebuild.md.
  */
 public final class RebuildReserve {
   /** For each byte of the derived tables: their new files, and those that wait to be merged. */
@@ -39,12 +39,28 @@ public final class RebuildReserve {
     return Math.max(0, reserve) / Math.max(1, Math.min(stacks.shards(), disks));
   }
 
+  /** The part of that which has to be free, since the rest holds spare copies. */
+  public static long freeOnEachDisk(Manifest snapshot, Redundancy copies, int disks) {
+    long reserve = onEachDisk(snapshot, copies.copiesOf(TableFamily.RECORD), disks);
+    int used = Math.max(1, Math.min(snapshot.stacks().shards(), disks));
+    return Math.max(0, reserve - inSpareCopies(snapshot, copies) / used);
+  }
+
+  /** What the spare copies take, on all disks together. */
+  public static long inSpareCopies(Manifest snapshot, Redundancy copies) {
+    return copies.spareCopies() * derivedBytes(snapshot);
+  }
+
   /** What one copy of the new derived tables takes at most, on all disks together. */
   public static long forOneCopy(Manifest snapshot) {
+    return (long) (ROOM_PER_BYTE * derivedBytes(snapshot));
+  }
+
+  private static long derivedBytes(Manifest snapshot) {
     SegmentStacks stacks = snapshot.stacks();
     long generation =
         Math.max(stacks.bytes(TableFamily.GENERATION_0), stacks.bytes(TableFamily.GENERATION_1));
-    return (long) (ROOM_PER_BYTE * (generation + stacks.bytes(TableFamily.DIRECTORY)));
+    return generation + stacks.bytes(TableFamily.DIRECTORY);
   }
 
   /** Refuses to upgrade a node whose disk cannot hold its share of the new tables. */

@@ -402,7 +402,7 @@ public final class NodeServer implements Deployment {
         gateway
             .lastSeen()
             .filter(newest -> node.keepsRebuildReserve())
-            .map(newest -> RebuildReserve.onEachDisk(newest, NodeConfig.REPLICATION_FACTOR, disks))
+            .map(newest -> RebuildReserve.freeOnEachDisk(newest, storage.blobs(), disks))
             .orElse(0L);
     return DiskReserve.usableBytes(node.segments()) - reserve;
   }

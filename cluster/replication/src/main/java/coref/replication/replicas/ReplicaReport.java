@@ -15,7 +15,6 @@ import java.util.List;
  * @param awaitsDiscard whether a purge or a drain waits for files of an unpublished epoch
  * @param spareShards how many more shards it has room for
  * @param withoutRoom wanted files that it lacks, and has no room for
- * @param diskBytes the size of its disk, or 0
  */
 public record ReplicaReport(
     long term,
@@ -24,12 +23,11 @@ public record ReplicaReport(
     List<Long> unobtainable,
     boolean awaitsDiscard,
     int spareShards,
-    List<Long> withoutRoom,
-    long diskBytes) {
+    List<Long> withoutRoom) {
 
   /** From a node that has no lists to compare its folder with. */
   public static ReplicaReport empty(long term) {
-    return new ReplicaReport(term, 0, List.of(), List.of(), false, 0, List.of(), 0);
+    return new ReplicaReport(term, 0, List.of(), List.of(), false, 0, List.of());
   }
 
   /** Whether it should be given no more shards. Only a report with a digest says so. */
@@ -40,7 +38,7 @@ public record ReplicaReport(
   ByteWriter writeTo(ByteWriter out) {
     WireLists.writeIds(out.fixed64(term).fixed64(digest), strays);
     WireLists.writeIds(out, unobtainable).varint(awaitsDiscard ? 1 : 0);
-    return WireLists.writeIds(out.varint(spareShards), withoutRoom).varint(diskBytes);
+    return WireLists.writeIds(out.varint(spareShards), withoutRoom);
   }
 
   static ReplicaReport read(ByteReader in) {
@@ -51,7 +49,6 @@ public record ReplicaReport(
         WireLists.readIds(in),
         in.varint() > 0,
         in.count(),
-        WireLists.readIds(in),
-        in.varint());
+        WireLists.readIds(in));
   }
 }

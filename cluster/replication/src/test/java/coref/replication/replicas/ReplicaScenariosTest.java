@@ -230,22 +230,6 @@ final class ReplicaScenariosTest {
   }
 
   @Test
-  void derivedTablesLoseTheirThirdCopyOnDenseDisksAndGetItBackOnSparseOnes() throws IOException {
-    ReplicaPlan three = cluster.tree.plan;
-    ReplicaPlan two = three.with(DerivedCopies.TWO);
-    // Three copies on six disks take half of the segment's bytes on each.
-    for (int percent : List.of(20, 35, 45)) {
-      cluster.nodes.forEach(node -> node.diskBytes = BYTES * 50L / percent);
-      cluster.nodes.get(0).diskBytes = 1L << 40;
-      cluster.passes(cluster.leader, 1);
-      assertThat(cluster.leader.coordinator.suitableCopies(three).kept())
-          .isEqualTo(percent < 45 ? 3 : 2);
-      assertThat(cluster.leader.coordinator.suitableCopies(two).kept())
-          .isEqualTo(percent > 20 ? 2 : 3);
-    }
-  }
-
-  @Test
   void aNodeThatIsGivenRoomForAllItsShardsIsNoLongerFull() throws IOException {
     SimulatedNode crowded = overflowAnOwner();
 

@@ -38,7 +38,6 @@ final class SimulatedNode implements HistoryFile {
   boolean reachable = true;
   boolean full;
   int maxFiles = Integer.MAX_VALUE;
-  long diskBytes = 1L << 40;
   long spareBytes = Long.MAX_VALUE;
 
   /** Runs before each sync, and says whether that takes place. */
@@ -196,11 +195,6 @@ final class SimulatedNode implements HistoryFile {
     @Override
     public long spareBytes() {
       return full ? -1 : spareBytes;
-    }
-
-    @Override
-    public long totalBytes() {
-      return diskBytes;
     }
 
     @Override

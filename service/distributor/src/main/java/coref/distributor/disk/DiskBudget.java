@@ -6,6 +6,7 @@ import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.DiskReserve;
 import coref.store.RebuildReserve;
+import coref.store.Redundancy;
 import coref.store.compaction.CompactionLimits;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.SegmentStacks;
@@ -15,7 +16,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,7 +84,7 @@ public final class DiskBudget {
    */
   public record Allowance(RefitDiskSpace refit, long mergedBytes, double freeRatio) {}
 
-  private final ToIntFunction<TableFamily> copies;
+  private final Redundancy copies;
   private final boolean keepsReserve;
   private final LongSupplier clock;
   private Long noSpaceSince;
@@ -104,8 +104,7 @@ public final class DiskBudget {
    * @param ownRoom that of this node. A cluster that is full sends its new distributor no mentions
    * @param clock monotonic, in nanoseconds
    */
-  public DiskBudget(
-      ToIntFunction<TableFamily> copies, boolean keepsReserve, long ownRoom, LongSupplier clock) {
+  public DiskBudget(Redundancy copies, boolean keepsReserve, long ownRoom, LongSupplier clock) {
     this.keepsReserve = keepsReserve;
     this.copies = copies;
     this.clock = clock;
@@ -131,16 +130,20 @@ public final class DiskBudget {
             ? 2.0 * slice
             : REFIT_SPACE_FACTOR * onDisk(base, TableFamily::isGeneration, copies);
     refitFits = wanted <= spare;
+    boolean lacksRoom = refit != null && refit.needsDiskSpace() && wanted > room;
+    if (lacksRoom && (isUnderWay(refit) || missingForRefit(room, base, copies) <= 0)) {
+      copies.borrowSpareCopies();
+    }
     RefitDiskSpace diskSpace = decideRefit(refit, wanted <= room);
     long left = spare - (diskSpace == RefitDiskSpace.ENOUGH ? slice : 0);
-    long reserve = keepsReserve ? RebuildReserve.onEachDisk(base, mostCopies(), shards) : 0;
+    long reserve = keepsReserve ? RebuildReserve.freeOnEachDisk(base, copies, shards) : 0;
     double freeRatio = Math.max(1, room - reserve) / (onDisk(base, family -> true, copies) + 1);
     boolean digsOut = mentions == 0 && freeRatio < CRITICAL_SPACE_RATIO;
-    if (reserve > 0
-        && !digsOut) { // What merges replace stays for a minute, and a day that came meanwhile
-      // would be refused.
+    long wholeReserve = keepsReserve ? RebuildReserve.onEachDisk(base, mostCopies(), shards) : 0;
+    if (wholeReserve > 0 && !digsOut) {
+      // What merges replace stays for a minute, and a day that came meanwhile would be refused.
       long day = (long) (DAY_SHARE * base.resolution().mentions()) * BYTES_PER_MENTION / shards;
-      left = Math.max(left - reserve - day, Math.min(left, (long) (BORROWED_SHARE * reserve)));
+      left = Math.max(left - reserve - day, Math.min(left, (long) (BORROWED_SHARE * wholeReserve)));
     }
     // Garbage that was tolerated while the disks had space must not keep a refit from running.
     boolean refitWaits = diskSpace == RefitDiskSpace.NOT_YET && noSpaceSince != null;
@@ -180,7 +183,7 @@ public final class DiskBudget {
   }
 
   private int mostCopies() {
-    return copies.applyAsInt(TableFamily.RECORD);
+    return copies.copiesOf(TableFamily.RECORD);
   }
 
   public static long freeBytesForEachShard(Workers workers, int replicationFactor) {
@@ -194,24 +197,32 @@ public final class DiskBudget {
   }
 
   /** Fails unless a refit could begin with so much room for each shard. */
-  public static void requireRoomForRefit(
-      long room, Manifest snapshot, ToIntFunction<TableFamily> copies) throws IOException {
-    long needed = (long) (REFIT_SPACE_FACTOR * onDisk(snapshot, TableFamily::isGeneration, copies));
-    if (room < needed) {
+  public static void requireRoomForRefit(long room, Manifest snapshot, Redundancy copies)
+      throws IOException {
+    long missing = missingForRefit(room, snapshot, copies);
+    if (missing > 0) {
       throw new IOException(
           "A purge needs %d MiB of free disk for each shard, and there are %d. Add nodes or disk."
-              .formatted(needed >> 20, room >> 20));
+              .formatted((room + missing) >> 20, room >> 20));
     }
+  }
+
+  /** The room that a shard would lack to begin a refit, even without the spare copies. */
+  private static long missingForRefit(long room, Manifest snapshot, Redundancy copies) {
+    Redundancy fewest = family -> copies.copiesOf(family) - copies.spareCopies();
+    long needed = (long) (REFIT_SPACE_FACTOR * onDisk(snapshot, TableFamily::isGeneration, fewest));
+    long freed = RebuildReserve.inSpareCopies(snapshot, copies) / snapshot.sharding().shards();
+    return needed - room - freed;
   }
 
   /** What all replicas of an average shard take. A file that several shards share counts once. */
   private static double onDisk(
-      Manifest snapshot, Predicate<TableFamily> families, ToIntFunction<TableFamily> copies) {
+      Manifest snapshot, Predicate<TableFamily> families, Redundancy copies) {
     SegmentStacks stacks = snapshot.stacks();
     long bytes =
         Stream.of(TableFamily.values())
             .filter(families)
-            .mapToLong(it -> copies.applyAsInt(it) * stacks.bytes(it))
+            .mapToLong(it -> copies.copiesOf(it) * stacks.bytes(it))
             .sum();
     return (double) bytes / stacks.shards();
   }

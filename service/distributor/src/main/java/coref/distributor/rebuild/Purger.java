@@ -127,7 +127,7 @@ public final class Purger {
     if (resolution.model() == null || resolution.generation() != purge.generation()) {
       return writeShards(base, purge.at(PurgePhase.REWRITING, 0, 0));
     }
-    DiskBudget.requireRoomForRefit(freeBytes(base), base, blobs()::copiesOf);
+    DiskBudget.requireRoomForRefit(freeBytes(base), base, blobs());
     // If the purge has begun already, its refit was given up.
     int failures = erasures.purge() == null ? 0 : erasures.purgeFailures() + 1;
     return executor(base)

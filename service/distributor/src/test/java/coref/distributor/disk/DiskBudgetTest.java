@@ -1,12 +1,14 @@
 package coref.distributor.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import coref.inference.context.RefitDiskSpace;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.RebuildReserve;
+import coref.store.Redundancy;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
@@ -111,6 +113,66 @@ class DiskBudgetTest {
                 .allocate(reserve, base, 0)
                 .freeRatio())
         .isGreaterThan(1);
+  }
+
+  /** Three copies of a generation of 1,000 MiB, of which one can be lent. */
+  private static final class ThreeCopies implements Redundancy {
+    static final long BYTES = 1000 << 20;
+    boolean isLent;
+
+    @Override
+    public int copiesOf(TableFamily family) {
+      return family == TableFamily.RECORD ? 3 : 2 + spareCopies();
+    }
+
+    @Override
+    public int spareCopies() {
+      return isLent ? 0 : 1;
+    }
+
+    @Override
+    public void borrowSpareCopies() {
+      isLent = true;
+    }
+
+    static Manifest snapshot(RefitProgress refit) {
+      Segment derived = new Segment(TableFamily.GENERATION_0, 1, BYTES, 0, 0, Long.MAX_VALUE);
+      Manifest stored = Manifest.empty(1, 0).withSegments(List.of(List.of(derived)));
+      return stored.with(stored.resolution().with(null, refit));
+    }
+  }
+
+  @Test
+  void ingestStopsAtTheSameSizeWhetherTheThirdCopyIsThereOrLent() {
+    ThreeCopies copies = new ThreeCopies();
+    Manifest base = ThreeCopies.snapshot(null);
+    long beside = RebuildReserve.freeOnEachDisk(base, copies, 1);
+    copies.borrowSpareCopies();
+
+    assertThat(beside + ThreeCopies.BYTES)
+        .isEqualTo(RebuildReserve.freeOnEachDisk(base, copies, 1))
+        .isEqualTo(RebuildReserve.forOneCopy(base));
+  }
+
+  @Test
+  void theThirdCopyIsLentOnlyToARefitThatNeedsItAndThenFits() {
+    for (long room = 0; room < 6 * ThreeCopies.BYTES; room += ThreeCopies.BYTES / 4) {
+      ThreeCopies copies = new ThreeCopies();
+      DiskBudget budget = new DiskBudget(copies, true, ROOM, () -> 0);
+      var unused = budget.allocate(room, ThreeCopies.snapshot(null), 1_000_000);
+      assertThat(copies.isLent).as("without a refit").isFalse();
+
+      Manifest fitting = ThreeCopies.snapshot(RefitProgress.FOR_PURGE);
+      long atFirst = room;
+      boolean mayBegin =
+          catchThrowable(() -> DiskBudget.requireRoomForRefit(atFirst, fitting, copies)) == null;
+      boolean fitsAtOnce = budget.allocate(room, fitting, 0).refit() == RefitDiskSpace.ENOUGH;
+      long later = room + (copies.isLent ? ThreeCopies.BYTES : 0);
+      boolean fitsLater = budget.allocate(later, fitting, 0).refit() == RefitDiskSpace.ENOUGH;
+
+      assertThat(fitsLater).isEqualTo(mayBegin).isEqualTo(room >= 2 * ThreeCopies.BYTES);
+      assertThat(copies.isLent).isEqualTo(fitsLater && !fitsAtOnce);
+    }
   }
 
   private static Manifest written(long bytes, long merged) {

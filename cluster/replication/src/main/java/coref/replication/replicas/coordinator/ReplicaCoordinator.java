@@ -5,7 +5,6 @@ import com.google.common.primitives.Longs;
 import coref.config.NodeAddress;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.replicas.BlobFile;
-import coref.replication.replicas.DerivedCopies;
 import coref.replication.replicas.PlanStamp;
 import coref.replication.replicas.ReplicaNetwork;
 import coref.replication.replicas.ReplicaOrders;
@@ -19,7 +18,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -75,9 +73,6 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
 
     /** The version of the plan that {@link #report} answers. */
     volatile long planVersion;
-
-    /** The size of its disk, or 0 before its first report on its files. */
-    volatile long diskBytes;
 
     /** Since when the node has failed every exchange. */
     volatile OptionalLong silentSince = OptionalLong.empty();
@@ -229,7 +224,6 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
       if (report.digest() != 0) {
         contact.whileFull = Optional.of(report).filter(ReplicaReport::full);
         contact.hasRoom = !report.full();
-        contact.diskBytes = report.diskBytes();
       }
       contact.endedAt = network.now();
       contact.pauseNanos =
@@ -338,23 +332,10 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
     return OverflowRelief.shardsToMove(files.plan(), full, spareShards);
   }
 
-  /**
-   * What suits the newest snapshot on the plan's disks, or the plan's own while most are unknown.
-   */
-  public DerivedCopies suitableCopies(ReplicaPlan plan) {
+  /** Whether the newest snapshot is being refitted or upgraded, or has yet to be read. */
+  public boolean mayBeRewriting() {
     RetainedFiles segments = retained;
-    long[] disks =
-        plan.nodes().stream()
-            .filter(it -> !it.draining())
-            .map(it -> contacts.get(it.address()))
-            .mapToLong(it -> it == null ? 0 : it.diskBytes)
-            .toArray();
-    long[] known = Arrays.stream(disks).filter(bytes -> bytes > 0).sorted().toArray();
-    // Nodes get equal numbers of shards, so a few large disks are of no use.
-    return segments == null || 2 * known.length <= disks.length
-        ? DerivedCopies.of(plan.derived().kept())
-        : plan.derived()
-            .adaptedTo(segments.expectedBytes(), known[(known.length - 1) / 2] * disks.length);
+    return segments == null || segments.isRewriting();
   }
 
   /** Whether the node has told this distributor that it is not full. */

@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.toSet;
 
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.Hashes;
+import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.replicas.BlobFile;
-import coref.replication.replicas.DerivedCopies;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
@@ -71,7 +71,7 @@ final class RetainedFiles {
   private final long epoch;
   private final long unknownThrough;
   private final Set<Long> models;
-  private final long expectedBytes;
+  private final boolean isRewriting;
   private final List<OfShard<Segment>> records;
   private final List<OfShard<Segment>> derived;
   private final LongSet ofRecord = new LongOpenHashSet();
@@ -85,7 +85,8 @@ final class RetainedFiles {
     this.unknownThrough = unknownThrough;
     this.models =
         newest.resolution().modelAddresses().stream().map(Manifest::blobOfModel).collect(toSet());
-    this.expectedBytes = DerivedCopies.expectedBytesOf(newest);
+    RefitProgress refit = newest.resolution().refit();
+    this.isRewriting = newest.needsUpgrade() || (refit != null && refit.needsDiskSpace());
     this.records = Stream.generate(OfShard<Segment>::new).limit(sharding.shards()).toList();
     this.derived = Stream.generate(OfShard<Segment>::new).limit(sharding.shards()).toList();
     spanById.defaultReturnValue(ShardSpan.NONE);
@@ -128,8 +129,8 @@ final class RetainedFiles {
     return records.size();
   }
 
-  long expectedBytes() {
-    return expectedBytes;
+  boolean isRewriting() {
+    return isRewriting;
   }
 
   OfShard<Segment> recordOf(int shard) {

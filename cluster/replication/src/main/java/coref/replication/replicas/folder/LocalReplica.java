@@ -243,8 +243,7 @@ public final class LocalReplica implements ReplicaPeer {
         Longs.asList(unobtainable.limit(MAX_REPORTED).toArray()),
         drainWaits || purge.awaitsFileAfter(next.published()),
         capacity.spareShards(withoutRoom.length > 0, wanted),
-        Longs.asList(withoutRoom),
-        folder.disk().totalBytes());
+        Longs.asList(withoutRoom));
   }
 
   private LongStream unwanted(WantedFiles wanted) throws IOException {

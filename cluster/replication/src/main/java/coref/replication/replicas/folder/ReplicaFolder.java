@@ -56,8 +56,6 @@ public final class ReplicaFolder {
     /** How many bytes of such copies it could take in the end. It is negative on a full disk. */
     long spareBytes();
 
-    long totalBytes();
-
     /** How many files this process has the memory to keep track of. */
     int maxFiles();
   }

@@ -142,11 +142,6 @@ public final class ReplicaService {
     }
 
     @Override
-    public long totalBytes() {
-      return folder.toFile().getTotalSpace();
-    }
-
-    @Override
     public int maxFiles() {
       long heap = Runtime.getRuntime().maxMemory();
       return Ints.saturatedCast(Math.max(heap / 4, heap - LOG_HEAP_BYTES) / HEAP_BYTES_PER_FILE);

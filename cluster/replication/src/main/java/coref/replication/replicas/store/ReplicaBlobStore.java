@@ -8,6 +8,7 @@ import coref.config.NodeConfig;
 import coref.replication.bookkeeper.naming.LedgerIds;
 import coref.replication.patches.BlobFiles;
 import coref.replication.replicas.BlobFile;
+import coref.replication.replicas.DerivedCopies;
 import coref.replication.replicas.ReplicaPlan;
 import coref.store.BlobStore;
 import coref.store.SegmentCatalogue;
@@ -26,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Each blob is a plain file on three nodes, or two if it is derived and the disks are dense.
- * Segments are known from the manifests alone, and the other blobs from the {@link BlobRegistry}.
- * Those that a {@link LedgerMigration} has yet to register are read from their ledgers.
+ * Each blob is a plain file on three nodes, or as many as the plan says if it is derived. Segments
+ * are known from the manifests alone, and the other blobs from the {@link BlobRegistry}. Those that
+ * a {@link LedgerMigration} has yet to register are read from their ledgers.
  */
 public final class ReplicaBlobStore implements BlobStore {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaBlobStore.class);
@@ -59,6 +60,18 @@ public final class ReplicaBlobStore implements BlobStore {
   @Override
   public int copiesOf(TableFamily family) {
     return store.derivedCopies().keptOf(family);
+  }
+
+  @Override
+  public int spareCopies() {
+    return node.derivedCopies().isPresent()
+        ? 0
+        : store.derivedCopies().kept() - DerivedCopies.TWO.kept();
+  }
+
+  @Override
+  public void borrowSpareCopies() {
+    store.leader().ifPresent(ReplicaLeader::borrowThirdCopies);
   }
 
   @Override

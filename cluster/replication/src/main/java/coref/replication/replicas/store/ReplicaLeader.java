@@ -52,6 +52,7 @@ public final class ReplicaLeader {
   private final Supplier<ServingPlan> serving;
   private final ReplicaCoordinator coordinator;
   private final LedgerMigration migration;
+  private final ThirdCopyLoan loan;
   private final Thread thread = ThreadPools.background("replicas").newThread(this::repeat);
   private final FormerLayout<NodeAddress> formerOwners = new FormerLayout<>();
   private ServingPlan plannedFor;
@@ -91,6 +92,7 @@ public final class ReplicaLeader {
     this.stored = store.readPlan();
     this.version = stored.version();
     this.latest = stored;
+    this.loan = new ThirdCopyLoan(stored.derived(), System::nanoTime);
     this.migrated = !stored.hasLedgers();
     long term = new SecureRandom().nextLong() | 1;
     this.coordinator =
@@ -141,6 +143,11 @@ public final class ReplicaLeader {
     epochWrittenOnce = epoch;
     setWritesDerivedOnce(true);
     return () -> setWritesDerivedOnce(false);
+  }
+
+  /** The next round stores the plan. */
+  void borrowThirdCopies() {
+    loan.begin();
   }
 
   private synchronized void setWritesDerivedOnce(boolean once) {
@@ -221,12 +228,15 @@ public final class ReplicaLeader {
       plannedWithout = silent;
       plannedFull = full;
     }
+    if (writesDerivedOnce) {
+      loan.begin();
+    }
     OptionalInt fixed = store.fixedDerivedCopies();
     latest =
         latest.with(
             fixed.isPresent()
                 ? DerivedCopies.of(fixed.getAsInt())
-                : coordinator.suitableCopies(latest));
+                : loan.copies(coordinator.mayBeRewriting()));
     storeLatest();
   }
 
