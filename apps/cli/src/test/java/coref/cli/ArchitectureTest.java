@@ -1,5 +1,9 @@
 package coref.cli;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.stream.Collectors.counting;
@@ -11,6 +15,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import coref.common.Periodic;
 import coref.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
@@ -21,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -194,5 +200,18 @@ final class ArchitectureTest {
               Path folder = sourcesOf(module).resolve(name.replace('.', '/'));
               assertThat(folder.resolve("package-info.java")).exists();
             });
+  }
+
+  /** The JDK's schedulers end a task in silence when it throws. */
+  @Test
+  void periodicTasksHaveOneRunner() {
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(Periodic.class)
+        .should()
+        .callMethodWhere(
+            target(nameMatching("scheduleWithFixedDelay|scheduleAtFixedRate"))
+                .and(target(owner(assignableTo(ScheduledExecutorService.class)))))
+        .check(CLASSES);
   }
 }

@@ -2,13 +2,14 @@ package coref.node;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import coref.common.BadInputException;
+import coref.common.DeadlockCheck;
 import coref.common.DurableFiles;
+import coref.common.Periodic;
 import coref.config.NodeConfig;
 import coref.config.NodeIdentity;
 import coref.config.NodePort;
@@ -132,6 +133,7 @@ public final class NodeSupervisor {
       JvmOptions.logLikeChild(config, "node");
       FolderFormat.claim(config, DiskReserve.headroom(Path.of(config.dir())));
       SparkLeftovers.remove(config);
+      DeadlockCheck.start(Watchdog::halt);
       leadProcessGroup();
       keepFromOtherAccounts(config);
       if (!config.secret().looksRandom()) {
@@ -179,8 +181,12 @@ public final class NodeSupervisor {
             tls.expiryWarning(Instant.now())
                 .ifPresent(LoggerFactory.getLogger(NodeSupervisor.class)::warn);
     var unused =
-        Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("expiry"))
-            .scheduleWithFixedDelay(check, 0, 1, HOURS);
+        Periodic.schedule(
+            Executors.newSingleThreadScheduledExecutor(
+                ThreadUtils.newGenericThreadFactory("expiry")),
+            Duration.ZERO,
+            Duration.ofHours(1),
+            check);
   }
 
   /** So that one signal reaches the whole node. It fails, harmlessly, if a shell saw to that. */
@@ -278,7 +284,7 @@ public final class NodeSupervisor {
           }
           staysDown.accept(check.staysDown());
         };
-    Watchdog.repeat(name + "-check", PING_PAUSE, ping);
+    Periodic.start(name + "-check", PING_PAUSE, ping);
   }
 
   private RpcHandler tellOfWorkerExit(RpcHandler others) {

@@ -14,6 +14,7 @@ import coref.inference.pass.PassKind;
 import coref.inference.pass.PassResult;
 import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;
+import coref.inference.stages.refit.BackgroundFit;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
@@ -81,7 +82,11 @@ final class EpochBuilder {
    * the background.
    */
   static EpochStages inference(ModelStore models, InferenceSettings search) {
-    EpochResolver resolver = new EpochResolver(models, search, null);
+    return inference(models, search, new BackgroundFit());
+  }
+
+  static EpochStages inference(ModelStore models, InferenceSettings search, BackgroundFit fit) {
+    EpochResolver resolver = new EpochResolver(models, search, null, fit);
     return (workers, epoch, pass, previous, spec) -> {
       PassResult outcome = resolver.runEpoch(workers, previous, spec);
       // A first load changes nearly every entity, and the changes since epoch 0 need no log.

@@ -3,6 +3,7 @@ package coref.distributor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.common.EpochOptions;
+import coref.common.Periodic;
 import coref.common.ThreadPools;
 import coref.distributor.backup.BackupScheduler;
 import coref.distributor.backup.BackupSource;
@@ -19,6 +20,7 @@ import coref.distributor.maintenance.RefitRetrySchedule;
 import coref.distributor.maintenance.SplitTask;
 import coref.distributor.maintenance.TuningWatch;
 import coref.inference.context.InferenceSettings;
+import coref.inference.stages.refit.BackgroundFit;
 import coref.store.ExponentialBackoff;
 import coref.store.Storage;
 import coref.store.log.Cut;
@@ -33,6 +35,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +56,8 @@ public final class EpochLoop implements AutoCloseable {
 
   /** After so long without progress, the status says that the epochs have stalled. */
   public static final Duration STALL_WARNING = Duration.ofSeconds(30);
+
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
   /** Readies the serving copies for a snapshot that is about to be published. */
   public interface SnapshotLoader {
@@ -120,6 +125,7 @@ public final class EpochLoop implements AutoCloseable {
   private final EpochStarter epochs;
   private final IdleSearchScheduler idle;
   private final Semaphore wakeUps = new Semaphore(0);
+  private final BackgroundFit fit = BackgroundFit.besideEpochs(this::wake);
   private final EpochRateLimit rate = new EpochRateLimit(System::nanoTime);
   private final StallTimer stall = new StallTimer(this::progress, System::nanoTime);
   private volatile Thread runner;
@@ -142,18 +148,27 @@ public final class EpochLoop implements AutoCloseable {
       Settings settings) {
     this(
         environment.storage(),
-        new EpochBuilder(
-            environment,
-            workers,
-            settings.search(),
-            models -> EpochBuilder.inference(models, settings.search())),
+        fit ->
+            new EpochBuilder(
+                environment,
+                workers,
+                settings.search(),
+                models -> EpochBuilder.inference(models, settings.search(), fit)),
         loader,
         settings);
   }
 
   EpochLoop(Storage storage, EpochBuilder builder, SnapshotLoader loader, Settings settings) {
+    this(storage, fit -> builder, loader, settings);
+  }
+
+  private EpochLoop(
+      Storage storage,
+      Function<BackgroundFit, EpochBuilder> builders,
+      SnapshotLoader loader,
+      Settings settings) {
     this.storage = storage;
-    this.builder = builder;
+    this.builder = builders.apply(fit);
     this.loader = loader;
     this.settings = settings;
     this.attempts = builder.attempts();
@@ -181,6 +196,7 @@ public final class EpochLoop implements AutoCloseable {
     synchronized (this) {
       runner = Thread.currentThread();
     }
+    Thread watch = Periodic.start("epochs-watch", PROGRESS_INTERVAL, stall::sinceProgress);
     try (GarbageCollector collector =
             new GarbageCollector(
                 storage, settings.retention(), settings.erasureDeadline(), System::nanoTime);
@@ -232,6 +248,8 @@ public final class EpochLoop implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
+      fit.forget();
+      watch.interrupt();
       synchronized (this) {
         runner = null;
         notifyAll();
@@ -348,7 +366,7 @@ public final class EpochLoop implements AutoCloseable {
         || turn.mentionsWait()
         || erasures.areNewTo(published)
         || refitRequests != published.refitRequests()
-        || builder.hasBackgroundWork(published)
+        || (builder.hasBackgroundWork(published) && !fit.isAllThatIsLeft(published.resolution()))
         || (expansions.hasFailedAlone() && expansions.isDue(published, Waiting.NOTHING));
   }
 
@@ -423,8 +441,8 @@ public final class EpochLoop implements AutoCloseable {
   }
 
   /**
-   * For how long this call and earlier ones have seen nothing move. An epoch that computes makes
-   * progress however long it takes, and so does a loop that looks for work and finds none.
+   * For how long nothing has moved. An epoch that computes makes progress however long it takes,
+   * and so does a loop that looks for work and finds none.
    */
   public Duration sinceProgress() {
     return stall.sinceProgress();

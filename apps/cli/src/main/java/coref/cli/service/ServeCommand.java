@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
 import coref.common.BadInputException;
+import coref.common.DeadlockCheck;
 import coref.common.EpochOptions;
 import coref.config.ClusterSecret;
 import coref.config.NodeAddress;
@@ -124,6 +125,7 @@ public final class ServeCommand implements Callable<Integer> {
     Path tokenFile = dir.resolve("token");
     String adminToken = given.isPresent() ? given.get() : tokenIn(tokenFile);
     Thread.setDefaultUncaughtExceptionHandler(ServeCommand::onThreadDeath);
+    DeadlockCheck.start(ServeCommand::onDeadlock);
     try (LocalService service = new LocalService(dir, listener, adminToken, settings)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> close(service)));
       PrintWriter err = spec.commandLine().getErr();
@@ -137,6 +139,11 @@ public final class ServeCommand implements Callable<Integer> {
       service.await();
     }
     return 0;
+  }
+
+  private static void onDeadlock(String stacks) {
+    System.err.println(stacks);
+    Runtime.getRuntime().halt(1);
   }
 
   /** A service that has lost a thread, such as the one that accepts connections, may be deaf. */

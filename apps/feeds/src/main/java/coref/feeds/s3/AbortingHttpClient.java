@@ -1,5 +1,6 @@
 package coref.feeds.s3;
 
+import coref.common.Periodic;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -7,7 +8,6 @@ import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import software.amazon.awssdk.http.AbortableInputStream;
 import software.amazon.awssdk.http.ExecutableHttpRequest;
@@ -79,7 +79,8 @@ final class AbortingHttpClient implements SdkHttpClient {
     @Override
     public HttpExecuteResponse call() throws IOException {
       ScheduledFuture<?> check =
-          timer.scheduleWithFixedDelay(this::abortIfStalled, 1, 1, TimeUnit.SECONDS);
+          Periodic.schedule(
+              timer, Duration.ofSeconds(1), Duration.ofSeconds(1), this::abortIfStalled);
       try {
         HttpExecuteResponse answer = callOnLiveConnection();
         return HttpExecuteResponse.builder()

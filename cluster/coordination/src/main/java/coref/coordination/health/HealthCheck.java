@@ -1,8 +1,8 @@
 package coref.coordination.health;
 
 import com.google.common.hash.Hashing;
+import coref.common.Periodic;
 import coref.config.NodeAddress;
-import coref.coordination.process.Watchdog;
 import coref.coordination.zookeeper.ClusterMember;
 import coref.coordination.zookeeper.ClusterMembers;
 import coref.coordination.zookeeper.NodeRegistration;
@@ -53,8 +53,8 @@ public final class HealthCheck {
 
   /** The report has a thread of its own, since it is slow just when it matters. */
   public void start() {
-    Watchdog.repeat("health-check", LinkProbes.TICK, this::tick);
-    Watchdog.repeat("health-report", REPORT_INTERVAL, this::report);
+    Periodic.start("health-check", LinkProbes.TICK, this::tick);
+    Periodic.start("health-report", REPORT_INTERVAL, this::report);
   }
 
   /** Runs a small, synced write. While that takes too long, the disk is reported to hang. */

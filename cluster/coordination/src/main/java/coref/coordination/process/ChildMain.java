@@ -1,5 +1,6 @@
 package coref.coordination.process;
 
+import coref.common.DeadlockCheck;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -13,6 +14,7 @@ public final class ChildMain {
     Thread watchdog = new Thread(ChildMain::haltWithSupervisor, "watchdog");
     watchdog.setDaemon(true);
     watchdog.start();
+    DeadlockCheck.start(Watchdog::halt);
     try {
       Method main = Class.forName(args[0]).getMethod("main", String[].class);
       main.setAccessible(true);

@@ -2,6 +2,7 @@ package coref.coordination.process;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.common.Periodic;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -44,7 +45,7 @@ public final class StallMeter {
     StallMeter meter =
         new StallMeter(
             () -> System.nanoTime() - MILLISECONDS.toNanos(collectingMillis.getAsLong()));
-    Watchdog.repeat("stall-meter", TICK, meter::tick);
+    Periodic.start("stall-meter", TICK, meter::tick);
     return meter;
   }
 

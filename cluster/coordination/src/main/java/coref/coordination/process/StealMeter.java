@@ -2,6 +2,7 @@ package coref.coordination.process;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import coref.common.Periodic;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ public final class StealMeter {
     StealMeter meter = new StealMeter();
     Path stat = Path.of("/proc/stat");
     if (Files.isReadable(stat)) {
-      Watchdog.repeat("steal-meter", TICK, () -> meter.read(stat));
+      Periodic.start("steal-meter", TICK, () -> meter.read(stat));
     }
     return meter;
   }

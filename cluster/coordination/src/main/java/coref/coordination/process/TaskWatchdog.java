@@ -1,8 +1,8 @@
 package coref.coordination.process;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import coref.common.Periodic;
 import coref.common.ThreadPools;
+import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,6 +29,7 @@ public final class TaskWatchdog {
             Watchdog.halt("A task has not moved for " + TIMEOUT_SECONDS + " s; restarting", where);
           }
         };
-    return timer.scheduleWithFixedDelay(check, 1, TIMEOUT_SECONDS, SECONDS);
+    return Periodic.schedule(
+        timer, Duration.ofSeconds(1), Duration.ofSeconds(TIMEOUT_SECONDS), check);
   }
 }

@@ -3,7 +3,7 @@ package coref.coordination.process;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import coref.common.ThreadPools;
+import coref.common.Periodic;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.LoggerFactory;
@@ -31,20 +31,8 @@ public final class Watchdog {
   /** The action runs on the watchdog's thread, once for each silence. */
   public static Watchdog start(String name, Runnable onTimeout) {
     Watchdog watchdog = new Watchdog(onTimeout);
-    repeat(name, TICK, watchdog::tick);
+    Periodic.start(name, TICK, watchdog::tick);
     return watchdog;
-  }
-
-  /** Runs the step on a thread of its own, after each pause. */
-  public static void repeat(String name, Duration pause, Runnable step) {
-    Runnable steps =
-        () -> {
-          while (true) {
-            Uninterruptibles.sleepUninterruptibly(pause);
-            step.run();
-          }
-        };
-    ThreadPools.background(name).newThread(steps).start();
   }
 
   /** It has happened. */

@@ -34,7 +34,7 @@ public final class RpcRegisters implements RegisterTransport {
 
   /** On one core, Caffeine's own executor would start a thread for each read. */
   private static final Executor VOTERS_READER =
-      Executors.newSingleThreadExecutor(ThreadPools.daemons("known-voters"));
+      Executors.newSingleThreadExecutor(ThreadPools.background("known-voters"));
 
   private final EventLoop loop = StatusClient.loop();
   private final StatusClient client;

@@ -3,9 +3,11 @@ package coref.coordination.zookeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.common.BadInputException;
+import coref.common.Periodic;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -52,7 +54,9 @@ public final class NodeRegistration implements AutoCloseable {
   public void start() throws IOException {
     folderIdentity = NodeFolders.znodeDataOf(node);
     discovery.askPeers();
-    var unused = thread.scheduleWithFixedDelay(this::check, 0, CHECK_INTERVAL_MILLIS, MILLISECONDS);
+    var unused =
+        Periodic.schedule(
+            thread, Duration.ZERO, Duration.ofMillis(CHECK_INTERVAL_MILLIS), this::check);
   }
 
   /** Whether the node may keep data: purges and drains know it only by its id. */

@@ -1,5 +1,6 @@
 package coref.node.election;
 
+import coref.common.Periodic;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.coordination.health.ImpairedNodes;
@@ -9,7 +10,6 @@ import coref.coordination.placement.PrePublishLoader;
 import coref.coordination.process.DiskProbe;
 import coref.coordination.process.StallMeter;
 import coref.coordination.process.ThreadPriority;
-import coref.coordination.process.Watchdog;
 import coref.coordination.zookeeper.ClusterMembers;
 import coref.coordination.zookeeper.MembershipCache;
 import coref.coordination.zookeeper.NodeFolders;
@@ -175,7 +175,7 @@ final class DistributorTerm {
    *     that logs
    */
   void run(Runnable exit) throws InterruptedException {
-    Watchdog.repeat("impairments", IMPAIRMENT_INTERVAL, () -> checkImpairments(exit));
+    Periodic.start("impairments", IMPAIRMENT_INTERVAL, () -> checkImpairments(exit));
     Thread loop = new Thread(this::runEpochs, "epochs");
     loop.start();
     Map<NodeAddress, Impairment> logged = Map.of();

@@ -2,10 +2,10 @@ package coref.node.election;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.common.Periodic;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
-import coref.coordination.process.Watchdog;
 import coref.coordination.zookeeper.ClusterMembers;
 import coref.coordination.zookeeper.VoterEnsemble;
 import coref.coordination.zookeeper.ZooKeeperClients;
@@ -77,7 +77,7 @@ final class SilentLeaderCheck {
             2 + node.timeoutFactor(),
             Duration.ofMillis(ZooKeeperClients.sessionMillis(node)),
             System::nanoTime);
-    Watchdog.repeat(
+    Periodic.start(
         "leader-check",
         PAUSE,
         () -> election.leaderToSucceed().ifPresent(leader -> check.watch(node, election, leader)));

@@ -2,7 +2,6 @@ package coref.node.server;
 
 import coref.config.NodeConfig;
 import coref.coordination.process.ChildSpec;
-import coref.coordination.process.DeadlockCheck;
 import coref.node.election.DistributorCandidate;
 import coref.node.election.DistributorProcesses;
 import coref.rpc.EventLoop;
@@ -22,7 +21,6 @@ public final class DistributorMain {
   /** The one argument is the node's folder. */
   public static void main(String[] args) throws IOException {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
-    DeadlockCheck.start();
     DistributorCandidate.run(node, members -> new NodeClients(new EventLoop(), node, members::get));
   }
 }

@@ -5,11 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.common.Periodic;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
 import coref.coordination.process.ChildSpec;
 import coref.coordination.process.ThreadPriority;
-import coref.coordination.process.Watchdog;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -186,7 +186,7 @@ public final class NodeServer implements Deployment {
     preloader = new ShardPreloader(server, gateway::lastSeen, cluster::storedShards);
     new RpcServer(peerLoop, node, this::answer)
         .listen(node.address().socket(NodePort.SHARD_SERVER));
-    Watchdog.repeat("grown-size", SIZE_CHECK_PAUSE, cluster::noteSize);
+    Periodic.start("grown-size", SIZE_CHECK_PAUSE, cluster::noteSize);
     AccessTokens tokens = new AccessTokens(node.secret().adminToken());
     URI url = gateway.listen(loop, ClientListener.of(node), tokens);
     LOG.info("Serving at {}", url);

@@ -1,7 +1,6 @@
 package coref.node.voter;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import coref.common.Periodic;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
@@ -150,8 +149,7 @@ public final class VoterMain {
   }
 
   private static void repeat(ScheduledExecutorService chores, Runnable chore, Duration pause) {
-    var unused =
-        chores.scheduleWithFixedDelay(chore, pause.toMillis(), pause.toMillis(), MILLISECONDS);
+    var unused = Periodic.schedule(chores, pause, pause, chore);
   }
 
   /**

@@ -27,7 +27,7 @@ import org.apache.zookeeper.data.Stat;
 final class BookieListWatch {
   /** A listing may wait for ZooKeeper, and BookKeeper's threads must not. */
   private static final Executor THREADS =
-      Executors.newCachedThreadPool(ThreadPools.daemons("bookie-list"));
+      Executors.newCachedThreadPool(ThreadPools.background("bookie-list"));
 
   private final Executor inOrder = MoreExecutors.newSequentialExecutor(THREADS);
   private final Map<String, FolderWatch> folders = new ConcurrentHashMap<>();

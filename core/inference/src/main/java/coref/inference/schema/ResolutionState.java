@@ -193,6 +193,15 @@ public record ResolutionState(
       return new RefitProgress(phase, other, slice, score, forPurge);
     }
 
+    /** Until the rescoring there is no score, and its place holds this count. */
+    public long fitsBegun() {
+      return score;
+    }
+
+    public RefitProgress afterBeginningFit() {
+      return new RefitProgress(phase, model, slice, score + 1, forPurge);
+    }
+
     /** A trial writes nothing. */
     public boolean needsDiskSpace() {
       return phase != RefitPhase.DUE && phase != RefitPhase.TRYING;

@@ -58,7 +58,7 @@ public record BackupRestorer(
     RestorePlan plan = RestorePlan.ofStaged(submission.chunks().get(0).read(storage.blobs()));
     long epoch = Math.max(empty.epoch(), submission.floor()) + 1;
     LOG.info("epoch {}: restoring epoch {} from {}", epoch, plan.base().epoch(), plan.address());
-    Backup backup = Backup.open(plan.address());
+    Backup backup = DeadlineTarget.open(plan.address());
     Manifest saved = backup.manifest(plan.base().epoch());
     Manifest newest = backup.manifest(plan.newest().epoch());
 

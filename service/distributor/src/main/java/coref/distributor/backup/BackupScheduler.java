@@ -2,6 +2,7 @@ package coref.distributor.backup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.common.Periodic;
 import coref.common.ThreadPools;
 import coref.distributor.disk.GarbageCollector;
 import coref.store.Storage;
@@ -108,7 +109,7 @@ public final class BackupScheduler implements AutoCloseable {
   /** By the owner and the address. */
   private final Map<List<String>, BackupWriter> writers = new ConcurrentHashMap<>();
 
-  private final Thread thread = ThreadPools.background("backup-scheduler").newThread(this::repeat);
+  private final Thread thread = Periodic.thread("backup-scheduler", POLL_INTERVAL, this::poll);
   private volatile boolean closed;
 
   /** It does nothing if the source is null. */
@@ -128,18 +129,14 @@ public final class BackupScheduler implements AutoCloseable {
     }
   }
 
-  private void repeat() {
+  private void poll() {
     try {
-      while (!closed) {
-        try {
-          startDueWork(BackupState.read(requests));
-        } catch (IOException | RuntimeException e) {
-          LOG.info("Backups wait: {}", e.toString());
-        }
-        Thread.sleep(POLL_INTERVAL.toMillis());
-      }
-    } catch (InterruptedException e) {
-      LOG.debug("Backups end");
+      startDueWork(BackupState.read(requests));
+    } catch (IOException | RuntimeException e) {
+      LOG.info("Backups wait: {}", e.toString());
+    }
+    if (closed) {
+      thread.interrupt(); // A library may have swallowed the interrupt of `close`.
     }
   }
 

@@ -56,7 +56,7 @@ public final class OwnBackups {
     for (TargetState target :
         state.targets().stream().filter(TargetState::mayHaveBackup).toList()) {
       try {
-        Backup backup = Backup.open(target.address());
+        Backup backup = DeadlineTarget.open(target.address());
         if (!backup.owner().startsWith(state.ownerPrefix(provenance))) {
           throw new IOException("another service's backup is in its place");
         }

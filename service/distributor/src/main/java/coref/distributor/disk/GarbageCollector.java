@@ -1,7 +1,6 @@
 package coref.distributor.disk;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
+import coref.common.Periodic;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.log.Cut;
@@ -73,7 +72,9 @@ public final class GarbageCollector implements AutoCloseable {
   private final long purgeRetentionNanos;
   private final LongSupplier clock;
   private final HeldSnapshots held;
-  private final Thread thread = new Thread(this::repeat, "collector");
+  private final Thread thread;
+  private final long ticksPerCollection;
+  private long ticks;
 
   /**
    * When each epoch was first seen to be published, or as much earlier as the distributors before
@@ -135,6 +136,11 @@ public final class GarbageCollector implements AutoCloseable {
     this.clock = clock;
     this.held = new HeldSnapshots(retention, clock, () -> backups.pinnedEpochs());
     this.startedAt = clock.getAsLong();
+    long interval =
+        Math.max(MIN_INTERVAL.toNanos(), Math.min(MAX_INTERVAL.toNanos(), retentionNanos / 4));
+    this.ticksPerCollection = Math.max(1, interval / CATALOGUE_INTERVAL.toNanos());
+    this.thread =
+        Periodic.thread("collector", Duration.ofNanos(interval / ticksPerCollection), this::tick);
   }
 
   /** Call it before {@link #start}. */
@@ -143,7 +149,6 @@ public final class GarbageCollector implements AutoCloseable {
   }
 
   public void start() {
-    thread.setDaemon(true);
     thread.start();
   }
 
@@ -161,27 +166,23 @@ public final class GarbageCollector implements AutoCloseable {
     roomNeededBefore = newest.epoch();
   }
 
-  private void repeat() {
-    long interval =
-        Math.max(MIN_INTERVAL.toNanos(), Math.min(MAX_INTERVAL.toNanos(), retentionNanos / 4));
-    long ticks = Math.max(1, interval / CATALOGUE_INTERVAL.toNanos());
+  private void tick() {
     try {
-      for (long tick = 1; !closed; tick++) {
-        NANOSECONDS.sleep(interval / ticks);
-        try {
-          if (tick % ticks == 0) {
-            collect();
-          } else {
-            updateCatalogueIfDue();
-          }
-        } catch (IOException | RuntimeException e) {
-          if (!closed) {
-            LOG.warn("collection failed, and will be repeated: {}", e.toString());
-          }
-        }
+      if (++ticks % ticksPerCollection == 0) {
+        collect();
+      } else {
+        updateCatalogueIfDue();
       }
-    } catch (InterruptedException | DeposedException e) {
+    } catch (IOException | RuntimeException e) {
+      if (!closed) {
+        LOG.warn("collection failed, and will be repeated: {}", e.toString());
+      }
+    } catch (DeposedException e) {
       LOG.debug("collection ends: {}", e.toString());
+      closed = true;
+    }
+    if (closed) {
+      thread.interrupt(); // A library may have swallowed the interrupt of `close`.
     }
   }
 

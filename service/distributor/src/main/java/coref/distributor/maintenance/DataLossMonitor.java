@@ -2,6 +2,7 @@ package coref.distributor.maintenance;
 
 import static java.util.stream.Collectors.toSet;
 
+import coref.common.Periodic;
 import coref.distributor.rebuild.RestoredTuning;
 import coref.store.Storage;
 import coref.store.Storage.UnreadableData;
@@ -35,7 +36,7 @@ final class DataLossMonitor implements AutoCloseable {
   private static final Duration FIRST_SEARCH_TIMEOUT = Duration.ofSeconds(30);
 
   private final Storage storage;
-  private final Thread thread = new Thread(this::repeat, "damage-monitor");
+  private final Thread thread = Periodic.thread("damage-monitor", INTERVAL, this::search);
   private volatile Manifest newest;
   private volatile DataLoss found = DataLoss.NONE;
 
@@ -55,7 +56,6 @@ final class DataLossMonitor implements AutoCloseable {
   }
 
   void start() {
-    thread.setDaemon(true);
     thread.start();
   }
 
@@ -118,18 +118,14 @@ final class DataLossMonitor implements AutoCloseable {
     return earlier.irreplaceable().stream().allMatch(ledger -> ids.contains(ledger.id()));
   }
 
-  private void repeat() {
+  private void search() {
     try {
-      while (true) {
-        Thread.sleep(INTERVAL.toMillis());
-        try {
-          check();
-        } catch (IOException | RuntimeException e) {
-          LOG.info("could not look for lost ledgers: {}", e.toString());
-        }
-      }
-    } catch (InterruptedException | DeposedException e) {
+      check();
+    } catch (IOException | RuntimeException e) {
+      LOG.info("could not look for lost ledgers: {}", e.toString());
+    } catch (DeposedException e) {
       LOG.debug("the search for lost ledgers ends: {}", e.toString());
+      close();
     }
   }
 

@@ -1,10 +1,10 @@
 package coref.server.shards;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import coref.common.Periodic;
 import coref.common.ThreadPools;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +38,7 @@ public final class ShardPreloader implements AutoCloseable {
     this.server = server;
     this.newest = newest;
     this.shards = shards;
-    var unused = timer.scheduleWithFixedDelay(this::preload, 0, 1, SECONDS);
+    var unused = Periodic.schedule(timer, Duration.ZERO, Duration.ofSeconds(1), this::preload);
   }
 
   private void preload() {

@@ -1,10 +1,10 @@
 package coref.server.shards;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import coref.common.Periodic;
 import coref.common.ThreadPools;
 import coref.query.shard.ShardQueryHandler;
 import coref.server.BoundedThreadPool;
@@ -78,7 +78,8 @@ public final class ShardServer implements AutoCloseable {
   public ShardServer(SegmentCache folder, EpochPointer pointer) {
     this.pointer = pointer;
     this.folder = folder;
-    var unused = sweeper.scheduleWithFixedDelay(this::sweep, 5, 5, SECONDS);
+    Duration pause = Duration.ofSeconds(5);
+    var unused = Periodic.schedule(sweeper, pause, pause, this::sweep);
   }
 
   /** Never blocks. */
@@ -249,7 +250,7 @@ public final class ShardServer implements AutoCloseable {
             folder.deleteReleased();
           }
         };
-    var unused = sweeper.scheduleWithFixedDelay(hurry, 1, 1, SECONDS);
+    var unused = Periodic.schedule(sweeper, Duration.ofSeconds(1), Duration.ofSeconds(1), hurry);
   }
 
   private void sweep() {

@@ -50,8 +50,12 @@ public record Backup(String address, String owner, BackupTarget target) {
 
   /** The backup at this address, whoever has made it. */
   public static Backup open(String address) throws IOException {
+    return open(address, BackupTarget.at(address));
+  }
+
+  public static Backup open(String address, BackupTarget target) throws IOException {
     try {
-      return find(address, BackupTarget.at(address));
+      return find(address, target);
     } catch (DamagedFileException e) {
       if (!e.isAbsent()) {
         throw e;

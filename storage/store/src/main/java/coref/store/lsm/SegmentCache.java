@@ -1,9 +1,9 @@
 package coref.store.lsm;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import coref.common.DurableFiles;
+import coref.common.Periodic;
 import coref.common.ThreadPools;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
@@ -20,6 +20,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -116,7 +117,8 @@ public final class SegmentCache implements AutoCloseable {
     this.sweeper = new UnusedFileSweeper(folder);
     this.timer =
         Executors.newSingleThreadScheduledExecutor(ThreadPools.background("segment-sweeper"));
-    timer.scheduleWithFixedDelay(this::sweep, SWEEP_SECONDS, SWEEP_SECONDS, SECONDS);
+    Duration pause = Duration.ofSeconds(SWEEP_SECONDS);
+    var unused = Periodic.schedule(timer, pause, pause, this::sweep);
   }
 
   public ShardView open(Manifest manifest, int shard) throws IOException {

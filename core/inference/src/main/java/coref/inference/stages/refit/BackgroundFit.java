@@ -1,9 +1,11 @@
 package coref.inference.stages.refit;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import coref.common.ThreadPools;
 import coref.dataflow.WorkerFailure;
+import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.fitting.NewSourceDetector;
 import coref.inference.stages.fitting.RefitTrial;
 import coref.model.Model;
@@ -17,15 +19,18 @@ import java.util.function.BiFunction;
  * successor fits again.
  */
 public final class BackgroundFit {
-  private static final long PURGE_FIT_WAIT_MILLIS = 1000;
-
   /** The size of the corpus, and of its text, when the running fit took its sample. */
   record Sampled(CorpusSize corpus, long bytes) {}
 
   private final BiFunction<Model, TrainingSampleBySource, RefitTrial> fitter;
 
+  /** Null if an epoch that adds no mention waits for the fit. */
+  private final Runnable onEnd;
+
   /** Null if none is running or waiting to be used. */
   private CompletableFuture<RefitTrial> trial;
+
+  private Thread thread;
 
   private Sampled sampled;
   private boolean forPurge;
@@ -36,12 +41,37 @@ public final class BackgroundFit {
   /** The epoch that has begun to rescore with the result, or 0. Its pass may be thrown away. */
   private long usedIn;
 
+  /** For a job that has nothing else to do: an epoch that adds no mention waits for the fit. */
   public BackgroundFit() {
     this(RefitTrial::of);
   }
 
   BackgroundFit(BiFunction<Model, TrainingSampleBySource, RefitTrial> fitter) {
+    this(fitter, null);
+  }
+
+  BackgroundFit(BiFunction<Model, TrainingSampleBySource, RefitTrial> fitter, Runnable onEnd) {
     this.fitter = fitter;
+    this.onEnd = onEnd;
+  }
+
+  /** For a service: no epoch waits for the fit. The callback says when one can use its result. */
+  public static BackgroundFit besideEpochs(Runnable onEnd) {
+    return new BackgroundFit(RefitTrial::of, onEnd);
+  }
+
+  boolean isAwaited() {
+    return onEnd == null;
+  }
+
+  /** Whether an epoch after this snapshot would have nothing to do but find the fit unfinished. */
+  public boolean isAllThatIsLeft(ResolutionState state) {
+    RefitProgress refit = state.refit();
+    return trial != null
+        && !trial.isDone()
+        && refit != null
+        && (refit.phase() == RefitPhase.TRYING || refit.phase() == RefitPhase.FITTING)
+        && state.with(state.model(), null).settled();
   }
 
   boolean hasBegun() {
@@ -51,25 +81,24 @@ public final class BackgroundFit {
   void begin(ModelState state, Model old, TrainingSampleBySource sample, Sampled sampled) {
     this.sampled = sampled;
     sampledArrivals = state.model().arrived();
-    trial = CompletableFuture.supplyAsync(() -> fitter.apply(old, sample));
+    trial = CompletableFuture.supplyAsync(() -> fitter.apply(old, sample), this::startThread);
+    if (!isAwaited()) {
+      var unused = trial.whenComplete((result, failure) -> onEnd.run());
+    }
     forPurge = state.isForPurge();
     usedIn = 0;
   }
 
-  /**
-   * Whether this epoch goes on with the result. One that has added nothing waits for it, but only
-   * briefly if nobody but a purge has asked.
-   */
+  /** Its CPU time is no epoch's progress, so it cannot hide one that hangs. */
+  private void startThread(Runnable fit) {
+    thread = ThreadPools.background("fit").newThread(fit);
+    thread.start();
+  }
+
+  /** Whether this epoch goes on with the result. */
   boolean isReady(ModelState state, boolean addedMentions) {
     sampledArrivals = NewSourceDetector.stillCounted(sampledArrivals, state.model());
-    if (state.isForPurge() && !addedMentions) {
-      trial
-          .handle((result, failure) -> null)
-          .completeOnTimeout(null, PURGE_FIT_WAIT_MILLIS, MILLISECONDS)
-          .join();
-      return trial.isDone();
-    }
-    return !addedMentions || trial.isDone();
+    return trial.isDone() || (isAwaited() && !addedMentions);
   }
 
   /** Waits for the fit. Another would need as much, and each may take the process down. */
@@ -107,7 +136,11 @@ public final class BackgroundFit {
     }
   }
 
-  void forget() {
+  /** It stops a fit that is running, which would compute beside the next in one heap. */
+  public void forget() {
+    if (thread != null) {
+      thread.interrupt();
+    }
     trial = null;
   }
 }

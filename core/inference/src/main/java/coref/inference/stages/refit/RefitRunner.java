@@ -58,6 +58,9 @@ public final class RefitRunner {
   /** A base has only paused, until other feeds have added this share to what it has stored. */
   private static final double MAX_SHARE_BESIDE_BASE = 0.01;
 
+  /** If so many distributors end during one refit's fit, it may be what ends them. */
+  private static final int MAX_LOST_FITS = 10;
+
   private static final String NO_ROOM = "the disks had no room for it, or its epochs kept failing";
 
   private final Workers workers;
@@ -203,12 +206,18 @@ public final class RefitRunner {
   /** Begins the fit if need be, and takes the next step if its result is there. */
   private ModelState onceFitted(ModelState state, CorpusSize size, UnaryOperator<ModelState> next) {
     if (!fit.hasBegun()) {
+      if (state.refit().fitsBegun() >= MAX_LOST_FITS) {
+        return giveUp(asTried(state, size), "distributors kept ending during its fit");
+      }
       Model old = models.load(state.model().address());
       Counters survey = new Counters();
       TrainingSampleBySource sample =
           ModelFitter.collectSample(workers, size.mentions(), survey, settings.fitBytes());
       long bytes = survey.get(CollectTrainingSampleStage.BYTES);
       fit.begin(state, old, sample, new BackgroundFit.Sampled(size, bytes));
+      if (!fit.isAwaited()) {
+        return state.withRefit(state.refit().afterBeginningFit());
+      }
       if (size.mentions() / workers.sharding().shards() > SHORT_SLICE_MENTIONS) {
         return state; // A day that has arrived meanwhile is not to wait for a slice as well.
       }

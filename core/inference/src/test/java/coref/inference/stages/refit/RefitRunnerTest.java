@@ -2,6 +2,7 @@ package coref.inference.stages.refit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.common.ThreadPools;
 import coref.dataflow.InMemoryWorkers;
 import coref.dataflow.KeyRange;
 import coref.dataflow.Workers;
@@ -30,9 +31,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -330,6 +333,51 @@ class RefitRunnerTest {
       assertThat(state.model().refitGivenUp()).contains("memory");
 
       assertThat(refits.in(workers, previous).advance(state, outgrown, false)).isEqualTo(state);
+    }
+  }
+
+  @Test
+  void noEpochOfAServiceWaitsForItsFitAndOneThatKeepsBeingLostIsGivenUp() throws Exception {
+    InMemoryModelStore models = new InMemoryModelStore();
+    Semaphore mayEnd = new Semaphore(0);
+    Semaphore ended = new Semaphore(0);
+    BackgroundFit fit =
+        new BackgroundFit(
+            (old, sample) -> {
+              ThreadPools.acquire(mayEnd, 1);
+              return RefitTrial.of(old, sample);
+            },
+            ended::release);
+    Refits refits = new Refits(models, InferenceSettings.STANDARD, fit);
+    try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
+      Pipeline pipeline = new Pipeline(workers);
+      MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 500, 120));
+      ResolutionState stored =
+          new EpochResolver(models, InferenceSettings.STANDARD, TestPopulation.MODEL)
+              .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input))
+              .resolution();
+      pipeline.await();
+      workers.endEpoch();
+      UnaryOperator<ModelState> epoch =
+          state -> refits.in(workers, stored).advance(state, new CorpusSize(500, 0), false);
+      ModelState asked = new ModelState(stored.model(), 0, stored.score(), RefitPolicy.FITTING);
+
+      ModelState lost = asked;
+      for (int distributor = 0; distributor < 10; distributor++) {
+        lost = epoch.apply(epoch.apply(lost));
+        assertThat(lost.isFitting()).isTrue();
+        fit.forget();
+        ended.acquire();
+      }
+      assertThat(epoch.apply(lost).model().refitGivenUp()).contains("during its fit");
+
+      ModelState fitting = epoch.apply(asked);
+      ResolutionState waiting = ResolutionState.EMPTY.with(stored.model(), fitting.refit());
+      assertThat(fit.isAllThatIsLeft(waiting)).isTrue();
+      mayEnd.release();
+      ended.acquire();
+      assertThat(fit.isAllThatIsLeft(waiting)).isFalse();
+      assertThat(epoch.apply(fitting).generation()).isOne();
     }
   }
 }

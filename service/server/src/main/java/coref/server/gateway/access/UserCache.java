@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import coref.common.Periodic;
 import coref.common.ThreadPools;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.http.AccessTokens;
@@ -66,7 +67,8 @@ public final class UserCache implements AutoCloseable {
   public UserCache(AccessStore store) throws IOException {
     this.store = store;
     if (store.isShared()) {
-      var unused = finisher.scheduleWithFixedDelay(this::makeDurable, 1, 1, SECONDS);
+      Duration pause = Duration.ofSeconds(1);
+      var unused = Periodic.schedule(finisher, pause, pause, this::makeDurable);
     } else {
       read();
     }

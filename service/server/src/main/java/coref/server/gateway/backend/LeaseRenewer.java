@@ -1,12 +1,12 @@
 package coref.server.gateway.backend;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import coref.common.Periodic;
 import coref.common.ThreadPools;
 import coref.store.snapshot.EpochLeases;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,8 +38,8 @@ public final class LeaseRenewer implements AutoCloseable {
 
   public LeaseRenewer(EpochLeases leases) {
     this.leases = leases;
-    long millis = EpochLeases.RENEWAL_INTERVAL.toMillis();
-    var unused = thread.scheduleWithFixedDelay(this::renewAll, millis, millis, MILLISECONDS);
+    Duration pause = EpochLeases.RENEWAL_INTERVAL;
+    var unused = Periodic.schedule(thread, pause, pause, this::renewAll);
   }
 
   /**

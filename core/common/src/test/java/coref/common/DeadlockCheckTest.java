@@ -1,4 +1,4 @@
-package coref.coordination.process;
+package coref.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

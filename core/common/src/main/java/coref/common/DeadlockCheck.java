@@ -1,4 +1,4 @@
-package coref.coordination.process;
+package coref.common;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -10,13 +10,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Ends a process whose threads wait for each other's locks. Its other threads would keep its
- * session with ZooKeeper, and so its post.
+ * Finds threads that wait for each other's locks. Their process has to end, since its other threads
+ * would make it look alive.
  */
 public final class DeadlockCheck {
   private static final Duration PAUSE = Duration.ofSeconds(5);
 
-  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Consumer<String> onDeadlock;
   private long[] suspects = {};
 
@@ -24,12 +23,14 @@ public final class DeadlockCheck {
     this.onDeadlock = onDeadlock;
   }
 
-  public static void start() {
-    Watchdog.repeat("deadlock-check", PAUSE, new DeadlockCheck(Watchdog::halt)::check);
+  /** The action gets the threads' stacks. */
+  public static void start(Consumer<String> onDeadlock) {
+    Periodic.start("deadlock-check", PAUSE, new DeadlockCheck(onDeadlock)::check);
   }
 
   /** A cycle has to be seen twice, since a wait with a timeout may end it. */
   void check() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     long[] found = Objects.requireNonNullElse(threads.findDeadlockedThreads(), new long[0]);
     Arrays.sort(found);
     if (found.length > 0 && Arrays.equals(found, suspects)) {
@@ -37,7 +38,7 @@ public final class DeadlockCheck {
           Arrays.stream(threads.getThreadInfo(found, Integer.MAX_VALUE))
               .filter(Objects::nonNull)
               .map(ThreadInfo::toString)
-              .collect(Collectors.joining("", "These threads are deadlocked; restarting\n", "")));
+              .collect(Collectors.joining("", "These threads are deadlocked; exiting\n", "")));
     }
     suspects = found;
   }
