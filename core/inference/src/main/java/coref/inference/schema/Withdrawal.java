@@ -3,27 +3,30 @@ package coref.inference.schema;
 import coref.dataflow.RowReader;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.inference.schema.Presence.Cover;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What the withdrawals of one id come to, in any order: its row of {@link
- * InferenceTables#WITHDRAWALS}. The row stays when the mention returns, so that a late retry of a
- * withdrawal is known as one. See journal/withdrawals.md.
+ * An id's row of {@link InferenceTables#WITHDRAWALS}. It stays when the mention returns, so that a
+ * late retry of a withdrawal is known as one. See journal/withdrawals.md.
  *
- * @param firstKept the revisions below this one are withdrawn, whoever sends them
- * @param ticket of the last withdrawal that a later command undoes, or 0
- * @param revision the id's highest when that withdrawal was first sent
+ * @param covers as in {@link Presence}
  * @param body the one that would be resolved. Null unless the mention is withdrawn, and has one
  */
-public record Withdrawal(String id, long firstKept, long ticket, long revision, Mention body) {
+public record Withdrawal(String id, List<Cover> covers, Mention body) {
   /** Lower than any revision that is in use. */
   public static final long NO_REVISION = Long.MIN_VALUE;
 
+  /** In a row, it stands before each cover with a ticket but the last. */
+  private static final long FURTHER_COVER = Mention.LAST_TICKET;
+
+  private static final Cover NO_COVER = new Cover(NO_REVISION, 0);
+
   /** Withdraws nothing. */
   public static Withdrawal none(String id) {
-    return new Withdrawal(id, NO_REVISION, 0, NO_REVISION, null);
+    return new Withdrawal(id, List.of(), null);
   }
 
   /** Null if the id was never withdrawn. */
@@ -32,60 +35,71 @@ public record Withdrawal(String id, long firstKept, long ticket, long revision, 
     return row == null ? null : fromRow(row);
   }
 
+  /**
+   * @param best the id's best body, or null if it has none
+   */
+  public Presence presenceWith(Mention best) {
+    return new Presence(best == null ? 0 : Presence.numberOf(best), covers);
+  }
+
   /** With one more {@link Mention#withdrawal}. */
   public Withdrawal and(Mention sent) {
-    if (sent.ticket() == Mention.LAST_TICKET) {
-      return new Withdrawal(id, Math.max(firstKept, sent.revision() + 1), ticket, revision, body);
-    }
-    // A gateway gives a retry the revision of that moment, which may be a later one.
-    boolean counts =
-        sent.ticket() > ticket || (sent.ticket() == ticket && sent.revision() < revision);
-    return counts ? new Withdrawal(id, firstKept, sent.ticket(), sent.revision(), body) : this;
+    return new Withdrawal(id, presenceWith(body).afterWithdrawal(Cover.of(sent)).covers(), body);
   }
 
-  /** Whether the mention is withdrawn if this is its best body. */
-  public boolean covers(Mention best) {
-    return best.revision() < firstKept
-        || (isInForceByTicket()
-            && best.revision() <= revision
-            && Math.max(best.load(), best.ticket()) <= ticket);
-  }
-
-  private boolean isInForceByTicket() {
-    return revision != NO_REVISION;
+  /** The revisions below this one are withdrawn, whoever sends them. */
+  public long firstKept() {
+    return covers.stream()
+        .filter(Cover::isUndoneOnlyByRevision)
+        .mapToLong(cover -> cover.revision() + 1)
+        .findFirst()
+        .orElse(NO_REVISION);
   }
 
   /** The {@link Mention#withdrawal}s that lead to this one. */
   public List<Mention> parts() {
-    List<Mention> parts = new ArrayList<>();
-    if (firstKept != NO_REVISION) {
-      parts.add(Mention.withdrawal(id, firstKept - 1, Mention.LAST_TICKET));
-    }
-    if (isInForceByTicket()) {
-      parts.add(Mention.withdrawal(id, revision, ticket));
-    }
-    return parts;
+    return covers.stream()
+        .filter(cover -> !cover.isEmpty())
+        .map(cover -> Mention.withdrawal(id, cover.revision(), cover.number()))
+        .toList();
   }
 
   public Withdrawal with(Mention otherBody) {
-    return new Withdrawal(id, firstKept, ticket, revision, otherBody);
+    return new Withdrawal(id, covers, otherBody);
   }
 
   public byte[] toRow() {
-    ByteWriter out = new ByteWriter().string(id).signed(firstKept).varint(ticket).signed(revision);
+    ByteWriter out = new ByteWriter().string(id).signed(firstKept());
+    List<Cover> byTicket = covers.stream().filter(it -> !it.isUndoneOnlyByRevision()).toList();
+    for (int at = 0; at < byTicket.size() - 1; at++) {
+      write(byTicket.get(at), out.varint(FURTHER_COVER));
+    }
+    write(byTicket.isEmpty() ? NO_COVER : byTicket.get(byTicket.size() - 1), out);
     if (body != null) {
       body.writeTo(out);
     }
     return out.toBytes();
   }
 
+  private static void write(Cover cover, ByteWriter out) {
+    out.varint(cover.number()).signed(cover.revision());
+  }
+
   public static Withdrawal fromRow(byte[] row) {
     ByteReader in = new ByteReader(row);
-    return new Withdrawal(
-        in.string(),
-        in.signed(),
-        in.varint(),
-        in.signed(),
-        in.hasMore() ? Mention.readFrom(in) : null);
+    String id = in.string();
+    long firstKept = in.signed();
+    List<Cover> covers = new ArrayList<>();
+    long number = in.varint();
+    for (; number == FURTHER_COVER; number = in.varint()) {
+      long further = in.varint();
+      covers.add(new Cover(in.signed(), further));
+    }
+    covers.add(new Cover(in.signed(), number));
+    covers.remove(NO_COVER);
+    if (firstKept != NO_REVISION) {
+      covers.add(new Cover(firstKept - 1, Mention.LAST_TICKET));
+    }
+    return new Withdrawal(id, covers, in.hasMore() ? Mention.readFrom(in) : null);
   }
 }

@@ -24,6 +24,7 @@ import coref.store.backup.ReplayedLog;
 import coref.store.export.ConfirmedOrders;
 import coref.store.export.ExportFile;
 import coref.store.export.LastFit;
+import coref.store.export.LoadFlags;
 import coref.store.export.SnapshotClaim;
 import coref.store.export.WithdrawalLine;
 import coref.store.log.Cut;
@@ -264,7 +265,7 @@ final class Restorer {
       case SUPERSEDED -> bodies.superseded(staged);
       case LOADED -> {
         workers.run(new RowImporter.SendRowsStage(kind, staged));
-        lastTicket = Math.max(lastTicket, RowImporter.RESTORED_LOAD);
+        lastTicket = Math.max(lastTicket, LoadFlags.RESTORED_LOAD);
         workers.run(new RowImporter.MarkLoadedStage());
       }
       case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE, BINDINGS, FORMER_IDS, ID_HISTORIES -> {

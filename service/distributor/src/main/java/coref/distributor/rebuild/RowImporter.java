@@ -21,6 +21,7 @@ import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.store.export.ExportFile;
+import coref.store.export.LoadFlags;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,9 +37,6 @@ final class RowImporter {
 
   /** How many sides of merges an export from before the histories of ids has. */
   static final String MERGE_SIDES = "merge_sides_imported";
-
-  /** The load of every restored row of a table. Any new load outranks it. */
-  static final long RESTORED_LOAD = 1;
 
   private static final Channel<byte[]> REDIRECTS = Channel.ofBytes("imported_redirects");
 
@@ -189,8 +187,8 @@ final class RowImporter {
             byte[] stored = shard.get(InferenceTables.MENTIONS, handle);
             if (stored != null) {
               ByteWriter row = new ByteWriter();
-              ShardLookup.mentionOf(stored)
-                  .inLoad(load.substitute ? 0 : RESTORED_LOAD, load.guarded, load.revisioned)
+              new LoadFlags(load.guarded, load.revisioned, load.substitute)
+                  .restore(ShardLookup.mentionOf(stored))
                   .writeTo(row);
               shard.put(InferenceTables.MENTIONS, handle, row.toBytes());
               if (load.ambiguousFiling) {

@@ -23,6 +23,7 @@ import coref.store.export.BindingLine;
 import coref.store.export.ExportFile;
 import coref.store.export.FormerIdsLine;
 import coref.store.export.IdLines;
+import coref.store.export.LoadFlags;
 import coref.store.export.WithdrawalLine;
 import java.io.ByteArrayOutputStream;
 
@@ -90,7 +91,8 @@ public record ExportLinesQuery(
     }
     if (file == ExportFile.LOADED) {
       Mention mention = ShardLookup.mentionOf(row);
-      return !isLoaded(mention) && shard.rows().get(InferenceTables.AMBIGUOUS_FILINGS, key) == null;
+      return !LoadFlags.isLoaded(mention)
+          && shard.rows().get(InferenceTables.AMBIGUOUS_FILINGS, key) == null;
     }
     if (withReplaced || file != ExportFile.CONFLICTS) {
       return false;
@@ -98,10 +100,6 @@ public record ExportLinesQuery(
     byte[] kept = shard.rows().get(InferenceTables.MENTIONS, shard.handleOf(ShardLookup.idOf(row)));
     return kept == null
         || ShardLookup.mentionOf(row).revision() < ShardLookup.mentionOf(kept).revision();
-  }
-
-  private static boolean isLoaded(Mention mention) {
-    return mention.load() != 0 || mention.guarded();
   }
 
   private Table table() {
@@ -146,10 +144,8 @@ public record ExportLinesQuery(
       case LOADED -> {
         Mention mention = ShardLookup.mentionOf(row);
         ObjectNode json = JsonNodeFactory.instance.objectNode().put("id", mention.id());
-        if (isLoaded(mention)) {
-          json.put("guarded", mention.guarded())
-              .put("revisioned", mention.revisioned())
-              .put("substitute", mention.load() == 0);
+        if (LoadFlags.isLoaded(mention)) {
+          LoadFlags.of(mention).putInto(json);
         }
         if (shard.rows().get(InferenceTables.AMBIGUOUS_FILINGS, key) != null) {
           json.put("ambiguous_filing", true);

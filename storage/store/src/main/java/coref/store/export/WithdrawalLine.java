@@ -5,18 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.inference.schema.Presence.Cover;
 import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A line of {@link ExportFile#WITHDRAWALS}: the "id", the lowest revision that is "kept", and the
  * "revision" that stays out until it is sent again. Either may be absent. The "body" is a mention's
- * JSON as a string, which keeps its layout.
+ * JSON as a string, which keeps its layout. If that came in a table, the line has its {@link
+ * LoadFlags}.
  */
 public final class WithdrawalLine {
   /** Any ticket that a restored service draws is higher. */
-  public static final long RESTORED_TICKET = 1;
+  public static final long RESTORED_TICKET = LoadFlags.RESTORED_LOAD;
 
   private WithdrawalLine() {}
 
@@ -26,25 +30,38 @@ public final class WithdrawalLine {
       json.put("kept", withdrawal.firstKept());
     }
     Mention body = withdrawal.body();
-    // A restored body has no ticket by which it could have undone that withdrawal.
-    if (withdrawal.revision() != Withdrawal.NO_REVISION
-        && (body == null || Math.max(body.load(), body.ticket()) <= withdrawal.ticket())) {
-      json.put("revision", withdrawal.revision());
-    }
+    // A restored body has no ticket by which it could have undone a withdrawal.
+    withdrawal.presenceWith(body).coversInForce().stream()
+        .filter(cover -> !cover.isUndoneOnlyByRevision())
+        .mapToLong(Cover::revision)
+        .max()
+        .ifPresent(revision -> json.put("revision", revision));
     if (body != null && withBody) {
       json.put("body", new String(MentionJson.toBytes(body), UTF_8));
+      if (LoadFlags.isLoaded(body)) {
+        LoadFlags.of(body).putInto(json);
+      }
     }
     return json.toString().getBytes(UTF_8);
   }
 
   public static Withdrawal parse(byte[] line) {
     JsonNode json = DecisionJson.parse(line);
+    List<Cover> covers = new ArrayList<>();
+    long revision = json.path("revision").asLong(Withdrawal.NO_REVISION);
+    if (revision != Withdrawal.NO_REVISION) {
+      covers.add(new Cover(revision, RESTORED_TICKET));
+    }
+    long kept = json.path("kept").asLong(Withdrawal.NO_REVISION);
+    if (kept != Withdrawal.NO_REVISION) {
+      covers.add(new Cover(kept - 1, Mention.LAST_TICKET));
+    }
     byte[] body = json.path("body").asText().getBytes(UTF_8);
     return new Withdrawal(
         MentionJson.checkId(json.path("id").textValue()),
-        json.path("kept").asLong(Withdrawal.NO_REVISION),
-        RESTORED_TICKET,
-        json.path("revision").asLong(Withdrawal.NO_REVISION),
-        body.length == 0 ? null : MentionJson.parse(body, 0, body.length));
+        covers,
+        body.length == 0
+            ? null
+            : LoadFlags.in(json).restore(MentionJson.parse(body, 0, body.length)));
   }
 }

@@ -18,6 +18,7 @@ import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.FormerIdsLine;
 import coref.store.export.IdLines;
+import coref.store.export.LoadFlags;
 import coref.store.export.WithdrawalLine;
 import java.io.IOException;
 import java.io.InputStream;
@@ -146,10 +147,11 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
       }
       case LOADED -> {
         JsonNode json = DecisionJson.parse(line.bytes());
+        LoadFlags flags = LoadFlags.in(json);
         out.string(json.path("id").asText())
-            .varint(json.path("guarded").asInt())
-            .varint(json.path("revisioned").asInt())
-            .varint(json.has("guarded") ? json.path("substitute").asInt() : 1)
+            .varint(flags.guarded() ? 1 : 0)
+            .varint(flags.revisioned() ? 1 : 0)
+            .varint(flags.substitute() ? 1 : 0)
             .varint(json.path("ambiguous_filing").asInt());
       }
       case FORMER_IDS -> {

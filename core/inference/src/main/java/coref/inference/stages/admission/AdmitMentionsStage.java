@@ -1,5 +1,6 @@
 package coref.inference.stages.admission;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -17,8 +18,10 @@ import coref.inference.schema.LongMentions;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ShardLookup;
 import coref.inference.schema.Withdrawal;
+import coref.inference.stages.admission.Command.Erase;
+import coref.inference.stages.admission.Command.Send;
+import coref.inference.stages.admission.Command.Withdraw;
 import coref.inference.stages.decisions.MentionConstraints;
-import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
 import java.util.Arrays;
 import java.util.Collection;
@@ -27,8 +30,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Stores each mention once, at the shard of its id. {@link BodyRanking} chooses among the bodies of
- * one id.
+ * Stores each mention once, at the shard of its id. {@link IdAdmission} decides whether an id is
+ * served, and with which body.
  *
  * <p>A {@linkplain Mention#tombstone tombstone} marks its id as erased, and no later body of that
  * id is stored. The mention itself is removed after the search of the same pass. So is one that a
@@ -45,20 +48,8 @@ public record AdmitMentionsStage(int generation) implements Stage {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
     exchange.forEachKey(
         SentBody.CHANNEL,
-        (key, sent) -> {
-          for (List<SentBody> group : byEpoch(sent)) {
-            admitSent(key, withoutTombstones(group), shard, lookup, counters);
-            for (SentBody one : group) {
-              if (isTombstone(one)) {
-                recordErasure(
-                    ErasedId.ofTombstone(ShardLookup.mentionOf(one.body())),
-                    shard,
-                    lookup,
-                    counters);
-              }
-            }
-          }
-        });
+        (key, sent) ->
+            byEpoch(sent).forEach(group -> admitSent(key, group, shard, lookup, counters)));
   }
 
   /** Between strangers the order of arrival decides, so a replay has to keep it. */
@@ -69,19 +60,8 @@ public record AdmitMentionsStage(int generation) implements Stage {
     return sent.stream().collect(groupingBy(SentBody::epoch, TreeMap::new, toList())).values();
   }
 
-  private static boolean isTombstone(SentBody sent) {
-    return Mention.isTombstone(new ByteReader(sent.body()));
-  }
-
-  private static List<SentBody> withoutTombstones(List<SentBody> bodies) {
-    return bodies.size() == 1 && !isTombstone(bodies.get(0))
-        ? bodies
-        : bodies.stream().filter(body -> !isTombstone(body)).toList();
-  }
-
   private static void recordErasure(
-      ErasedId erased, Shard shard, ShardLookup lookup, Counters counters) {
-    long handle = lookup.handleOf(erased.id());
+      long handle, ErasedId erased, Shard shard, ShardLookup lookup, Counters counters) {
     if (!lookup.isErased(handle)) {
       shard.put(InferenceTables.ERASED, handle, erased.named(lookup.bestBody(handle)).toRow());
       shard.put(InferenceTables.ERASING, handle, new byte[0]);
@@ -102,10 +82,9 @@ public record AdmitMentionsStage(int generation) implements Stage {
       return;
     }
     bodies.stream()
-        .map(it -> new RankedBody(it.body(), it.verdict()))
-        .sorted(RankedBody.ADMISSION_ORDER)
-        .collect(groupingBy(RankedBody::id, TreeMap::new, toList()))
-        .forEach((id, sent) -> admit(lookup.handleOf(id), sent, shard, lookup, counters));
+        .map(Command::of)
+        .collect(groupingBy(Command::id, TreeMap::new, toList()))
+        .forEach((id, commands) -> admit(lookup.handleOf(id), commands, shard, lookup, counters));
   }
 
   /** Takes a new mention or an exact repeat, which nearly all are, without decoding it. */
@@ -128,53 +107,62 @@ public record AdmitMentionsStage(int generation) implements Stage {
   }
 
   private static void admit(
-      long handle, List<RankedBody> sent, Shard shard, ShardLookup lookup, Counters counters) {
-    List<RankedBody> bodies = sent.stream().filter(it -> !it.mention().isWithdrawal()).toList();
+      long handle, List<Command> commands, Shard shard, ShardLookup lookup, Counters counters) {
+    List<RankedBody> bodies = Command.only(Send.class, commands).stream().map(Send::body).toList();
+    List<Withdraw> withdrawals = Command.only(Withdraw.class, commands);
     if (lookup.isErased(handle)) {
-      if (!bodies.isEmpty()) {
-        counters.add(CounterNames.RESENT_ERASED, 1);
-        ErasedId erased = ErasedId.at(shard, handle);
-        ErasedId named = erased.named(bodies.get(0).mention());
-        if (!named.equals(erased)) {
-          shard.put(InferenceTables.ERASED, handle, named.toRow());
-        }
-      }
-      return;
+      bodies.stream()
+          .min(RankedBody.ADMISSION_ORDER)
+          .ifPresent(body -> noteResent(handle, body.mention(), shard, counters));
+    } else if (!bodies.isEmpty() || !withdrawals.isEmpty()) {
+      apply(commands.get(0).id(), handle, bodies, withdrawals, shard, lookup, counters);
     }
-    Withdrawal before = Withdrawal.at(shard, handle);
-    Withdrawal withdrawal = before;
-    for (RankedBody one : sent) {
-      if (one.mention().isWithdrawal()) {
-        withdrawal =
-            (withdrawal == null ? Withdrawal.none(one.id()) : withdrawal).and(one.mention());
-      }
+    for (Erase erase : Command.only(Erase.class, commands)) {
+      recordErasure(handle, erase.erased(), shard, lookup, counters);
     }
+  }
+
+  private static void noteResent(long handle, Mention body, Shard shard, Counters counters) {
+    counters.add(CounterNames.RESENT_ERASED, 1);
+    ErasedId erased = ErasedId.at(shard, handle);
+    ErasedId named = erased.named(body);
+    if (!named.equals(erased)) {
+      shard.put(InferenceTables.ERASED, handle, named.toRow());
+    }
+  }
+
+  private static void apply(
+      String id,
+      long handle,
+      List<RankedBody> bodies,
+      List<Withdraw> withdrawals,
+      Shard shard,
+      ShardLookup lookup,
+      Counters counters) {
+    Withdrawal before = requireNonNullElse(Withdrawal.at(shard, handle), Withdrawal.none(id));
     byte[] stored = shard.get(InferenceTables.MENTIONS, handle);
-    Mention withheld = before == null ? null : before.body();
+    Mention withheld = before.body();
     RankedBody held =
         withheld != null ? RankedBody.of(withheld) : stored == null ? null : new RankedBody(stored);
     UnresolvedBodies losers = new UnresolvedBodies(handle, shard, counters);
-    BodyRanking ranking = new BodyRanking(losers, held, bodies);
-    Mention winner =
-        ranking.winner() == null
-            ? null
-            : withLastTicket(ranking.winner().mention(), held, bodies, withdrawal != null);
+    IdAdmission admission = new IdAdmission(losers, held, before);
+    admission.apply(bodies, withdrawals.stream().map(Withdraw::cover).toList());
+    Mention winner = admission.best();
     if (shard.get(InferenceTables.AMBIGUOUS_FILINGS, handle) != null
         && bodies.stream().anyMatch(body -> Objects.equals(body.mention().doc(), winner.doc()))) {
       shard.delete(InferenceTables.AMBIGUOUS_FILINGS, handle);
     }
     if (winner != null) {
-      sent.forEach(one -> losers.listOtherLine(one.mention(), winner));
+      withdrawals.forEach(one -> losers.listOtherLine(one.logged(), winner));
     }
-    boolean isOut = withdrawal != null && (winner == null || withdrawal.covers(winner));
-    if (withdrawal != null && !withdrawal.with(isOut ? winner : null).equals(before)) {
-      shard.put(
-          InferenceTables.WITHDRAWALS, handle, withdrawal.with(isOut ? winner : null).toRow());
+    Withdrawal after = new Withdrawal(id, admission.covers(), admission.isOut() ? winner : null);
+    if (!after.equals(before)) {
+      shard.put(InferenceTables.WITHDRAWALS, handle, after.toRow());
     }
-    if (isOut) {
+    if (admission.isOut()) {
       if (winner != null) {
         counters.add(CounterNames.WITHHELD, 1);
-        listIfReplaced(ranking.winner(), sent, losers);
+        listIfReplaced(winner, withdrawals, losers);
       }
       if (stored != null && withheld == null) {
         shard.put(InferenceTables.ERASING, handle, new byte[0]);
@@ -189,37 +177,21 @@ public record AdmitMentionsStage(int generation) implements Stage {
         shard.delete(InferenceTables.ERASING, handle);
         counters.add(CounterNames.WITHDRAWN, -1);
       }
-      boolean isRevised = ranking.isRevised() || withheld != null;
+      boolean isRevised = admission.isRevised() || withheld != null;
       replace(handle, RankedBody.rowOf(winner), stored, isRevised, shard, lookup, counters);
     }
   }
 
   /** A filing that keeps none of its parties may have come from another source. */
   private static void listIfReplaced(
-      RankedBody party, List<RankedBody> sent, UnresolvedBodies losers) {
-    for (RankedBody one : sent) {
-      String stranger = one.mention().extra().get(FilingRoster.REPLACED_BY);
-      if (one.mention().isWithdrawal() && stranger != null) {
-        losers.keepConflict(party, new ConflictCause(Long.parseLong(stranger), true));
+      Mention party, List<Withdraw> withdrawals, UnresolvedBodies losers) {
+    for (Withdraw one : withdrawals) {
+      String stranger = one.logged().extra().get(FilingRoster.REPLACED_BY);
+      if (stranger != null) {
+        losers.keepConflict(
+            RankedBody.of(party), new ConflictCause(Long.parseLong(stranger), true));
       }
     }
-  }
-
-  /**
-   * The winner notes the last command that sent its party, so that an earlier withdrawal loses in
-   * any order of arrival. A row that wins has that number as its load.
-   */
-  private static Mention withLastTicket(
-      Mention winner, RankedBody held, List<RankedBody> bodies, boolean wasWithdrawn) {
-    long last = Math.max(winner.ticket(), held == null ? 0 : held.mention().ticket());
-    for (RankedBody body : bodies) {
-      long ticket = Math.max(body.mention().ticket(), wasWithdrawn ? body.load() : 0);
-      if (ticket > last
-          && !(wasWithdrawn && PartyComparison.areStrangers(body.mention(), winner))) {
-        last = ticket;
-      }
-    }
-    return winner.withTicket(last > winner.load() ? last : 0);
   }
 
   private static void replace(

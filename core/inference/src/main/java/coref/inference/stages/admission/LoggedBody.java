@@ -3,6 +3,7 @@ package coref.inference.stages.admission;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import coref.inference.schema.Presence;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,11 @@ record LoggedBody(long arrival, RankedBody body) {
   private static final Comparator<LoggedBody> ORDER =
       Comparator.comparingLong(LoggedBody::arrival)
           .thenComparing(LoggedBody::body, RankedBody.ADMISSION_ORDER);
+
+  /** Within an epoch, the commands on an id apply in the order of their numbers. */
+  static final Comparator<LoggedBody> BY_NUMBER =
+      Comparator.comparingLong(LoggedBody::arrival)
+          .thenComparingLong(it -> Presence.numberOf(it.body.mention()));
 
   /** The bodies of each id, in the order in which they were admitted. */
   static Map<String, List<LoggedBody>> byId(List<SentBody> sent) {

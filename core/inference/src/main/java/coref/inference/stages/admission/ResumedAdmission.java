@@ -1,17 +1,24 @@
 package coref.inference.stages.admission;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.partitioningBy;
+
 import coref.dataflow.Counters;
 import coref.dataflow.Shard;
 import coref.dataflow.Table;
 import coref.dataflow.codec.ByteReader;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
+import coref.inference.schema.Presence.Cover;
 import coref.inference.schema.ShardLookup;
 import coref.inference.schema.Withdrawal;
 import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
@@ -53,7 +60,45 @@ public record ResumedAdmission(
    * @param rows its record, by table and key
    * @param mayBeReplaced whether a lost file may have replaced the id's surviving row
    */
-  public record Baseline(long upTo, BiFunction<Table, Long, byte[]> rows, boolean mayBeReplaced) {}
+  public record Baseline(long upTo, BiFunction<Table, Long, byte[]> rows, boolean mayBeReplaced) {
+    /** That of the body which was served or withheld, or null. */
+    private byte[] bestRow(long handle) {
+      byte[] withdrawal = rows.apply(InferenceTables.WITHDRAWALS, handle);
+      Mention withheld = withdrawal == null ? null : Withdrawal.fromRow(withdrawal).body();
+      return withheld == null
+          ? rows.apply(InferenceTables.MENTIONS, handle)
+          : RankedBody.rowOf(withheld);
+    }
+  }
+
+  /** Admits the logged bodies of one id, each after the withdrawals that came before it. */
+  private static final class Replay {
+    private final IdAdmission admission;
+    private final Deque<LoggedBody> withdrawals;
+
+    Replay(Shard rows, long handle, String id, byte[] best, List<LoggedBody> withdrawals) {
+      this.admission =
+          new IdAdmission(
+              new UnresolvedBodies(handle, rows, new Counters()),
+              best == null ? null : new RankedBody(best),
+              withdrawalIn(rows, handle, id));
+      this.withdrawals =
+          new ArrayDeque<>(withdrawals.stream().sorted(LoggedBody.BY_NUMBER).toList());
+    }
+
+    void admit(LoggedBody logged, Optional<Verdict> verdict) {
+      while (!withdrawals.isEmpty()
+          && LoggedBody.BY_NUMBER.compare(withdrawals.peek(), logged) < 0) {
+        admission.withdraw(Cover.of(withdrawals.pop().body().mention()));
+      }
+      admission.send(List.of(new RankedBody(logged.body().row(), verdict.orElse(Verdict.OPEN))));
+    }
+
+    /** Null if the id has no body. */
+    byte[] bestRow() {
+      return admission.best() == null ? null : RankedBody.rowOf(admission.best());
+    }
+  }
 
   /** Takes all bodies whose ids have this key. A tombstone has only served the numbering. */
   public void admit(long key, List<SentBody> sent) {
@@ -62,42 +107,45 @@ public record ResumedAdmission(
     LoggedBody.byId(bodies).forEach((id, log) -> admit(key, id, log));
   }
 
-  /** The bodies are ranked as if none were withdrawn. The order of withdrawals does not matter. */
+  /** The best body is left among the mentions. The repair of the record withholds it if need be. */
   private void admit(long key, String id, List<LoggedBody> log) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
     long handle = lookup.handleOf(id);
-    List<Mention> sent = log.stream().map(it -> it.body().mention()).toList();
-    Withdrawal withdrawal = Withdrawal.at(shard, handle);
-    if (withdrawal == null && sent.stream().noneMatch(Mention::isWithdrawal)) {
-      admitBodies(key, handle, id, log, lookup);
-      return;
-    }
-    withdrawal = withdrawal == null ? Withdrawal.none(id) : withdrawal;
+    Withdrawal withdrawal = withdrawalIn(shard, handle, id);
     if (withdrawal.body() != null && stored(handle) == null) {
       shard.put(InferenceTables.MENTIONS, handle, RankedBody.rowOf(withdrawal.body()));
     }
-    shard.delete(InferenceTables.WITHDRAWALS, handle);
-    List<LoggedBody> bodies =
-        log.stream().filter(it -> !it.body().mention().isWithdrawal()).toList();
-    if (!bodies.isEmpty()) {
-      admitBodies(key, handle, id, bodies, lookup);
+    Map<Boolean, List<LoggedBody>> isWithdrawal =
+        log.stream().collect(partitioningBy(it -> it.body().mention().isWithdrawal()));
+    if (!isWithdrawal.get(false).isEmpty()) {
+      admitBodies(key, handle, id, isWithdrawal.get(false), isWithdrawal.get(true), lookup);
     }
-    for (Mention one : sent) {
-      withdrawal = one.isWithdrawal() ? withdrawal.and(one) : withdrawal;
+    for (LoggedBody one : isWithdrawal.get(true)) {
+      withdrawal = withdrawal.and(one.body().mention());
     }
-    // The repair of the record takes the mention out, if this covers it.
-    shard.put(InferenceTables.WITHDRAWALS, handle, withdrawal.with(null).toRow());
+    if (!withdrawal.equals(Withdrawal.none(id))) {
+      shard.put(InferenceTables.WITHDRAWALS, handle, withdrawal.with(null).toRow());
+    }
+  }
+
+  private static Withdrawal withdrawalIn(Shard rows, long handle, String id) {
+    return requireNonNullElse(Withdrawal.at(rows, handle), Withdrawal.none(id));
   }
 
   private void admitBodies(
-      long key, long handle, String id, List<LoggedBody> log, ShardLookup lookup) {
+      long key,
+      long handle,
+      String id,
+      List<LoggedBody> log,
+      List<LoggedBody> withdrawals,
+      ShardLookup lookup) {
     RankedBody survivor = stored(handle);
     Optional<Baseline> baseline = baselines.apply(handle);
     boolean isMissing = survivor == null || survivor.isSubstitute();
     if (lookup.isErased(handle) || (baseline.isEmpty() && !isMissing)) {
       return;
     }
-    byte[] first = baseline.map(it -> it.rows.apply(InferenceTables.MENTIONS, handle)).orElse(null);
+    byte[] first = baseline.map(it -> it.bestRow(handle)).orElse(null);
     List<Optional<Verdict>> verdicts =
         past.of(handle, log, first == null && survivor != null ? survivor.row() : first);
     boolean isWhole = gaplessUpTo == Long.MAX_VALUE;
@@ -106,10 +154,10 @@ public record ResumedAdmission(
             && handle == key
             && baseline.filter(it -> it.upTo > 0).isPresent()
             && (survivor != null || first == null)
-            && repeat(handle, log, verdicts, baseline.get());
+            && repeat(handle, id, log, withdrawals, verdicts, baseline.get());
     if (!isRepeated) {
       int judged = isMissing ? 0 : countJudged(log, survivor, first, baseline.get());
-      resume(key, handle, log, verdicts, judged);
+      resume(handle, id, log, withdrawals, verdicts, judged);
     }
     RankedBody winner = stored(handle);
     if (isMissing && winner.mention().guarded() && log.get(0).arrival() > gaplessUpTo) {
@@ -133,46 +181,60 @@ public record ResumedAdmission(
    * does not lead to the surviving row, or past it.
    */
   private boolean repeat(
-      long handle, List<LoggedBody> log, List<Optional<Verdict>> verdicts, Baseline baseline) {
+      long handle,
+      String id,
+      List<LoggedBody> log,
+      List<LoggedBody> withdrawals,
+      List<Optional<Verdict>> verdicts,
+      Baseline baseline) {
     ScratchShard scratch = new ScratchShard(shard, baseline.rows);
-    byte[] survivor = shard.get(InferenceTables.MENTIONS, handle);
-    byte[] row = scratch.get(InferenceTables.MENTIONS, handle);
-    boolean hasMetSurvivor = survivor == null || Arrays.equals(row, survivor);
+    RankedBody survivor = stored(handle);
+    Replay replay = new Replay(scratch, handle, id, baseline.bestRow(handle), withdrawals);
+    boolean hasMetSurvivor = survivor == null || isRowOf(survivor, replay.bestRow());
     for (int at = 0; at < log.size(); at++) {
       if (log.get(at).arrival() > baseline.upTo) {
-        admitTo(scratch, handle, log.get(at).body(), verdicts.get(at));
-        row = scratch.get(InferenceTables.MENTIONS, handle);
-        hasMetSurvivor |= Arrays.equals(row, survivor);
+        replay.admit(log.get(at), verdicts.get(at));
+        hasMetSurvivor |= isRowOf(survivor, replay.bestRow());
       }
     }
+    byte[] row = replay.bestRow();
     boolean agrees =
-        row != null && (baseline.mayBeReplaced ? hasMetSurvivor : Arrays.equals(row, survivor));
+        row != null && (baseline.mayBeReplaced ? hasMetSurvivor : isRowOf(survivor, row));
     if (agrees) {
+      scratch.put(InferenceTables.MENTIONS, handle, row);
       scratch.commit(BODIES);
     }
     return agrees;
   }
 
+  /** Version 0.4 did not note the number of each command that sent an id, so that is left out. */
+  private static boolean isRowOf(RankedBody survivor, byte[] row) {
+    return survivor != null
+        && row != null
+        && survivor.mention().withTicket(0).equals(ShardLookup.mentionOf(row).withTicket(0));
+  }
+
   private void resume(
-      long key, long handle, List<LoggedBody> log, List<Optional<Verdict>> verdicts, int judged) {
+      long handle,
+      String id,
+      List<LoggedBody> log,
+      List<LoggedBody> withdrawals,
+      List<Optional<Verdict>> verdicts,
+      int judged) {
     RankedBody survivor = stored(handle);
+    byte[] before = survivor == null ? null : survivor.row();
+    Replay replay = new Replay(shard, handle, id, before, withdrawals);
     for (int at = 0; at < log.size(); at++) {
       RankedBody body = log.get(at).body();
       if (at >= judged || !couldDisplace(body, survivor)) {
-        admitTo(shard, key, body, verdicts.get(at));
+        replay.admit(log.get(at), verdicts.get(at));
       } else if (!body.repeats(survivor)) {
         new UnresolvedBodies(handle, shard, new Counters()).keep(body, survivor);
       }
     }
-  }
-
-  private static void admitTo(Shard rows, long key, RankedBody body, Optional<Verdict> verdict) {
-    AdmitMentionsStage.admitSent(
-        key,
-        List.of(new SentBody(0, body.row(), verdict.orElse(Verdict.OPEN))),
-        rows,
-        new ShardLookup(rows, InferenceTables.of(0)),
-        new Counters());
+    if (!Arrays.equals(replay.bestRow(), before)) {
+      shard.put(InferenceTables.MENTIONS, handle, replay.bestRow());
+    }
   }
 
   private RankedBody stored(long handle) {

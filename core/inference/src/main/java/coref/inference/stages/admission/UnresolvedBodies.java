@@ -88,7 +88,8 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
     return body.rank() == 0 && shard.get(SUPERSEDED, contentKey(SUPERSEDED, body)) != null;
   }
 
-  private void keepReplaced(RankedBody body) {
+  /** Keeps a body whose place a later command has taken. */
+  void keepReplaced(RankedBody body) {
     if (!isSuperseded(body)) {
       shard.put(SUPERSEDED, contentKey(SUPERSEDED, body), body.rowWithoutLoad());
     }

@@ -23,7 +23,8 @@ final class WithdrawalRepair {
       if (stored == null) {
         continue;
       }
-      boolean isOut = withdrawal.covers(stored) && !members.contains(handle);
+      boolean isOut =
+          withdrawal.presenceWith(stored).isOut(stored.revision()) && !members.contains(handle);
       Mention body = isOut ? lookup.bestBody(handle) : null;
       shard.put(InferenceTables.WITHDRAWALS, handle, withdrawal.with(body).toRow());
       if (isOut) {

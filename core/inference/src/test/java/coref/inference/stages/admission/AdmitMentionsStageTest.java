@@ -106,7 +106,7 @@ final class AdmitMentionsStageTest {
       assertThat(admit(body("AA", 0).inLoad(3), workers).get(CounterNames.CONFLICTS)).isEqualTo(-1);
 
       admit(body("Y", 1).inLoad(3), workers);
-      assertThat(admit(body("Z", 0).inLoad(4), workers).sums()).isEmpty();
+      assertThat(admit(body("Z", 0).inLoad(4), workers).sums().values()).allMatch(sum -> sum == 0);
       assertThat(resolved(workers)).isEqualTo("Y");
     }
   }
@@ -148,9 +148,9 @@ final class AdmitMentionsStageTest {
           .isEmpty();
 
       admit(body("Cy Fox", 1).inLoad(4, true), workers);
-      assertThat(admit(body("Bob Day", 0).inLoad(5, true), workers).sums())
+      assertThat(admit(body("Bob Day", 0).inLoad(5, true), workers).sums().values())
           .as("the old table")
-          .isEmpty();
+          .allMatch(sum -> sum == 0);
       assertThat(admit(body("Di Orr", 0).inLoad(6, true), workers).get(CounterNames.CONFLICTS))
           .isOne();
       assertThat(resolved(workers)).isEqualTo("Cy Fox");

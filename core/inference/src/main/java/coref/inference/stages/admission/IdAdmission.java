@@ -1,0 +1,102 @@
+package coref.inference.stages.admission;
+
+import coref.inference.schema.Presence;
+import coref.inference.schema.Presence.Cover;
+import coref.inference.schema.Withdrawal;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Applies sends and withdrawals to an id that is not erased, by the table in docs/architecture.md.
+ * It files the bodies that lose. Its caller stores the best one, and the covers.
+ */
+final class IdAdmission {
+  private final UnresolvedBodies losers;
+  private RankedBody best;
+  private Presence presence;
+  private boolean isRevised;
+
+  /**
+   * @param best the id's best body so far, whether it is served or withheld; or null
+   */
+  IdAdmission(UnresolvedBodies losers, RankedBody best, Withdrawal withdrawal) {
+    this.losers = losers;
+    this.best = best;
+    this.presence = withdrawal.presenceWith(best == null ? null : best.mention());
+  }
+
+  /**
+   * Takes the commands of one epoch in the order of their numbers. Only a withdrawal changes how a
+   * body is ranked, so all bodies between two of them are ranked together.
+   */
+  void apply(List<RankedBody> bodies, List<Cover> withdrawals) {
+    NavigableMap<Long, List<RankedBody>> bodiesUpTo = new TreeMap<>();
+    NavigableMap<Long, List<Cover>> withdrawalsAt = new TreeMap<>();
+    withdrawals.forEach(
+        cover -> withdrawalsAt.computeIfAbsent(cover.number(), it -> new ArrayList<>()).add(cover));
+    withdrawalsAt.keySet().forEach(number -> bodiesUpTo.put(number, new ArrayList<>()));
+    presence.covers().forEach(cover -> bodiesUpTo.put(cover.number(), new ArrayList<>()));
+    bodiesUpTo.put(Mention.LAST_TICKET, new ArrayList<>());
+    bodies.forEach(
+        body -> bodiesUpTo.ceilingEntry(Presence.numberOf(body.mention())).getValue().add(body));
+    bodiesUpTo.forEach(
+        (number, step) -> {
+          if (!step.isEmpty()) {
+            step.sort(RankedBody.ADMISSION_ORDER);
+            send(step);
+          }
+          withdrawalsAt.getOrDefault(number, List.of()).forEach(this::withdraw);
+        });
+  }
+
+  void withdraw(Cover cover) {
+    presence = presence.afterWithdrawal(cover);
+  }
+
+  /**
+   * @param bodies in {@link RankedBody#ADMISSION_ORDER}, and between the same two withdrawals
+   */
+  void send(List<RankedBody> bodies) {
+    boolean replaces = replacesWithheld(bodies.get(0));
+    if (replaces) {
+      losers.keepReplaced(best);
+    }
+    BodyRanking ranking = new BodyRanking(losers, replaces ? null : best, bodies);
+    best = ranking.winner();
+    if (replaces) {
+      losers.dropConflict(best);
+    }
+    isRevised |= replaces || ranking.isRevised();
+    bodies.forEach(body -> presence = presence.afterSend(Presence.numberOf(body.mention())));
+  }
+
+  private boolean replacesWithheld(RankedBody sent) {
+    return best != null
+        && sent.revision() == best.revision()
+        && isOut()
+        && !presence.afterSend(Presence.numberOf(sent.mention())).isOut(sent.revision())
+        && !sent.repeats(best);
+  }
+
+  /** An id without a body is not served either. */
+  boolean isOut() {
+    return best == null || presence.isOut(best.revision());
+  }
+
+  /** As it is to be stored. Null if the id has no body. */
+  Mention best() {
+    return best == null ? null : presence.stamp(best.mention());
+  }
+
+  List<Cover> covers() {
+    return presence.covers();
+  }
+
+  /** Whether the best body has to be resolved again. */
+  boolean isRevised() {
+    return isRevised;
+  }
+}
