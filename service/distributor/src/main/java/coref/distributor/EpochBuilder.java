@@ -3,6 +3,7 @@ package coref.distributor;
 import coref.dataflow.plan.Pipeline;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.MergeTiming;
+import coref.distributor.rebuild.Checkpoint;
 import coref.distributor.rebuild.OrderKeeper;
 import coref.distributor.rebuild.Purger;
 import coref.distributor.rebuild.Salvager;
@@ -27,6 +28,7 @@ import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -44,6 +46,7 @@ final class EpochBuilder {
   private final BuildAttempt.Shared shared;
   private final DiskBudget diskBudget;
   private final AttemptLog attempts;
+  private final Checkpoint checkpoint;
   private final LongSupplier clock;
 
   EpochBuilder(
@@ -67,6 +70,7 @@ final class EpochBuilder {
             environment.segments().freeBytes(),
             clock);
     this.attempts = new AttemptLog(environment.storage().pointer());
+    this.checkpoint = new Checkpoint(environment.storage(), clock);
     this.clock = clock;
     this.environment = environment;
     this.factory = factory;
@@ -122,7 +126,33 @@ final class EpochBuilder {
 
   /** Rebuilds with the same workers and settings. */
   Salvager salvager() {
-    return new Salvager(environment, factory, search, rebuilder());
+    return salvagerOn(factory);
+  }
+
+  Salvager.Factory salvagers() {
+    return new Salvager.Factory() {
+      @Override
+      public Salvager lasting() {
+        return salvager();
+      }
+
+      @Override
+      public Salvager stoppingIf(BooleanSupplier condition) {
+        return salvagerOn(new PreemptibleWorkers(factory, condition::getAsBoolean));
+      }
+    };
+  }
+
+  private Salvager salvagerOn(EpochWorkers.Factory workers) {
+    return new Salvager(
+        environment,
+        workers,
+        search,
+        new SnapshotRebuilder(environment, workers, search, checkpoint));
+  }
+
+  Checkpoint checkpoint() {
+    return checkpoint;
   }
 
   Purger purger() {
@@ -130,7 +160,7 @@ final class EpochBuilder {
   }
 
   SnapshotRebuilder rebuilder() {
-    return new SnapshotRebuilder(environment, factory, search);
+    return new SnapshotRebuilder(environment, factory, search, checkpoint);
   }
 
   /** Makes what {@link #build} has made fit to be published. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import coref.common.EpochOptions;
 import coref.common.Periodic;
 import coref.common.ThreadPools;
+import coref.distributor.PreemptibleWorkers.PreemptedException;
 import coref.distributor.backup.BackupScheduler;
 import coref.distributor.backup.BackupSource;
 import coref.distributor.disk.GarbageCollector;
@@ -19,6 +20,7 @@ import coref.distributor.maintenance.QuarantineRetrySchedule;
 import coref.distributor.maintenance.RefitRetrySchedule;
 import coref.distributor.maintenance.SplitTask;
 import coref.distributor.maintenance.TuningWatch;
+import coref.distributor.rebuild.Checkpoint;
 import coref.inference.context.InferenceSettings;
 import coref.inference.stages.refit.BackgroundFit;
 import coref.store.ExponentialBackoff;
@@ -119,6 +121,7 @@ public final class EpochLoop implements AutoCloseable {
   private final Settings settings;
   private final CutDebouncer debouncer;
   private final AttemptLog attempts;
+  private final Checkpoint checkpoint;
   private final QuarantineRetrySchedule retries;
   private final RefitRetrySchedule refits;
   private final ExpansionSchedule expansions;
@@ -172,6 +175,7 @@ public final class EpochLoop implements AutoCloseable {
     this.loader = loader;
     this.settings = settings;
     this.attempts = builder.attempts();
+    this.checkpoint = builder.checkpoint();
     this.retries = new QuarantineRetrySchedule(storage.pointer(), System::nanoTime);
     this.refits = new RefitRetrySchedule(storage.pointer(), builder.clock());
     this.expansions = new ExpansionSchedule(builder.clock());
@@ -205,7 +209,7 @@ public final class EpochLoop implements AutoCloseable {
         Maintenance maintenance =
             new Maintenance(
                 storage,
-                builder::salvager,
+                builder.salvagers(),
                 builder.rebuilder(),
                 builder::purger,
                 collector,
@@ -237,11 +241,14 @@ public final class EpochLoop implements AutoCloseable {
           if (!worked) {
             awaitWakeUp();
           }
+        } catch (PreemptedException e) {
+          LOG.info("The lost files have returned, so the rebuild is abandoned");
         } catch (IOException | RuntimeException | VirtualMachineError e) {
           if (closed || Thread.currentThread().isInterrupted()) {
             return;
           }
           LOG.warn("an attempt at an epoch failed, and will be repeated", e);
+          countAgainstCheckpoint(e);
           pauseAfter(e);
         }
       }
@@ -280,6 +287,9 @@ public final class EpochLoop implements AutoCloseable {
     Optional<MaintenanceTask> task = maintenance.nextDue(turn);
     if (task.isEmpty()) {
       TuningWatch.requestRefitIfDue(published, storage);
+      dropUnwantedCheckpoint(published, collector);
+    } else {
+      checkpoint.beginAttempt();
     }
     long refitRequests = refits.requests(published);
     if (!needsEpoch(turn, erasures, refitRequests) && task.isEmpty()) {
@@ -323,10 +333,11 @@ public final class EpochLoop implements AutoCloseable {
 
   /** Clears away what a failed attempt has left, and returns the newest snapshot. */
   private Manifest beginTurn(GarbageCollector collector) throws IOException, DeposedException {
+    Manifest published = storage.pointer().latest();
+    checkpoint.onPublished(published.epoch());
     if (status.failuresInARow > 0 || storage.blobs().catalogue().takeDiscardRequest()) {
       discardAttempts(collector);
     }
-    Manifest published = storage.pointer().latest();
     collector.onPublished(published);
     attempts.startEpoch(published.epoch() + 1);
     return published;
@@ -393,9 +404,27 @@ public final class EpochLoop implements AutoCloseable {
 
   private void discardAttempts(GarbageCollector collector) throws DeposedException {
     try {
-      builder.segments().dropCopies(collector.discardAttempts());
+      builder.segments().dropCopies(collector.discardAttempts(checkpoint.blobs()));
     } catch (IOException e) {
       LOG.warn("the failed attempt's blobs stay for now: {}", e.toString());
+    }
+  }
+
+  /** As after a restore was aborted. A loss that is still listed may only be unconfirmed so far. */
+  private void dropUnwantedCheckpoint(Manifest published, GarbageCollector collector)
+      throws IOException, DeposedException {
+    if (checkpoint.hasSteps()
+        && storage.pointer().progress().dataLoss().ofEpochsAfter(published).ledgers().isEmpty()) {
+      checkpoint.drop();
+      discardAttempts(collector);
+    }
+  }
+
+  private void countAgainstCheckpoint(Throwable failure) {
+    try {
+      checkpoint.failed(failure);
+    } catch (IOException e) {
+      LOG.warn("the failure is not counted against the checkpoint: {}", e.toString());
     }
   }
 

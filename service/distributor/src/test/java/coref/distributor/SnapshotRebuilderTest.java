@@ -1,5 +1,7 @@
 package coref.distributor;
 
+import static coref.store.snapshot.DataLoss.Kind.DERIVED;
+import static coref.store.snapshot.DataLoss.Kind.RECORD;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +44,7 @@ import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
+import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
@@ -57,6 +60,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -152,6 +156,42 @@ final class SnapshotRebuilderTest {
     assertThat(rebuilt.resolution().contradicted()).isEqualTo(2);
     assertThat(answers(rebuilt)).isEqualTo(answers);
     assertThat(passes).as("five slices, and the large entity in parts").isGreaterThan(3 + 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rebuild", "upgrade", "salvage"})
+  void workWhoseDistributorsKeepEndingRunsEachPassOnceAndGivesTheSame(String kind)
+      throws Exception {
+    FormatVersions now = FormatVersions.CURRENT;
+    Manifest old =
+        withFormat(
+            new FormatVersions(now.record() - 1, now.tables(), now.model() - 1, now.words()));
+    boolean salvages = kind.equals("salvage");
+    Segment newest =
+        Segment.recordOf(original.segments().get(0)).stream()
+            .min(Comparator.comparingLong(Segment::bytes))
+            .orElseThrow();
+    List<DataLoss.LostLedger> lost =
+        delete(salvages ? Set.of(newest.blob()) : derivedBlobs()).stream()
+            .map(it -> new DataLoss.LostLedger(it, salvages ? RECORD : DERIVED, 0, null, List.of()))
+            .toList();
+    Takeovers.Work work =
+        it ->
+            kind.equals("upgrade")
+                ? it.rebuilder().jobFor(old, false).orElseThrow().run()
+                : it.salvager().salvage(original, new DataLoss(original.epoch(), lost), as -> as);
+    Manifest expected = work.runBy(builder);
+
+    Takeovers takeovers = new Takeovers(local, SEARCH);
+    Manifest result = takeovers.run(salvages ? 2 : 1, work);
+
+    assertThat(takeovers.terms()).isGreaterThan(4);
+    assertThat(takeovers.passes()).isEqualTo(passes);
+    assertThat(result.resolution())
+        .usingRecursiveComparison()
+        .ignoringFields("model.address")
+        .isEqualTo(expected.resolution());
+    assertThat(answers(result)).isEqualTo(answers(expected));
   }
 
   @Test

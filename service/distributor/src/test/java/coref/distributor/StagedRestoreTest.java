@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -218,6 +219,26 @@ final class StagedRestoreTest {
 
     assertThat(restored.resolution().model().version()).isEqualTo(model);
     assertThat(restored.resolution().refit()).isNull();
+  }
+
+  @Test
+  void aRestoreWhoseDistributorsKeepEndingGivesTheSame() throws Exception {
+    stageWithModel(/* unsettled= */ false, null);
+    Takeovers.Work work = it -> it.rebuilder().jobFor(empty, true).orElseThrow().run();
+    Takeovers undisturbed = new Takeovers(local, InferenceSettings.STANDARD);
+    Manifest expected = undisturbed.run(1000, work);
+    local.storage.pointer().progress().recordCheckpoint(Optional.empty());
+
+    Takeovers takeovers = new Takeovers(local, InferenceSettings.STANDARD);
+    Manifest base = takeovers.run(1, work);
+
+    assertThat(takeovers.passes()).isEqualTo(undisturbed.passes()).isGreaterThan(4);
+    assertThat(base.provenance().restore())
+        .usingRecursiveComparison()
+        .ignoringFields("salt")
+        .isEqualTo(expected.provenance().restore());
+    Manifest next = builder.build(base, local.storage.log().cut(base.cut()), 0);
+    assertThat(local.reader(next).mention("m7").join().orElseThrow().entity()).isEqualTo(ENTITY);
   }
 
   /** Stages 400 holders of one identifier instead, and returns the version of their model. */

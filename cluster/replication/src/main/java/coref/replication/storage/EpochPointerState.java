@@ -24,6 +24,7 @@ record EpochPointerState(long epoch, long oldest, Set<Long> held, long staged, l
   static final String RETRIES = "/coref/retries";
   static final String DAMAGE = "/coref/damage";
   static final String WAIT_FOR_NODES = "/coref/wait-for-nodes";
+  static final String CHECKPOINT = "/coref/checkpoint";
   static final String TUNING = "/coref/tuning";
   static final String CONSENT = "/coref/consent";
   static final String REFITS = "/coref/refits";

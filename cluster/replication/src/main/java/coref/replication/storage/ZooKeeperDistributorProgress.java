@@ -3,6 +3,7 @@ package coref.replication.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.store.changelog.Publication;
+import coref.store.snapshot.CheckpointRef;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.DistributorProgress;
 import coref.store.snapshot.EpochAges;
@@ -89,5 +90,18 @@ record ZooKeeperDistributorProgress(PointerZnodes znodes) implements Distributor
   @Override
   public void recordWaitForNodes(Duration waited) throws IOException, DeposedException {
     znodes.writeAsLeader(EpochPointerState.WAIT_FOR_NODES, waited.toString().getBytes(UTF_8));
+  }
+
+  @Override
+  public Optional<CheckpointRef> checkpoint() throws IOException {
+    znodes.sync();
+    return znodes.read(EpochPointerState.CHECKPOINT).flatMap(CheckpointRef::fromBytes);
+  }
+
+  @Override
+  public void recordCheckpoint(Optional<CheckpointRef> checkpoint)
+      throws IOException, DeposedException {
+    byte[] bytes = checkpoint.isEmpty() ? new byte[0] : checkpoint.get().toBytes();
+    znodes.writeAsLeader(EpochPointerState.CHECKPOINT, bytes);
   }
 }

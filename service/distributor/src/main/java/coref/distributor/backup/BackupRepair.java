@@ -2,6 +2,7 @@ package coref.distributor.backup;
 
 import static java.util.stream.Collectors.toSet;
 
+import coref.distributor.rebuild.Checkpoint;
 import coref.store.backup.Backup;
 import coref.store.backup.DownloadStage;
 import coref.store.snapshot.DataLoss;
@@ -34,6 +35,7 @@ public final class BackupRepair {
   private final EpochWorkers.Factory workers;
   private final Manifest published;
   private final DataLoss loss;
+  private final Checkpoint checkpoint;
   private final OwnBackups backups;
   private final BackedUpLog log;
 
@@ -49,8 +51,13 @@ public final class BackupRepair {
   private final DownloadStage.Downloads copied = new DownloadStage.Downloads();
 
   public BackupRepair(
-      TaskEnvironment environment, EpochWorkers.Factory workers, Manifest published, DataLoss loss)
+      TaskEnvironment environment,
+      EpochWorkers.Factory workers,
+      Manifest published,
+      DataLoss loss,
+      Checkpoint checkpoint)
       throws IOException {
+    this.checkpoint = checkpoint;
     this.environment = environment;
     this.workers = workers;
     this.published = published;
@@ -145,12 +152,9 @@ public final class BackupRepair {
           from.getValue().size(),
           from.getKey());
       try (EpochWorkers running = workers.begin(bare, published.resolution().mentions())) {
-        copied
-            .copies()
-            .putAll(
-                new DownloadStage(from.getKey(), published.epoch() + 1, from.getValue(), List.of())
-                    .runOn(running)
-                    .copies());
+        DownloadStage files =
+            new DownloadStage(from.getKey(), published.epoch() + 1, from.getValue(), List.of());
+        copied.copies().putAll(checkpoint.download(files, running).copies());
       }
     }
   }

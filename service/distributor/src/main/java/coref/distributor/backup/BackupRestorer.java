@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import coref.distributor.rebuild.Checkpoint;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
@@ -48,7 +49,8 @@ public record BackupRestorer(
     TaskEnvironment environment,
     EpochWorkers.Factory workers,
     InferenceSettings settings,
-    RestoreStaging staging) {
+    RestoreStaging staging,
+    Checkpoint checkpoint) {
   private static final Logger LOG = LoggerFactory.getLogger(BackupRestorer.class);
 
   /** The snapshot on which the restored epoch is built. */
@@ -58,6 +60,7 @@ public record BackupRestorer(
     RestorePlan plan = RestorePlan.ofStaged(submission.chunks().get(0).read(storage.blobs()));
     long epoch = Math.max(empty.epoch(), submission.floor()) + 1;
     LOG.info("epoch {}: restoring epoch {} from {}", epoch, plan.base().epoch(), plan.address());
+    checkpoint.dependOn("restore as epoch %d by %s".formatted(epoch, submission.chunks().get(0)));
     Backup backup = DeadlineTarget.open(plan.address());
     Manifest saved = backup.manifest(plan.base().epoch());
     Manifest newest = backup.manifest(plan.newest().epoch());
@@ -65,12 +68,13 @@ public record BackupRestorer(
     DownloadStage.Downloads downloads;
     try (EpochWorkers running = workers.begin(empty, saved.resolution().mentions())) {
       downloads =
-          new DownloadStage(
+          checkpoint.download(
+              new DownloadStage(
                   plan.address(),
                   epoch,
                   saved.segments().stream().flatMap(List::stream).toList(),
-                  plan.log())
-              .runOn(running);
+                  plan.log()),
+              running);
     }
     LaterRecord later =
         new LaterRecord(environment, workers, plan.address(), epoch, empty, downloads);

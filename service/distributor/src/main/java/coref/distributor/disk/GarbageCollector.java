@@ -286,6 +286,11 @@ public final class GarbageCollector implements AutoCloseable {
    * @return the blobs that it has deleted
    */
   public List<Long> discardAttempts() throws IOException, DeposedException {
+    return discardAttempts(Set.of());
+  }
+
+  /** The same, but for these blobs. */
+  public List<Long> discardAttempts(Set<Long> kept) throws IOException, DeposedException {
     Stream<BlobStore.ListedBlob> listed =
         Stream.concat(
             storage.blobs().list().stream(),
@@ -293,7 +298,11 @@ public final class GarbageCollector implements AutoCloseable {
     storage.pointer().retireBefore(0);
     long published = storage.pointer().latest().epoch();
     return delete(
-        listed, blob -> blob.epoch() > published && blob.epoch() < BlobStore.STAGED_SURVEY);
+        listed,
+        blob ->
+            blob.epoch() > published
+                && blob.epoch() < BlobStore.STAGED_SURVEY
+                && !kept.contains(blob.id()));
   }
 
   private List<Long> delete(

@@ -94,7 +94,7 @@ final class DataLossMonitor implements AutoCloseable {
   DataLoss unconfirmed() throws IOException {
     return hasSearched || System.nanoTime() - startedAt > FIRST_SEARCH_TIMEOUT.toNanos()
         ? DataLoss.NONE
-        : storage.pointer().progress().dataLoss().ifCurrentAt(newest).only(it -> it != Kind.AUDIT);
+        : storage.pointer().progress().dataLoss().ofEpochsAfter(newest);
   }
 
   /**

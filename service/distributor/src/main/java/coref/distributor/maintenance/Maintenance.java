@@ -23,7 +23,7 @@ public final class Maintenance implements AutoCloseable {
   /** It watches for lost data until it is closed. */
   public Maintenance(
       Storage storage,
-      Supplier<Salvager> salvager,
+      Salvager.Factory salvager,
       SnapshotRebuilder rebuilder,
       Supplier<Purger> purger,
       GarbageCollector collector,

@@ -13,7 +13,6 @@ import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /**
  * Goes on without files that have lost every replica. What a backup has is taken from there, and
@@ -27,7 +26,7 @@ final class SalvageTask implements MaintenanceTask {
 
   private final Storage storage;
   private final DataLossMonitor monitor;
-  private final Supplier<Salvager> salvager;
+  private final Salvager.Factory salvagers;
   private final ReadableParts.RestartCounts restarts = new ReadableParts.RestartCounts();
 
   /** What this turn has to deal with. */
@@ -39,10 +38,10 @@ final class SalvageTask implements MaintenanceTask {
   private DataLoss lookedFor = DataLoss.NONE;
   private long lookedAt;
 
-  SalvageTask(Storage storage, DataLossMonitor monitor, Supplier<Salvager> salvager) {
+  SalvageTask(Storage storage, DataLossMonitor monitor, Salvager.Factory salvagers) {
     this.storage = storage;
     this.monitor = monitor;
-    this.salvager = salvager;
+    this.salvagers = salvagers;
   }
 
   @Override
@@ -75,7 +74,7 @@ final class SalvageTask implements MaintenanceTask {
     if (loss.equals(lookedFor) && System.nanoTime() - lookedAt < BACKUP_CHECK_INTERVAL.toNanos()) {
       return backedUp;
     }
-    DataLoss remainder = salvager.get().withoutBackedUp(published, loss);
+    DataLoss remainder = salvagers.lasting().withoutBackedUp(published, loss);
     lookedFor = loss;
     lookedAt = System.nanoTime();
     return remainder.irreplaceable().isEmpty();
@@ -86,7 +85,10 @@ final class SalvageTask implements MaintenanceTask {
     return !loss.ledgers().isEmpty();
   }
 
-  /** It fails if a copy returns meanwhile, since the new snapshot would drop what that holds. */
+  /**
+   * A rebuild is abandoned if all files return meanwhile. A salvage fails if any copy does, since
+   * the new snapshot would drop what that holds.
+   */
   @Override
   public Manifest step(Turn turn, NextEpoch epoch)
       throws IOException, InterruptedException, DeposedException {
@@ -95,11 +97,16 @@ final class SalvageTask implements MaintenanceTask {
             ? RestoredTuning.appliedTo(turn.published(), storage, loss.blobs())
             : turn.published();
     if (backedUp) {
-      return PurgeTask.restartedAfterRebuild(epoch.buildOn(salvager.get().repair(base, loss)));
+      return PurgeTask.restartedAfterRebuild(epoch.buildOn(salvagers.lasting().repair(base, loss)));
     }
     monitor.confirmForSalvage(loss);
     ReadableParts readable = new ReadableParts(storage, loss, turn.published().cut(), turn.cut());
-    Manifest next = salvager.get().salvage(base, loss, epoch::buildOn);
+    Salvager salvager =
+        loss.irreplaceable().isEmpty() && !base.needsUpgrade()
+            ? salvagers.stoppingIf(() -> monitor.loss().ledgers().isEmpty())
+            : salvagers.lasting();
+    salvager.dependOn(readable);
+    Manifest next = salvager.salvage(base, loss, epoch::buildOn);
     monitor.confirmForSalvage(loss);
     readable.requireNoMore(restarts);
     return PurgeTask.restartedAfterRebuild(next);

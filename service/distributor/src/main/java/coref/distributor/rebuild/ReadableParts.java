@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What could be read of the lost ledgers when a salvage began. A copy that returns may itself lack
@@ -44,6 +45,15 @@ public final class ReadableParts {
     this.published = published;
     this.cut = cut;
     this.atFirst = read();
+  }
+
+  /** It differs if other parts could be read. */
+  public long fingerprint() {
+    return Stream.concat(Stream.of(atFirst.sound), atFirst.damaged.values().stream())
+        .flatMap(Set::stream)
+        .mapToLong(Long::longValue)
+        .sorted()
+        .reduce(0, Hashes::of);
   }
 
   /** Fails if anything can be read that could not be then. */

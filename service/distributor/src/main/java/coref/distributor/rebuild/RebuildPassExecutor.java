@@ -2,10 +2,12 @@ package coref.distributor.rebuild;
 
 import static java.util.stream.Collectors.toSet;
 
+import coref.dataflow.Counters;
 import coref.dataflow.plan.Pipeline;
 import coref.distributor.disk.DiskBudget;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
+import coref.inference.context.ShardOverflowException;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.ids.FormerIdUpgrade;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
@@ -27,6 +29,7 @@ import coref.store.worker.TaskEnvironment;
 import coref.store.worker.WriteSegmentsStage;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +43,11 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The passes of one attempt at a rebuild. Each begins with the segments that the last has left. */
+/**
+ * The passes of one attempt at a rebuild. Each begins with the segments that the last has left, and
+ * is a step of the {@link Checkpoint}: it may have been run by an earlier attempt, so it must have
+ * no effect on the distributor but its result.
+ */
 public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(RebuildPassExecutor.class);
 
@@ -51,14 +58,31 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
   private final long taskBytes;
   private final Set<Long> published;
   private final BlobModelStore models = new BlobModelStore();
+  private final Checkpoint checkpoint;
+  private final String series;
   private List<List<Segment>> stacks;
 
-  /** Blobs are written for the epoch after that of the base. */
+  /** In place of a pass's result. */
+  private record Overflow(String message) implements Serializable {}
+
+  /** For passes that are not worth keeping beyond their attempt. */
   public RebuildPassExecutor(
       TaskEnvironment environment,
       EpochWorkers.Factory factory,
       InferenceSettings settings,
       Manifest base) {
+    this(environment, factory, settings, base, Checkpoint.none());
+  }
+
+  /** Blobs are written for the epoch after that of the base. */
+  RebuildPassExecutor(
+      TaskEnvironment environment,
+      EpochWorkers.Factory factory,
+      InferenceSettings settings,
+      Manifest base,
+      Checkpoint checkpoint) {
+    this.checkpoint = checkpoint;
+    this.series = "epoch %d, files %d".formatted(base.epoch(), Checkpoint.hashOf(base.segments()));
     this.passMentions = settings.sliceMentions() * base.sharding().shards();
     this.taskBytes = settings.taskBytes();
     this.environment = environment;
@@ -75,7 +99,35 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
 
   /** Later passes see only these segments. */
   void retain(Predicate<Segment> wanted) throws IOException {
-    deleteReplaced(stacks.stream().map(stack -> stack.stream().filter(wanted).toList()).toList());
+    step(
+        "retain",
+        () -> {
+          stacks = stacks.stream().map(stack -> stack.stream().filter(wanted).toList()).toList();
+          return null;
+        });
+  }
+
+  /** The work may replace the stacks. The old ones' files stay until the new ones are stored. */
+  private <T> T step(String name, Checkpoint.Step<T> work) throws IOException {
+    List<List<Segment>> before = stacks;
+    boolean[] hasRun = {false};
+    T result =
+        checkpoint.step(
+            name + " on " + series,
+            () -> {
+              hasRun[0] = true;
+              return work.run();
+            },
+            (any, steps) -> {
+              steps.keepStacks(series, stacks);
+              steps.keep(models.saved().stream().mapToLong(Long::longValue));
+            });
+    if (hasRun[0]) {
+      deleteReplaced(before);
+    } else {
+      stacks = checkpoint.stacks(series);
+    }
+    return result;
   }
 
   /**
@@ -84,19 +136,25 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
    */
   Closeable fitCopiesToDisks() throws IOException {
     BlobStore blobs = environment.storage().blobs();
-    int copies = blobs.copiesOf(TableFamily.DIRECTORY);
-    if (copies > 1) {
-      try (EpochWorkers workers = factory.begin(result(base.resolution(), base.provenance()), 0)) {
-        long free =
-            stacks.size() * DiskBudget.freeBytesForEachShard(workers, blobs.replicationFactor());
-        if (free < copies * RebuildReserve.forOneCopy(base)) {
-          LOG.warn(
-              "The new derived tables have room for one copy only. The others follow once the old tables are gone");
-          return blobs.writeDerivedOnce(base.epoch() + 1);
-        }
-      }
+    if (step("measure", this::hasRoomForAllCopies)) {
+      return () -> {};
     }
-    return () -> {};
+    LOG.warn(
+        "The new derived tables have room for one copy only. The others follow once the old tables are gone");
+    return blobs.writeDerivedOnce(base.epoch() + 1);
+  }
+
+  private boolean hasRoomForAllCopies() throws IOException {
+    BlobStore blobs = environment.storage().blobs();
+    int copies = blobs.copiesOf(TableFamily.DIRECTORY);
+    if (copies == 1) {
+      return true;
+    }
+    try (EpochWorkers workers = factory.begin(result(base.resolution(), base.provenance()), 0)) {
+      long free =
+          stacks.size() * DiskBudget.freeBytesForEachShard(workers, blobs.replicationFactor());
+      return free >= copies * RebuildReserve.forOneCopy(base);
+    }
   }
 
   /** For a record that has no histories of ids yet. */
@@ -113,6 +171,15 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
 
   /** Writes the record anew in the present layout, unless that would fill the disks. */
   void rewriteRecord() throws IOException {
+    step(
+        "rewrite",
+        () -> {
+          stacks = withRecordRewritten();
+          return null;
+        });
+  }
+
+  private List<List<Segment>> withRecordRewritten() throws IOException {
     Map<Integer, List<Segment>> records = new TreeMap<>();
     stacks.forEach(stack -> records.put(records.size(), Segment.recordOf(stack)));
     long bytes = records.values().stream().mapToLong(Segment::bytesOf).sum();
@@ -123,7 +190,7 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
       if (needed / stacks.size() > DiskBudget.freeBytesForEachShard(workers, copies)) {
         LOG.warn(
             "There is no room to write the record anew. Its old segments stay until a merge or a purge");
-        return;
+        return stacks;
       }
       List<List<Segment>> next = new ArrayList<>();
       for (List<Segment> record :
@@ -132,27 +199,39 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
             stacks.get(next.size()).stream().filter(it -> it.family() != TableFamily.RECORD);
         next.add(Stream.concat(record.stream(), derived).toList());
       }
-      deleteReplaced(next);
+      return next;
     }
   }
 
   @Override
+  @SuppressWarnings("unchecked")
   public <T> T run(boolean bounded, Function<Pipeline, T> stages) {
-    Manifest begun = result(base.resolution(), base.provenance());
+    try {
+      Object result = step("pass", () -> runPass(bounded, stages));
+      if (result instanceof Overflow overflow) {
+        throw new ShardOverflowException(overflow.message);
+      }
+      return (T) result;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
+  private Object runPass(boolean bounded, Function<Pipeline, ?> stages) throws IOException {
+    Manifest begun = result(base.resolution(), base.provenance());
     try (EpochWorkers workers = factory.begin(begun, passMentions)) {
       Pipeline pipeline =
           new Pipeline(bounded ? new MemoryBoundedWorkers(workers, taskBytes) : workers);
-      T result = environment.host(() -> stages.apply(pipeline));
-      deleteReplaced(
-          WriteSegmentsStage.stacks(
-              pipeline.run(
-                  new WriteSegmentsStage(
-                      base.epoch() + 1, CompactionLimits.DEFAULT.withUnknownFreeSpace())),
-              begun.segments()));
+      Object result = environment.host(() -> stages.apply(pipeline));
+      CompactionLimits limits = CompactionLimits.DEFAULT.withUnknownFreeSpace();
+      Counters written = pipeline.run(new WriteSegmentsStage(base.epoch() + 1, limits));
+      stacks = WriteSegmentsStage.stacks(written, begun.segments());
       return result;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    } catch (ShardOverflowException e) {
+      if (!bounded) {
+        throw e;
+      }
+      return new Overflow(e.getMessage());
     }
   }
 
@@ -182,13 +261,12 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
    * Deletes what earlier passes wrote and compaction has replaced. No snapshot will name it, and
    * the collector would leave it on the disks until the whole rebuild is published.
    */
-  private void deleteReplaced(List<List<Segment>> next) throws IOException {
-    Set<Long> kept = blobsOf(next);
+  private void deleteReplaced(List<List<Segment>> before) throws IOException {
+    Set<Long> kept = blobsOf(stacks);
     List<Long> replaced =
-        blobsOf(stacks).stream()
+        blobsOf(before).stream()
             .filter(blob -> !kept.contains(blob) && !published.contains(blob))
             .toList();
-    stacks = next;
     environment.storage().blobs().deleteAll(replaced);
     environment.segments().dropCopies(replaced);
   }

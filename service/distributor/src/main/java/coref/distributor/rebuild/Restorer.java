@@ -83,7 +83,8 @@ final class Restorer {
       EpochWorkers.Factory workers,
       InferenceSettings settings,
       Manifest empty,
-      RestoreStaging.StagingState staged) {
+      RestoreStaging.StagingState staged,
+      Checkpoint checkpoint) {
     this.environment = environment;
     this.settings = settings;
     this.slices = staged.slices();
@@ -101,7 +102,7 @@ final class Restorer {
             empty.stacks(),
             empty.report(),
             Provenance.NEW);
-    this.passes = new RebuildPassExecutor(environment, workers, settings, base);
+    this.passes = new RebuildPassExecutor(environment, workers, settings, base, checkpoint);
   }
 
   private SnapshotClaim claim() {
@@ -231,6 +232,11 @@ final class Restorer {
     int shards = kind == ExportFile.DECISIONS ? 1 : empty.sharding().shards();
     int atOnce = (int) Math.max(1, settings.sliceMentions() * shards / CHUNK_MENTIONS);
     Deque<List<StagedChunk>> groups = new ArrayDeque<>(groupsOf(chunks(kind.label()), atOnce));
+    if (!groups.isEmpty() && kind == ExportFile.WITHDRAWALS) {
+      lastTicket = Math.max(lastTicket, WithdrawalLine.RESTORED_TICKET);
+    } else if (!groups.isEmpty() && kind == ExportFile.LOADED) {
+      lastTicket = Math.max(lastTicket, LoadFlags.RESTORED_LOAD);
+    }
     while (!groups.isEmpty()) {
       List<StagedChunk> group = groups.pop();
       try {
@@ -254,18 +260,13 @@ final class Restorer {
     BodyImporter bodies = new BodyImporter(workers, settings);
     StagedChunkInput staged = new StagedChunkInput(chunks);
     switch (kind) {
-      case ERASURES, MENTIONS -> {
-        return bodies.mentions(staged);
-      }
-      case WITHDRAWALS -> {
-        lastTicket = Math.max(lastTicket, WithdrawalLine.RESTORED_TICKET);
+      case ERASURES, MENTIONS, WITHDRAWALS -> {
         return bodies.mentions(staged);
       }
       case CONFLICTS -> bodies.conflicts(staged);
       case SUPERSEDED -> bodies.superseded(staged);
       case LOADED -> {
         workers.run(new RowImporter.SendRowsStage(kind, staged));
-        lastTicket = Math.max(lastTicket, LoadFlags.RESTORED_LOAD);
         workers.run(new RowImporter.MarkLoadedStage());
       }
       case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE, BINDINGS, FORMER_IDS, ID_HISTORIES -> {

@@ -3,6 +3,7 @@ package coref.distributor.rebuild;
 import static java.util.stream.Collectors.toSet;
 
 import coref.dataflow.Counters;
+import coref.dataflow.codec.Hashes;
 import coref.distributor.backup.BackedUpLog;
 import coref.distributor.backup.BackupRepair;
 import coref.inference.context.InferenceSettings;
@@ -26,6 +27,7 @@ import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -36,7 +38,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +52,14 @@ import org.slf4j.LoggerFactory;
  */
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
+
+  /** Makes one for an attempt. */
+  public interface Factory {
+    Salvager lasting();
+
+    /** It abandons any stage once the condition holds. */
+    Salvager stoppingIf(BooleanSupplier condition);
+  }
 
   private final TaskEnvironment environment;
   private final EpochWorkers.Factory workers;
@@ -64,9 +77,13 @@ public final class Salvager {
     this.rebuilder = rebuilder;
   }
 
+  private BackupRepair fromBackups(Manifest published, DataLoss dataLoss) throws IOException {
+    return new BackupRepair(environment, workers, published, dataLoss, rebuilder.checkpoint());
+  }
+
   /** The part of the loss that no backup of this service makes good. */
   public DataLoss withoutBackedUp(Manifest published, DataLoss dataLoss) throws IOException {
-    return new BackupRepair(environment, workers, published, dataLoss).remainder();
+    return fromBackups(published, dataLoss).remainder();
   }
 
   /**
@@ -74,7 +91,7 @@ public final class Salvager {
    * anything up.
    */
   public Manifest repair(Manifest published, DataLoss dataLoss) throws IOException {
-    BackupRepair fromBackups = new BackupRepair(environment, workers, published, dataLoss);
+    BackupRepair fromBackups = fromBackups(published, dataLoss);
     if (!fromBackups.remainder().irreplaceable().isEmpty()) {
       throw new IOException("The backups no longer give all that is lost");
     }
@@ -86,6 +103,11 @@ public final class Salvager {
     Manifest buildOn(Manifest base) throws IOException, InterruptedException;
   }
 
+  /** What an earlier attempt has finished is used only if it could read the same. */
+  public void dependOn(ReadableParts readable) throws IOException {
+    rebuilder.checkpoint().dependOn("survivors " + readable.fingerprint());
+  }
+
   /** Returns the next epoch, with the list of what it has given up. */
   public Manifest salvage(Manifest published, DataLoss dataLoss, NextEpoch epoch)
       throws IOException, InterruptedException {
@@ -93,7 +115,7 @@ public final class Salvager {
     Optional<SnapshotRebuilder.RebuildJob> restore =
         published.isEmpty() ? rebuilder.jobFor(published, true) : Optional.empty();
     Manifest base = restore.isEmpty() ? published : restore.get().run();
-    BackupRepair fromBackups = new BackupRepair(environment, workers, base, dataLoss);
+    BackupRepair fromBackups = fromBackups(base, dataLoss);
     boolean repairsRecord = fromBackups.remainder().count(Kind.RECORD) > 0;
     Set<DecisionEvent> waiting = new HashSet<>();
     Manifest next =
@@ -169,8 +191,7 @@ public final class Salvager {
               TableFamily.DIRECTORY::equals,
               () ->
                   rebuilder.rebuild(
-                      new RecordSalvager(environment, workers, settings, fromBackups)
-                          .run(published, dataLoss, orders, cut, parts),
+                      salvageRecord(published, fromBackups, orders, cut, parts),
                       lostBlobs::contains));
     } else if (!lostBlobs.isEmpty() || base.needsUpgrade()) {
       base = rebuilder.rebuildMakingRoom(base, lostBlobs::contains);
@@ -232,6 +253,42 @@ public final class Salvager {
             Math.max(0, before.decisions() - resolution.decisions()),
             salt);
     return base.covering(taken).with(resolution).with(base.provenance().after(salvage));
+  }
+
+  /** The snapshot as bytes, and the parts of the list. */
+  private record SalvagedRecord(byte[] snapshot, Counters parts) implements Serializable {}
+
+  /** It is one step, which holds for as long as the loss and the orders stay the same. */
+  private Manifest salvageRecord(
+      Manifest published, BackupRepair fromBackups, Orders orders, Cut cut, Counters parts)
+      throws IOException {
+    DataLoss dataLoss = fromBackups.remainder();
+    String inputs =
+        Stream.of(
+                dataLoss.ledgers(),
+                Checkpoint.hashOf(published.segments()),
+                new TreeSet<>(orders.erasures()),
+                new TreeSet<>(orders.requestedErasures()),
+                orders.decisions(),
+                new TreeMap<>(orders.requestedDecisions()),
+                new TreeSet<>(orders.gaps()))
+            .toList()
+            .toString();
+    SalvagedRecord salvaged =
+        rebuilder
+            .checkpoint()
+            .step(
+                "salvage " + Hashes.of(inputs),
+                () -> {
+                  Counters found = new Counters();
+                  Manifest repaired =
+                      new RecordSalvager(environment, workers, settings, fromBackups)
+                          .run(published, dataLoss, orders, cut, found);
+                  return new SalvagedRecord(repaired.toBytes(), found);
+                },
+                (result, steps) -> steps.keep(Manifest.fromBytes(result.snapshot).blobs()));
+    parts.add(salvaged.parts);
+    return Manifest.fromBytes(salvaged.snapshot);
   }
 
   /**

@@ -1,6 +1,7 @@
 package coref.distributor.rebuild;
 
 import coref.dataflow.WorkerFailure;
+import coref.dataflow.codec.Hashes;
 import coref.distributor.backup.BackupRestorer;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
@@ -38,7 +39,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes all derived tables anew from the record, when an epoch cannot be built on the newest
  * snapshot as it is. The result is not published: the ordinary epoch is built on it, and holds the
- * log's mentions too. So a kill leaves the newest snapshot as it was, and the work begins again.
+ * log's mentions too. So a kill leaves the newest snapshot as it was, and the work goes on from its
+ * {@link Checkpoint}.
  */
 public final class SnapshotRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotRebuilder.class);
@@ -53,15 +55,34 @@ public final class SnapshotRebuilder {
   private final EpochWorkers.Factory workers;
   private final InferenceSettings settings;
   private final RestoreStaging staging;
+  private final Checkpoint checkpoint;
   private long nextPollAt = System.nanoTime();
   private int restoresOutOfMemory;
 
   public SnapshotRebuilder(
       TaskEnvironment environment, EpochWorkers.Factory workers, InferenceSettings settings) {
+    this(environment, workers, settings, Checkpoint.none());
+  }
+
+  public SnapshotRebuilder(
+      TaskEnvironment environment,
+      EpochWorkers.Factory workers,
+      InferenceSettings settings,
+      Checkpoint checkpoint) {
+    this.checkpoint = checkpoint;
     this.environment = environment;
     this.workers = workers;
     this.settings = settings;
     this.staging = new RestoreStaging(environment.storage().blobs());
+  }
+
+  Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  /** A successor's node may call for slices of another size, but has to go on with these. */
+  private InferenceSettings withSlicesAsBegun(String job) throws IOException {
+    return settings.withSliceMentions(checkpoint.step(job, settings::sliceMentions));
   }
 
   /** Work that yields the snapshot on which the next epoch is built. */
@@ -139,7 +160,9 @@ public final class SnapshotRebuilder {
     if (published.needsRebuild()) {
       return rebuildMakingRoom(published, blob -> false);
     }
-    RebuildPassExecutor passes = new RebuildPassExecutor(environment, workers, settings, published);
+    RebuildPassExecutor passes =
+        new RebuildPassExecutor(
+            environment, workers, withSlicesAsBegun("upgrade"), published, checkpoint);
     upgradeRecord(passes, published.provenance().format(), published.resolution());
     return passes.result(published.resolution(), published.provenance().upgraded());
   }
@@ -165,8 +188,9 @@ public final class SnapshotRebuilder {
       Manifest restored =
           RestoredTuning.appliedTo(
               staged.slices().get(0).namesBackup()
-                  ? new BackupRestorer(environment, workers, settings, staging).run(empty, staged)
-                  : new Restorer(environment, workers, settings, empty, staged).run(),
+                  ? new BackupRestorer(environment, workers, settings, staging, checkpoint)
+                      .run(empty, staged)
+                  : restoreExport(empty, staged),
               environment.storage());
       return restored.needsUpgrade() ? upgrade(restored) : restored;
     } catch (BackupRefusedException e) {
@@ -184,6 +208,17 @@ public final class SnapshotRebuilder {
       }
       throw e;
     }
+  }
+
+  private Manifest restoreExport(Manifest empty, RestoreStaging.StagingState staged)
+      throws IOException {
+    long upload =
+        staged.submissions().stream()
+            .flatMap(slice -> slice.chunks().stream())
+            .mapToLong(chunk -> Hashes.of(chunk.toString()))
+            .reduce(0, Hashes::of);
+    InferenceSettings sliced = withSlicesAsBegun("restore " + upload);
+    return new Restorer(environment, workers, sliced, empty, staged, checkpoint).run();
   }
 
   Manifest rebuildMakingRoom(Manifest published, LongPredicate lost) throws IOException {
@@ -234,16 +269,21 @@ public final class SnapshotRebuilder {
 
   private Manifest rebuild(Manifest base, LongPredicate lost, boolean owesNoSearch)
       throws IOException {
-    RebuildPassExecutor passes = new RebuildPassExecutor(environment, workers, settings, base);
-    if (base.provenance().format().equals(FormatVersions.FIRST)) {
-      passes.retain(segment -> !lost.test(segment.blob()));
-      passes.run(pipeline -> pipeline.run(QueryIndex.moveHistoryToRecord()));
-    }
     ModelRef fitted = base.resolution().model();
     boolean keepsModel =
         fitted != null
             && base.provenance().format().model() == Model.format()
             && !lost.test(Manifest.blobOfModel(fitted.address()));
+    InferenceSettings sliced =
+        withSlicesAsBegun(
+            "rebuild with %s, %b".formatted(keepsModel ? fitted.version() : null, owesNoSearch));
+    RebuildPassExecutor passes =
+        new RebuildPassExecutor(environment, workers, sliced, base, checkpoint);
+    if (base.provenance().format().equals(FormatVersions.FIRST)) {
+      checkpoint.dependOn("without " + base.blobs().filter(lost).boxed().toList());
+      passes.retain(segment -> !lost.test(segment.blob()));
+      passes.run(pipeline -> pipeline.run(QueryIndex.moveHistoryToRecord()));
+    }
     Model model =
         keepsModel ? BlobModelStore.load(environment.storage().blobs(), fitted.address()) : null;
     passes.reset();
@@ -254,7 +294,7 @@ public final class SnapshotRebuilder {
     Tuning wanted = environment.storage().pointer().requests().tuningFor(base).orElse(Tuning.NONE);
     try (Closeable unused = passes.fitCopiesToDisks()) {
       ResolutionState rebuilt =
-          new DerivedTableRebuild(passes.models(), settings, passes, wanted)
+          new DerivedTableRebuild(passes.models(), sliced, passes, wanted)
               .run(base.resolution(), model);
       if (base.provenance().format().outdated().contains(TableFamily.RECORD)) {
         upgradeRecord(passes, base.provenance().format(), rebuilt);

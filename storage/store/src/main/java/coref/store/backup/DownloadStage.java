@@ -24,6 +24,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Stores files of a backup as blobs of this service. Each task takes the segments that begin in its
@@ -79,8 +80,34 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
             in -> new Piece(in.fixed64(), new Cut.StreamPosition(in.varint(), in.varint())));
   }
 
+  /** Gives what {@link #fetchOn} gives for a part of the files. */
+  public interface PartFetcher {
+    Counters fetch(DownloadStage part) throws IOException;
+  }
+
+  public Downloads runOn(Workers workers) throws IOException {
+    return inParts(part -> part.fetchOn(workers));
+  }
+
+  /** Fetches all files in one stage. */
+  public Counters fetchOn(Workers workers) throws BackupRefusedException {
+    Counters fetched = workers.run(this);
+    List<String> refusals = fetched.reports(REFUSALS);
+    if (!refusals.isEmpty()) {
+      throw new BackupRefusedException(refusals.get(0));
+    }
+    return fetched;
+  }
+
+  /** The blobs that {@link #fetchOn} has stored. */
+  public static LongStream blobsIn(Counters fetched) {
+    return LongStream.concat(
+        fetched.reports(Copy.REPORT).stream().mapToLong(copy -> copy.stored.blob()),
+        fetched.reports(Piece.REPORT).stream().mapToLong(piece -> ~piece.stream));
+  }
+
   /** A file that several of the segments share is fetched once. */
-  public Downloads runOn(Workers workers) throws BackupRefusedException {
+  public Downloads inParts(PartFetcher parts) throws IOException {
     Set<Long> seen = new HashSet<>();
     List<Segment> files = segments.stream().filter(it -> seen.add(it.blob())).toList();
     Downloads done = new Downloads();
@@ -89,11 +116,7 @@ public record DownloadStage(String address, long epoch, List<Segment> segments, 
       DownloadStage some =
           new DownloadStage(
               address, epoch, shareOf(files, stage, stages), shareOf(log, stage, stages));
-      Counters fetched = workers.run(some);
-      List<String> refusals = fetched.reports(REFUSALS);
-      if (!refusals.isEmpty()) {
-        throw new BackupRefusedException(refusals.get(0));
-      }
+      Counters fetched = parts.fetch(some);
       fetched.reports(Copy.REPORT).forEach(copy -> done.copies.put(copy.original, copy.stored));
       fetched.reports(Piece.REPORT).forEach(piece -> done.log.put(piece.stream, piece.end));
       for (byte[] decision : fetched.reports(DECISIONS)) {

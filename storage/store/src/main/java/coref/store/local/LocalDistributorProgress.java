@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.common.DurableFiles;
 import coref.store.changelog.Publication;
+import coref.store.snapshot.CheckpointRef;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.DistributorProgress;
 import coref.store.snapshot.EpochAges;
@@ -118,6 +119,26 @@ final class LocalDistributorProgress implements DistributorProgress {
   @Override
   public void recordWaitForNodes(Duration waited) {
     waitForNodes = waited;
+  }
+
+  @Override
+  public Optional<CheckpointRef> checkpoint() throws IOException {
+    return DurableFiles.readChecked(checkpointFile())
+        .flatMap(text -> CheckpointRef.fromBytes(text.getBytes(UTF_8)));
+  }
+
+  @Override
+  public void recordCheckpoint(Optional<CheckpointRef> checkpoint) throws IOException {
+    if (checkpoint.isEmpty()) {
+      Files.deleteIfExists(checkpointFile());
+    } else {
+      String text = new String(checkpoint.get().toBytes(), UTF_8);
+      DurableFiles.replaceChecked(checkpointFile(), text + "\n");
+    }
+  }
+
+  private Path checkpointFile() {
+    return folder.resolve("checkpoint");
   }
 
   private Path lossFile() {

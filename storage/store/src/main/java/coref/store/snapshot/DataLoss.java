@@ -101,6 +101,11 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
         .only(kind -> kind == Kind.AUDIT || (kind == Kind.RECORD && !salvaged));
   }
 
+  /** The part that the epoch after that snapshot has to deal with. */
+  public DataLoss ofEpochsAfter(Manifest newest) {
+    return ifCurrentAt(newest).only(kind -> kind != Kind.AUDIT);
+  }
+
   public DataLoss only(Predicate<Kind> wanted) {
     List<LostLedger> some = ledgers.stream().filter(ledger -> wanted.test(ledger.kind)).toList();
     return some.isEmpty() ? NONE : new DataLoss(epoch, some);

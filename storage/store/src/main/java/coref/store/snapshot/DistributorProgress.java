@@ -4,6 +4,7 @@ import coref.store.changelog.Publication;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 
 /** What the distributor stores beside the snapshots, for the status and for its successor. */
 public interface DistributorProgress {
@@ -66,4 +67,14 @@ public interface DistributorProgress {
    * @throws DeposedException unless the caller leads
    */
   void recordWaitForNodes(Duration waited) throws IOException, DeposedException;
+
+  /** What long work has finished. It may be of an older snapshot. */
+  Optional<CheckpointRef> checkpoint() throws IOException;
+
+  /**
+   * Replaces or removes the checkpoint.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void recordCheckpoint(Optional<CheckpointRef> checkpoint) throws IOException, DeposedException;
 }

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
@@ -37,11 +39,20 @@ public final class BlobModelStore implements ModelStore {
 
   private long epoch;
 
+  /** Only the distributor saves models. */
+  private final transient List<Long> saved = new ArrayList<>();
+
   public BlobModelStore() {}
 
   /** Names the snapshot whose successor is being built, and owns the models saved from now on. */
   public void startEpoch(Manifest base) {
     this.epoch = base.epoch() + 1;
+    saved.clear();
+  }
+
+  /** The blobs of the models that were saved since {@link #startEpoch}. */
+  public List<Long> saved() {
+    return List.copyOf(saved);
   }
 
   @Override
@@ -50,7 +61,9 @@ public final class BlobModelStore implements ModelStore {
     try {
       try {
         Files.write(file, model.toBytes());
-        return TaskEnvironment.current().storage().blobs().put(file, epoch) + ":" + model.version();
+        long blob = TaskEnvironment.current().storage().blobs().put(file, epoch);
+        saved.add(blob);
+        return blob + ":" + model.version();
       } finally {
         Files.deleteIfExists(file);
       }

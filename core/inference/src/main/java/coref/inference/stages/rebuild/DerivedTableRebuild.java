@@ -31,6 +31,7 @@ import coref.model.Model;
 import coref.model.mentions.Mention;
 import coref.model.tuning.Tuning;
 import java.io.Serializable;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CancellationException;
 import java.util.function.Function;
 
@@ -67,7 +68,10 @@ public final class DerivedTableRebuild {
 
   /** Runs stages on shards whose entities, pages and blocking index have been dropped. */
   public interface PassExecutor {
-    /** Runs the stages, and stores what they wrote for the passes that follow. */
+    /**
+     * Runs the stages, and stores what they wrote for the passes that follow. It may instead return
+     * the result of an earlier attempt, so that has to be serializable and the only effect.
+     */
     default <T> T run(Function<Pipeline, T> stages) {
       return run(/* bounded= */ false, stages);
     }
@@ -131,11 +135,10 @@ public final class DerivedTableRebuild {
       } catch (IncompleteRecordException | CancellationException e) {
         throw e;
       } catch (RuntimeException | StackOverflowError e) {
-        Counters found =
-            Thread.currentThread().isInterrupted() ? new Counters() : quarantineUnreadable();
-        if (found.get(QuarantineUnreadableStage.FOUND) == 0) {
+        if (Thread.currentThread().isInterrupted() || e instanceof UncheckedIOException) {
           throw e;
         }
+        Counters found = quarantineUnreadable(e);
         unreadable += found.get(QuarantineUnreadableStage.FOUND);
         if (unreadable > Math.max(MAX_UNREADABLE, MAX_UNREADABLE_SHARE * mentions)) {
           throw new IllegalStateException(
@@ -147,11 +150,24 @@ public final class DerivedTableRebuild {
     }
   }
 
-  /** Reading every mention an extra time is expensive, so it is done only after a failure. */
-  private Counters quarantineUnreadable() {
+  /**
+   * Reading every mention an extra time is expensive, so it is done only after a failure. That is
+   * thrown again if all can be read.
+   */
+  private Counters quarantineUnreadable(Throwable failure) {
     String address = fitted == null ? null : fitted.address();
     Stage stage = new QuarantineUnreadableStage(models, address, passes.mentionCheck());
-    return passes.run(workers -> workers.run(stage));
+    return passes.run(
+        workers -> {
+          Counters found = workers.run(stage);
+          if (found.get(QuarantineUnreadableStage.FOUND) == 0) {
+            if (failure instanceof Error error) {
+              throw error;
+            }
+            throw (RuntimeException) failure;
+          }
+          return found;
+        });
   }
 
   private ResolutionState attempt(ResolutionState previous, Model model) {
@@ -218,18 +234,20 @@ public final class DerivedTableRebuild {
 
   /** The old model cannot be read, as after an upgrade, but the sketches show what it listed. */
   private ModelRef fit(ResolutionState previous, CorpusSize size, long shards) {
-    Model model =
+    String address =
         passes.run(
             workers ->
-                ModelFitter.fit(
-                    ModelFitter.collectSample(
-                        workers, size.mentions(), new Counters(), settings.fitBytes())));
+                models.save(
+                    ModelFitter.fit(
+                        ModelFitter.collectSample(
+                            workers, size.mentions(), new Counters(), settings.fitBytes()))));
     if (previous.model() == null) {
-      sketch(passes.run(workers -> models.save(model)), shards);
+      sketch(address, shards);
     }
     return passes.run(
         workers -> {
-          Model listing = model.with(DetectCommonValuesStage.underrated(workers)).with(tuning);
+          Model listing =
+              models.load(address).with(DetectCommonValuesStage.underrated(workers)).with(tuning);
           return save(
               FindProlificEntitiesStage.addTo(listing, workers, settings, previous.generation()),
               size);
