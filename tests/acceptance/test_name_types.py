@@ -44,5 +44,17 @@ def test_a_very_long_document_is_written_as_several_filings_that_each_fit_a_line
     names = [Name(f"Ann Quill {number}", "person", 1, "é" * 600, "file:///a") for number in range(2000)]
     lines = list(filings.lines(TaggedDocument("d", None, names), revision=0))
     assert max(map(len, lines)) < 1 << 20
-    assert [json.loads(line)["doc"] for line in lines] == ["d", "d-2", "d-3", "d-4", "d-5"]
+    assert [json.loads(line)["doc"] for line in lines] == ["d", "d-2", "d-3", "d-4", "d-5", "d-6"]
     assert [it["name"] for line in lines for it in json.loads(line)["mentions"]] == [name.text for name in names]
+
+
+def test_where_a_long_document_is_divided_depends_neither_on_its_address_nor_on_types():
+    def written(kind: str, url: str) -> list[bytes]:
+        names = [Name(f"Ann Quill {number}", kind, 1, "She signed.", url) for number in range(9000)]
+        return list(filings.lines(TaggedDocument("d", None, names), revision=0))
+
+    near, far = written("person", "file:///a.pdf"), written("company", f"file:///{'archive/' * 400}a.pdf#page=7")
+    sizes = [[len(json.loads(line)["mentions"]) for line in lines] for lines in (near, far)]
+    assert len(near) > 1 and sizes[0] == sizes[1]
+    assert max(map(len, far)) < 1 << 20
+    assert all(it["_url"].endswith("/archive/a.pdf#page=7") for line in far for it in json.loads(line)["mentions"])

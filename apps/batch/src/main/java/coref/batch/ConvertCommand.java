@@ -5,6 +5,7 @@ import coref.batch.options.InputOptions;
 import coref.batch.tables.TableMentionReader;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
+import coref.model.mentions.FilingBoundaries;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import java.io.BufferedOutputStream;
@@ -26,7 +27,8 @@ import picocli.CommandLine.Spec;
 
 /**
  * Writes a file's mentions as NDJSON, so that the Python client reads a file just as the commands
- * do. It prints what the file was: {@code lines}, {@code table} or {@code table with revisions}.
+ * do. It prints what the file was: {@code lines}, {@code table} or {@code table with revisions}. A
+ * line that has to be sent in one request with the line before begins with a space.
  */
 @Command(name = "convert")
 public final class ConvertCommand implements Callable<Integer> {
@@ -46,7 +48,9 @@ public final class ConvertCommand implements Callable<Integer> {
     InputFile local = LocalFile.of(file);
     input.check(List.of(local));
     try (OutputStream lines = new BufferedOutputStream(Files.newOutputStream(out))) {
-      spec.commandLine().getOut().println(read(local, mention -> write(mention, lines)));
+      FilingBoundaries filings = new FilingBoundaries();
+      String kind = read(local, mention -> write(mention, filings.continuesLine(mention), lines));
+      spec.commandLine().getOut().println(kind);
     }
     return 0;
   }
@@ -65,8 +69,11 @@ public final class ConvertCommand implements Callable<Integer> {
     }
   }
 
-  private static void write(Mention mention, OutputStream lines) {
+  private static void write(Mention mention, boolean continuesLine, OutputStream lines) {
     try {
+      if (continuesLine) {
+        lines.write(' ');
+      }
       lines.write(MentionJson.toBytes(mention));
       lines.write('\n');
     } catch (IOException e) {

@@ -6,23 +6,29 @@ import com.fasterxml.jackson.databind.JsonNode;
 import coref.client.IngestClient.LineFormat;
 import coref.client.LineSorter.Line;
 import coref.inference.batch.InputFile;
+import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
-import java.util.stream.IntStream;
 
 /**
  * Sends one part of a base. It surveys the files, sorts them by name on disk, uploads the survey,
  * waits for those of the other parts, and sends the mentions in order as ordinary requests, in step
  * with the other parts. The service fits its first model to the surveys, so the load needs no
  * refit.
+ *
+ * <p>A filing on one line that has a revision may correct another, which only the whole line can
+ * do. Such lines follow the rest, unsorted.
  *
  * <p>Any step may be repeated, so a load that has failed is resumed by running it again.
  */
@@ -51,6 +57,8 @@ public final class BaseClient implements Closeable {
 
   private static final int FURTHER_PARTS_PER_LATE_ONE = 4;
 
+  private static final int LINE_NUMBER_BITS = 40;
+
   private final CorefClient client;
   private final IngestClient ingest;
   private final int parts;
@@ -58,6 +66,10 @@ public final class BaseClient implements Closeable {
   private final Consumer<String> progress;
   private final long startedNanos = System.nanoTime();
   private final LineSorter byName;
+
+  /** In the order of the files. */
+  private final LineSorter revisedFilings;
+
   private List<InputFile> files;
   private LineFormat format;
 
@@ -68,6 +80,7 @@ public final class BaseClient implements Closeable {
       CorefClient client, IngestClient ingest, int part, int parts, Consumer<String> progress)
       throws IOException {
     this.byName = new LineSorter(RUN_BYTES);
+    this.revisedFilings = new LineSorter(RUN_BYTES);
     this.client = client;
     this.ingest = ingest;
     this.parts = parts;
@@ -105,30 +118,41 @@ public final class BaseClient implements Closeable {
       throws IOException, InterruptedException {
     this.files = files;
     this.format = format;
-    ingest.check(
-        files, format, (batch, mentions) -> byName.addAll(linesOf(batch, survey.count(mentions))));
+    ingest.check(files, format, this::sort);
   }
 
-  private List<Line> linesOf(IngestBatch batch, PartSurvey.Places places) {
+  private void sort(IngestBatch batch, List<Mention> mentions) throws IOException {
+    PartSurvey.Places places = survey.count(mentions);
     int file = files.indexOf(batch.file(0));
-    return IntStream.range(0, batch.lines().size())
-        .mapToObj(
-            i ->
-                new Line(
-                    places.positions()[i],
-                    places.nameKeys()[i],
-                    file,
-                    batch.number(i),
-                    batch.lines().get(i)))
-        .toList();
+    Set<Long> revised = new HashSet<>();
+    for (int i = 0; i < mentions.size(); i++) {
+      if (mentions.get(i).revision() != 0 && PartyId.ofUnnumbered(mentions.get(i)).isPresent()) {
+        revised.add(batch.number(i));
+      }
+    }
+    List<Line> sorted = new ArrayList<>();
+    List<Line> whole = new ArrayList<>();
+    for (int i = 0; i < mentions.size(); i++) {
+      long number = batch.number(i);
+      boolean staysWhole = !revised.isEmpty() && revised.contains(number);
+      long position = staysWhole ? (long) file << LINE_NUMBER_BITS | number : places.positions()[i];
+      (staysWhole ? whole : sorted)
+          .add(new Line(position, places.nameKeys()[i], file, number, batch.lines().get(i)));
+    }
+    byName.addAll(sorted);
+    if (!whole.isEmpty()) {
+      revisedFilings.addAll(whole);
+    }
   }
 
   /** Returns once every mention that was {@linkplain #read read} is acknowledged. */
   public void send() throws IOException, InterruptedException {
     if (survey.endCounting()) {
       progress.accept("sampling the sources");
-      for (LineSorter.Cursor lines = byName.sorted(); lines.hasNext(); ) {
-        survey.revisit(lines.next());
+      for (LineSorter sorter : List.of(byName, revisedFilings)) {
+        for (LineSorter.Cursor lines = sorter.sorted(); lines.hasNext(); ) {
+          survey.revisit(lines.next());
+        }
       }
     }
     LineSorter.Cursor lines = byName.sorted();
@@ -136,6 +160,28 @@ public final class BaseClient implements Closeable {
       announce();
     }
     progress.accept("sending the mentions");
+    sendByName(lines);
+    ingest.send(this::sendRevisedFilings);
+  }
+
+  private void sendRevisedFilings(IngestClient.BatchConsumer batches)
+      throws IOException, InterruptedException {
+    IngestBatch batch = null;
+    for (LineSorter.Cursor lines = revisedFilings.sorted(); lines.hasNext(); ) {
+      Line line = lines.next();
+      if (batch != null && batch.endsBefore(line.number(), ingest.requestBytes())) {
+        batches.accept(batch);
+        batch = null;
+      }
+      batch = batch == null ? new IngestBatch(LineKind.MENTIONS) : batch;
+      batch.add(files.get(line.file()), line.number(), line.bytes());
+    }
+    if (batch != null) {
+      batches.accept(batch);
+    }
+  }
+
+  private void sendByName(LineSorter.Cursor lines) throws IOException, InterruptedException {
     if (parts == 1) {
       ingest.send(batches -> sendInOrder(lines, share -> true, batches));
       return;
@@ -215,7 +261,9 @@ public final class BaseClient implements Closeable {
 
   @Override
   public void close() throws IOException {
-    byName.close();
+    try (revisedFilings) {
+      byName.close();
+    }
   }
 
   private final class PacedService implements PartPacer.Service {

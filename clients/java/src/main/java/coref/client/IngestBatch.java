@@ -12,6 +12,9 @@ import java.util.List;
 final class IngestBatch {
   static final int BYTES = 1 << 20;
 
+  /** More than a filing grows to, and a line less than a gateway takes. */
+  private static final int MAX_BYTES = 30 << 20;
+
   private static final int CLIENTS_PER_STEP = 300;
   private static final int MAX_STEPS = 4;
 
@@ -42,8 +45,10 @@ final class IngestBatch {
     return BYTES * Math.max(1, Math.min(clients / CLIENTS_PER_STEP, MAX_STEPS));
   }
 
-  boolean holds(int wantedBytes) {
-    return bytes >= wantedBytes;
+  /** The mentions of a filing have one line's number, and stay in one request. */
+  boolean endsBefore(long number, int wantedBytes) {
+    boolean continuesLine = kind == LineKind.MENTIONS && number == numbers.get(numbers.size() - 1);
+    return bytes >= (continuesLine ? MAX_BYTES : wantedBytes);
   }
 
   List<byte[]> lines() {
@@ -52,10 +57,6 @@ final class IngestBatch {
 
   Object file(int index) {
     return files.get(index);
-  }
-
-  long lastNumber() {
-    return numbers.get(numbers.size() - 1);
   }
 
   long number(int index) {

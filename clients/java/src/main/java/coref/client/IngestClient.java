@@ -27,9 +27,6 @@ public final class IngestClient {
   /** So few lines are checked at a time that their mentions seldom outlive a collection. */
   private static final int CHECKED_BYTES = 128 << 10;
 
-  /** A batch grows to at most so many times its size rather than part a filing. */
-  private static final int MAX_OVERFLOW = 2;
-
   /** Reads a file as lines of NDJSON. */
   public interface LineFormat {
     LineFormat NDJSON = IngestClient::readLines;
@@ -204,10 +201,7 @@ public final class IngestClient {
       IngestBatch[] filling = {null};
       lines.read(
           (line, number) -> {
-            // The parties of a filing have one line's number, and are best admitted together.
-            if (filling[0] != null
-                && filling[0].holds(bytes)
-                && (number != filling[0].lastNumber() || filling[0].holds(MAX_OVERFLOW * bytes))) {
+            if (filling[0] != null && filling[0].endsBefore(number, bytes)) {
               batches.accept(filling[0]);
               filling[0] = null;
             }

@@ -26,7 +26,7 @@ import java.util.stream.LongStream;
 /**
  * An external merge sort of lines. Its runs are compressed blocks in one temporary file, which has
  * no name once it is open, so not even a killed process leaves it behind. Thread-safe while lines
- * are added.
+ * are added. Lines of one position stay together and in order, if one call has added them all.
  */
 final class LineSorter implements Closeable {
   private static final int BLOCK_BYTES = 64 << 10;

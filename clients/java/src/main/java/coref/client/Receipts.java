@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.FileBackedOutputStream;
+import coref.model.mentions.WithheldParties;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -79,6 +80,13 @@ public final class Receipts implements Closeable {
     for (JsonNode answer : answers) {
       conflicts += CorefClient.confirm(answer, "conflicts").asLong();
       example = example == null ? answer.path("example").textValue() : example;
+    }
+    if (example != null && example.contains(WithheldParties.INFIX)) {
+      return Optional.of(
+          ("%d mentions or lines of filings are in conflict, such as \"%s\"; /v1/conflicts lists"
+                  + " them. A new party is not stored if its filing has an erased one that the line"
+                  + " does not name, or no number left. Give the new party an \"id\".")
+              .formatted(conflicts, example));
     }
     if (conflicts > 0) {
       return Optional.of(

@@ -1,9 +1,11 @@
 package coref.replication.storage;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
 import coref.coordination.zookeeper.FailureDetector;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
+import coref.model.mentions.LineReader;
 import coref.replication.bookkeeper.StreamPositions;
 import coref.replication.bookkeeper.StreamPositions.StreamState;
 import coref.replication.bookkeeper.UnreadableLedgerDetector;
@@ -35,6 +37,7 @@ final class LedgerIngestLog implements IngestLog {
   private static final Duration ABANDONED_AFTER = Duration.ofMinutes(1);
 
   private static final int FASTEST = 1;
+  private static final int LONG_WINDOW_BITS = 22;
 
   private record LastCut(int changes, Cut cut) {}
 
@@ -157,8 +160,21 @@ final class LedgerIngestLog implements IngestLog {
     return new ByteWriter()
         .varint(batch.mentions())
         .varint(batch.bytes().length)
-        .bytes(Zstd.compress(batch.bytes(), FASTEST))
+        .bytes(compress(batch.bytes()))
         .toBytes();
+  }
+
+  /**
+   * A filing's entry may repeat a field of a whole line for each party. A bookie takes 5 MiB, so
+   * the repeats have to be found.
+   */
+  private static byte[] compress(byte[] bytes) {
+    if (bytes.length <= LineReader.MAX_LINE_BYTES) {
+      return Zstd.compress(bytes, FASTEST);
+    }
+    try (ZstdCompressCtx zstd = new ZstdCompressCtx()) {
+      return zstd.setLevel(FASTEST).setLong(LONG_WINDOW_BITS).compress(bytes);
+    }
   }
 
   private static LogEntry decode(byte[] entry) {

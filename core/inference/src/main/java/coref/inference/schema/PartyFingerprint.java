@@ -1,17 +1,9 @@
 package coref.inference.schema;
 
-import static java.util.stream.Collectors.joining;
-
 import coref.dataflow.codec.Hashes;
-import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * What an erasure keeps of a party of a one-line filing, to know the party in a correction: the
@@ -21,7 +13,6 @@ import java.util.stream.Stream;
  */
 public record PartyFingerprint(int bits) {
   private static final int MAX_LENGTH = 127;
-  private static final String LETTERS = "abcdefghijklmnopqrstuvwxyz ";
 
   public static PartyFingerprint of(String filing, Mention party) {
     long facts = Hashes.of(new TreeMap<>(party.attrs()) + "\n" + party.context());
@@ -37,56 +28,5 @@ public record PartyFingerprint(int bits) {
   /** The part that namesakes share. */
   public int nameBits() {
     return bits >>> 8;
-  }
-
-  /**
-   * Whether the party's name is the erased one with a typo, or with a word or an initial more or
-   * less. One or two in a thousand other names pass too, so this is no proof by itself.
-   */
-  public boolean fitsRespelling(String filing, Mention party) {
-    String name = String.join(" ", PartyId.plainWords(party.name()));
-    return name.length() < MAX_LENGTH
-        && spellingsOf(name)
-            .filter(other -> nameBits(filing, sortedWords(other)) == nameBits())
-            .anyMatch(
-                other -> PartyComparison.isRespelled(named(party, other), named(party, name)));
-  }
-
-  private static Stream<String> spellingsOf(String name) {
-    List<String> spellings = new ArrayList<>();
-    int[] letters = (LETTERS + name).codePoints().distinct().toArray();
-    for (int at = 0; at <= name.length(); at++) {
-      String head = name.substring(0, at);
-      String tail = name.substring(at);
-      String rest = tail.isEmpty() ? "" : tail.substring(1);
-      boolean beginsWord = at == 0 || head.endsWith(" ");
-      spellings.add(head + rest);
-      if (!rest.isEmpty()) {
-        spellings.add(head + rest.charAt(0) + tail.charAt(0) + rest.substring(1));
-      }
-      if (beginsWord) {
-        spellings.add(head + (tail.contains(" ") ? tail.substring(tail.indexOf(' ') + 1) : ""));
-      }
-      for (int codePoint : letters) {
-        String letter = Character.toString(codePoint);
-        spellings.add(head + letter + tail);
-        spellings.add(head + letter + rest);
-        if (beginsWord) {
-          spellings.add(head + letter + " " + tail);
-        }
-      }
-    }
-    return spellings.stream().filter(it -> !it.isBlank());
-  }
-
-  private static String sortedWords(String name) {
-    return Arrays.stream(name.split(" ", -1))
-        .filter(word -> !word.isEmpty())
-        .sorted()
-        .collect(joining(" "));
-  }
-
-  private static Mention named(Mention party, String name) {
-    return new Mention(party.id(), null, party.type(), name, Map.of(), null, 0, Map.of());
   }
 }

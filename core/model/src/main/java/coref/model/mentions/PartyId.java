@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -27,29 +26,17 @@ public record PartyId(String filing, int number) {
   /** The {@link #MARK} of the stand-in that is sent if a revision has no such party. */
   static final String NO_PARTIES = "0";
 
-  /** The number under which admission notes that revision. No party has it. */
+  /** The number under which admission notes a revision that no party shows. */
   public static final int EMPTY_LIST = 0;
 
-  /** The number under which a {@link #note} is stored. No party has it. */
-  public static final int GAP_NOTE = -1;
-
-  /**
-   * Admission takes so many unused numbers in a row for a filing's end, unless a note says more.
-   */
-  public static final int UNUSED_IN_A_ROW = 6;
-
-  /** Admission asks every filing for the numbers up to this one. */
-  public static final int ALWAYS_ASKED = 9;
-
-  /** A line has no room for more parties. */
+  /** Admission gives no higher one. A line has no room for more parties. */
   public static final int MAX_NUMBER = 99_999;
 
   private static final int MAX_DIGITS = Integer.toString(MAX_NUMBER).length();
 
-  /** Added to the number in a note, so that it withdraws no mention that has the note's id. */
-  private static final long NOTE_OFFSET = -(1L << 62);
-
-  private static final String NOTE_SUFFIX = "###";
+  /** The endings of the ids that admission gives. Version 0.4.0 gave numbers of any length. */
+  private static final Pattern GIVEN_ENDING =
+      Pattern.compile("(#\\d{1,9}|##\\d{0,4}#|" + WithheldParties.INFIX + "-?\\d{1,19})$");
 
   private static final Pattern MARKS = Pattern.compile("\\p{M}+");
   private static final Pattern SEPARATORS = Pattern.compile("[^\\p{L}\\p{N}]+");
@@ -64,18 +51,11 @@ public record PartyId(String filing, int number) {
   }
 
   /**
-   * Empty unless the mention brings a number of its own that admission may not ask for, and so
-   * needs a {@link #note}. Nearly every id is ruled out by its last characters.
+   * The shortest id that a party of the same filing can have, if this is one that admission gives.
+   * The limit on an id's length applies to that, so a filing has room for all of its numbers.
    */
-  public static Optional<PartyId> ofHighNumber(Mention mention) {
-    String id = mention.id();
-    int digits = id.length() - 1 - id.lastIndexOf('#');
-    return digits > 1
-            && digits <= MAX_DIGITS
-            && !mention.name().isEmpty()
-            && ofUnnumbered(mention).isEmpty()
-        ? parse(id)
-        : Optional.empty();
+  static String shortestOfItsFiling(String id) {
+    return GIVEN_ENDING.matcher(id).replaceFirst("#1");
   }
 
   /** Empty unless the mention still has to get its number. */
@@ -113,43 +93,12 @@ public record PartyId(String filing, int number) {
         && text.chars().allMatch(c -> c >= '0' && c <= '9');
   }
 
+  /** A negative number is that of one of admission's notes. */
   public String format() {
     // Senders who count from zero have DOC#0 as an id of their own.
-    return filing + (number == GAP_NOTE ? NOTE_SUFFIX : number == EMPTY_LIST ? "##" : "#" + number);
-  }
-
-  /**
-   * Has admission ask the filing for all numbers up to this one. It is a withdrawal whose first
-   * kept revision holds the number, so the highest of several notes stays.
-   */
-  public Mention note() {
-    String id = new PartyId(filing, GAP_NOTE).format();
-    return Mention.withdrawal(id, NOTE_OFFSET + number - 1, Mention.LAST_TICKET);
-  }
-
-  /** The id under which it is stored, if the withdrawal is a {@link #note}. */
-  public static Optional<PartyId> ofNote(Mention withdrawal) {
-    String id = withdrawal.id();
-    return id.endsWith(NOTE_SUFFIX) && withdrawal.ticket() == Mention.LAST_TICKET
-        ? Optional.of(new PartyId(id.substring(0, id.length() - NOTE_SUFFIX.length()), GAP_NOTE))
-        : Optional.empty();
-  }
-
-  /** The number of the {@link #note} that has left this first kept revision. */
-  public static long notedNumber(long firstKept) {
-    return Math.min(Math.floorMod(firstKept, -NOTE_OFFSET), MAX_NUMBER);
-  }
-
-  /** Parties with ids of their own leave gaps among a filing's numbers. A long one needs a note. */
-  public static Optional<Mention> noteOfGap(String filing, SortedSet<Integer> inUse) {
-    int last = 0;
-    for (int number : inUse) {
-      if (number - last > UNUSED_IN_A_ROW && inUse.last() > ALWAYS_ASKED) {
-        return Optional.of(new PartyId(filing, inUse.last()).note());
-      }
-      last = number;
-    }
-    return Optional.empty();
+    return number > 0
+        ? filing + "#" + number
+        : filing + "##" + (number == EMPTY_LIST ? "" : number == -1 ? "#" : -number + "#");
   }
 
   /** The name without regard to case, accents, punctuation and the order of its words. */

@@ -15,6 +15,7 @@ import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.admission.NumberNotes;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStore;
@@ -264,7 +265,7 @@ final class RecordSalvager {
                 it.isTombstone()
                     ? PartyId.parse(it.id()).isPresent()
                     : PartyId.ofUnnumbered(it).isPresent()
-                        || PartyId.ofHighNumber(it).isPresent()
+                        || NumberNotes.neededBy(it).isPresent()
                         || damaged.contains(sharding.shardOf(MentionInput.keyOf(it))));
     int shares = settings.passes(saved.mentionsSince(Cut.EMPTY), sharding.shards());
     Counters listParts = new Counters();

@@ -9,6 +9,7 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.corrections.PartyComparison;
 import coref.model.mentions.Mention;
+import coref.model.mentions.WithheldParties;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -131,7 +132,7 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
             (key, row) -> {
               String id = ShardLookup.idOf(row);
               if (ids.contains(BodyFingerprint.idPart(ShardLookup.keyOf(id)))) {
-                Mention body = ShardLookup.mentionOf(row);
+                Mention body = ShardLookup.mentionOf(row).without(WithheldParties.DETAILS);
                 losers
                     .computeIfAbsent(id, absent -> new ArrayList<>())
                     .add(new Loser(body, BodyFingerprint.of(body), ConflictCause.in(row)));

@@ -1,13 +1,20 @@
 package coref.store.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.stages.decisions.DecisionEvent;
+import coref.model.mentions.FilingBoundaries;
+import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * One entry of the ingest log: checked mentions in their binary form, back to back. Or else one
@@ -16,7 +23,16 @@ import java.util.function.Consumer;
 public record LogEntry(int mentions, byte[] bytes) {
   private static final int TARGET_BYTES = 256 << 10;
 
-  /** The mentions as batches, none much larger than {@value #TARGET_BYTES} bytes plus one line. */
+  /**
+   * The parties of a filing repeat its fields, which the log compresses. No line has this much that
+   * is not repeated, so a longer run of parties is no line, and may be divided.
+   */
+  private static final int MAX_UNREPEATED_BYTES = 3 * LineReader.MAX_LINE_BYTES;
+
+  /**
+   * The mentions as batches, none much larger than {@value #TARGET_BYTES} bytes plus one line. A
+   * filing on one line lies in one batch, so it is stored whole or not at all.
+   */
   public static List<LogEntry> of(Iterable<Mention> mentions) {
     List<LogEntry> batches = new ArrayList<>();
     Batcher batcher = new Batcher(batches::add);
@@ -28,27 +44,85 @@ public record LogEntry(int mentions, byte[] bytes) {
   /** Makes such batches of mentions that come one by one. */
   public static final class Batcher {
     private final Consumer<LogEntry> batches;
+    private final LongConsumer memory;
+    private final FilingBoundaries lines = new FilingBoundaries();
     private final ByteWriter out = new ByteWriter();
+
+    /** What the batch has before {@link #out}. One array would be copied as it grows. */
+    private final List<byte[]> chunks = new ArrayList<>();
+
     private int count;
+    private long unrepeated;
+    private Mention last;
 
     public Batcher(Consumer<LogEntry> batches) {
+      this(batches, bytes -> {});
+    }
+
+    /**
+     * @param memory is charged with the bytes of the batches as they grow
+     */
+    public Batcher(Consumer<LogEntry> batches, LongConsumer memory) {
       this.batches = batches;
+      this.memory = memory;
     }
 
     public void add(Mention mention) {
-      mention.writeTo(out);
-      count++;
+      boolean continuesLine = lines.continuesLine(mention);
       if (out.size() >= TARGET_BYTES) {
+        endChunk();
+      }
+      if (!chunks.isEmpty() && (!continuesLine || unrepeated > MAX_UNREPEATED_BYTES)) {
         flush();
       }
+      int before = out.size();
+      mention.writeTo(out);
+      unrepeated += out.size() - before - (continuesLine ? repeatedBytes(mention) : 0);
+      last = mention;
+      count++;
+    }
+
+    /** Those of its id, its filing and its further fields that the last mention has too. */
+    private int repeatedBytes(Mention mention) {
+      int bytes = 0;
+      if (mention.doc() != null && mention.doc().equals(last.doc())) {
+        bytes += utf8Length(mention.doc()) * (mention.id().startsWith(mention.doc()) ? 2 : 1);
+      }
+      for (Map.Entry<String, String> field : mention.extra().entrySet()) {
+        if (field.getValue().equals(last.extra().get(field.getKey()))) {
+          bytes += utf8Length(field.getKey()) + utf8Length(field.getValue());
+        }
+      }
+      return bytes;
+    }
+
+    private static int utf8Length(String text) {
+      return text.getBytes(UTF_8).length;
+    }
+
+    private void endChunk() {
+      if (out.size() > 0) {
+        memory.accept(out.size());
+        chunks.add(out.toBytes());
+        out.clear();
+      }
+    }
+
+    private byte[] joinedChunks() {
+      ByteBuffer joined = ByteBuffer.allocate(chunks.stream().mapToInt(it -> it.length).sum());
+      chunks.forEach(joined::put);
+      return joined.array();
     }
 
     /** Hands over the mentions that are in no batch yet. */
     public void flush() {
       if (count > 0) {
-        batches.accept(new LogEntry(count, out.toBytes()));
-        out.clear();
+        endChunk();
+        LogEntry batch = new LogEntry(count, chunks.size() == 1 ? chunks.get(0) : joinedChunks());
+        chunks.clear();
         count = 0;
+        unrepeated = 0;
+        batches.accept(batch);
       }
     }
   }

@@ -78,9 +78,9 @@ public record FormatVersions(
     return record >= 10;
   }
 
-  /** Whether long gaps among the numbers of a filing's parties were noted. */
+  /** Whether long gaps among the numbers of a filing's parties were noted block by block. */
   public static boolean notesGapsOfFilings(int model) {
-    return model > 36;
+    return model > 37;
   }
 
   /** Whether a source's name went in front of its filings too, unless the sender shared them. */

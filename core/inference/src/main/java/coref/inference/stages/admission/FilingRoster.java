@@ -4,10 +4,13 @@ import coref.inference.schema.BodyFingerprint;
 import coref.inference.schema.ConflictCause;
 import coref.inference.schema.ErasedId;
 import coref.inference.schema.Withdrawal;
+import coref.inference.stages.admission.PartySlots.Index;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
+import coref.model.mentions.WithheldParties;
+import coref.model.mentions.WithheldParties.Reason;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +18,23 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Numbers the parties of one filing, line after line. The first line numbers them by their places.
- * In any other, a party keeps its number wherever it stands, and a new party gets one that was
- * never in use. A higher revision withdraws the parties that it leaves out. See
- * journal/parties-of-a-filing.md.
+ * In any other:
+ *
+ * <table>
+ *   <caption>What becomes of a party</caption>
+ *   <tr><td>It matches a stored one<td>It keeps that number, wherever it stands
+ *   <tr><td>It has the name of an erased one<td>It stays erased
+ *   <tr><td>It matches nobody, and every erased one is matched<td>It gets an unused number
+ *   <tr><td>It matches nobody, and an erased one is not matched<td>It is {@linkplain
+ *       WithheldParties withheld}
+ *   <tr><td>A whole line of a higher revision leaves it out<td>It is withdrawn
+ * </table>
+ *
+ * <p>A piece of a line may add and correct parties, but withdraws none. The work for a line grows
+ * with that line and with the parties that it withdraws. See journal/parties-of-a-filing.md.
  */
 final class FilingRoster {
   /**
@@ -31,18 +44,21 @@ final class FilingRoster {
   static final String REPLACED_BY = "replaced_by";
 
   private final String filing;
-  private final NavigableMap<Integer, PartySlot> slots = new TreeMap<>();
+  private final PartySlots slots = new PartySlots();
 
-  /** The highest revision that had no party to number. */
-  private long emptiedIn = Withdrawal.NO_REVISION;
+  /** The highest revision that was noted under {@link PartyId#EMPTY_LIST}. */
+  private long noted = Withdrawal.NO_REVISION;
+
+  /** All numbers below this one are in use. */
+  private int lowestUnused = 1;
 
   FilingRoster(String filing, Collection<PartySlot> inUse) {
     this.filing = filing;
     for (PartySlot slot : inUse) {
       if (slot.number() == PartyId.EMPTY_LIST) {
-        emptiedIn = slot.firstKept();
-      } else if (slot.number() != PartyId.GAP_NOTE) {
-        slots.put(slot.number(), slot);
+        noted = slot.firstKept();
+      } else if (slot.number() > 0) {
+        slots.put(slot);
       }
     }
   }
@@ -50,112 +66,194 @@ final class FilingRoster {
   /**
    * Gives the parties under their ids, and the withdrawals.
    *
-   * @param line parties of one revision, by their places. It may be only a part of a line
+   * @param line parties of one revision, by their places. It may be only a piece of a line
    */
   void add(NavigableMap<Integer, Mention> line, Consumer<Mention> out) {
     Mention first = line.firstEntry().getValue();
-    long revision = first.revision();
     if (PartyId.isEmptyList(first)) {
-      omitAll(revision, out);
-      return;
+      slots.listedBefore(first.revision()).forEach(it -> omit(it, first.revision(), null, out));
+      note(first.revision(), out);
+    } else {
+      new Line(line, out).admit();
     }
-    int mark = PartyId.markOf(first);
-    boolean isWhole = line.size() == Math.abs(mark);
-    NavigableMap<Integer, Integer> numbers =
-        new PartyMatching(filing, line, isWhole, slots).numbers();
-    // It may be another source's filing under the same id.
-    boolean hasOnlyStrangers =
-        numbers.isEmpty() && isWhole && (first.load() == 0 || first.guarded());
-    long latest = mark > 0 ? Math.max(latestRevision(), emptiedIn) : Withdrawal.NO_REVISION;
-    boolean isOutdated = revision < latest;
-    Set<Integer> taken = new HashSet<>(numbers.values());
-    // An outdated line may name an erased party otherwise, and none of its new parties is served.
-    boolean dropsNewParties =
-        isOutdated
-            && slots.values().stream()
-                .filter(slot -> slot.erased() != null)
-                .anyMatch(slot -> slot.fingerprint() == null || !taken.contains(slot.number()));
-    boolean isHighest =
-        slots.values().stream()
-            .allMatch(it -> it.body() == null || it.body().revision() <= revision);
-    line.forEach(
-        (place, party) -> {
-          PartySlot there = slots.get(place);
-          boolean competes = isOutdated ? hasOnlyStrangers : isWhole || revision == 0;
-          boolean staysInPlace =
-              there == null
-                  || (competes && there.isListed() && there.body().revision() >= revision);
-          if (!numbers.containsKey(place) && staysInPlace && taken.add(place)) {
-            numbers.put(place, place);
-          }
-        });
-    boolean isOtherLine = isWhole && mark > 0 && !isOutdated && differsUnnoticed(line, numbers);
-    int unused =
-        1 + Math.max(slots.isEmpty() ? 0 : slots.lastKey(), taken.stream().reduce(0, Math::max));
-    for (var party : line.entrySet()) {
-      int number = numbers.getOrDefault(party.getKey(), unused);
-      boolean isNew = !slots.containsKey(number);
-      if (isNew && dropsNewParties) {
-        continue;
-      }
-      unused = Math.max(unused, number + 1);
-      taken.add(number);
-      if (isNew || isWorthSending(party.getValue(), slots.get(number), isHighest)) {
-        send(number, party.getValue(), out);
-      }
-      if (isNew && isOutdated) {
-        omit(slots.get(number), latest, null, out);
-      }
-    }
-    for (PartySlot slot : List.copyOf(slots.values())) {
-      if (mark > 0 && !taken.contains(slot.number()) && isOlder(slot, revision)) {
-        omit(
-            slot,
-            revision,
-            hasOnlyStrangers && slot.isListed() ? line.get(slot.number()) : null,
-            out);
-      }
-    }
-    // A piece of a line shows only how many parties the whole has.
-    if (isOtherLine
-        || (!isWhole
-            && mark > 0
-            && !isOutdated
-            && !PartyId.isBesideNumberedParty(first)
-            && servedIn(revision).count() > mark)) {
-      reportOtherLine(line, out);
-    }
-    PartyId.noteOfGap(filing, slots.navigableKeySet()).ifPresent(out);
   }
 
-  /**
-   * Whether the line leaves out or changes a party of its own revision, and yet none of its parties
-   * makes a conflict under the id of its place, which is where a receipt looks.
-   */
-  private boolean differsUnnoticed(
-      NavigableMap<Integer, Mention> line, Map<Integer, Integer> numbers) {
-    Mention first = line.firstEntry().getValue();
-    Map<Integer, Integer> places = new HashMap<>();
-    numbers.forEach((place, number) -> places.put(number, place));
-    boolean differs = false;
-    for (PartySlot slot : servedIn(first.revision()).toList()) {
-      Integer place = places.get(slot.number());
-      if (place == null) {
-        differs |= !PartyId.isBesideNumberedParty(first);
-      } else if (first.load() == 0 && isRival(line.get(place), slot.body())) {
-        if (place == slot.number()) {
-          return false;
+  /** One line, while it is numbered. */
+  private final class Line {
+    private final NavigableMap<Integer, Mention> parties;
+    private final Consumer<Mention> out;
+    private final Mention first;
+    private final long revision;
+    private final boolean isWhole;
+    private final long latest;
+    private final boolean isOutdated;
+
+    /** Whether it says which parties the filing has now. */
+    private final boolean isCurrent;
+
+    private final PartyMatching matching;
+
+    /** By place. */
+    private final NavigableMap<Integer, Integer> numbers;
+
+    private final Set<Integer> taken;
+
+    /** It may then be another source's filing under the same id. */
+    private final boolean hasOnlyStrangers;
+
+    Line(NavigableMap<Integer, Mention> line, Consumer<Mention> out) {
+      this.parties = new TreeMap<>(line);
+      this.out = out;
+      first = line.firstEntry().getValue();
+      revision = first.revision();
+      int mark = PartyId.markOf(first);
+      isWhole = line.size() == Math.abs(mark);
+      latest = mark > 0 ? Math.max(slots.latestRevision(), noted) : Withdrawal.NO_REVISION;
+      isOutdated = revision < latest;
+      isCurrent = isWhole && mark > 0 && !isOutdated;
+      matching = new PartyMatching(filing, line, isWhole, slots);
+      numbers = matching.numbers();
+      taken = new HashSet<>(numbers.values());
+      hasOnlyStrangers = numbers.isEmpty() && isWhole && (first.load() == 0 || first.guarded());
+    }
+
+    void admit() {
+      withholdDoubtful();
+      keepPlaces();
+      boolean isOtherLine = isCurrent && differsUnnoticed();
+      giveUnusedNumbers();
+      numbers.forEach((place, number) -> send(parties.get(place), number));
+      if (isCurrent) {
+        omitOthers();
+      }
+      if (isOtherLine) {
+        reportOtherLine();
+      }
+    }
+
+    private void withholdDoubtful() {
+      List<Integer> doubtful =
+          parties.keySet().stream()
+              .filter(it -> !numbers.containsKey(it) && matching.mayBeErased(parties.get(it)))
+              .toList();
+      withhold(doubtful, Reason.MAY_BE_ERASED);
+    }
+
+    private void withhold(List<Integer> places, Reason reason) {
+      places.forEach(parties::remove);
+      // A party that only an outdated line has would not be served, whoever it is.
+      if (!places.isEmpty() && (!isOutdated || hasOnlyStrangers)) {
+        WithheldParties.report(first, places, reason).forEach(out);
+      }
+    }
+
+    /** A new party takes the number of its place if that is free, or competes for it. */
+    private void keepPlaces() {
+      boolean competes = isOutdated ? hasOnlyStrangers : isWhole || revision == 0;
+      for (int place : parties.keySet()) {
+        PartySlot there = slots.get(place);
+        boolean staysInPlace =
+            there == null
+                || (there.body() == null && there.erased() == null)
+                || (competes && there.isListed() && there.body().revision() >= revision);
+        if (!numbers.containsKey(place) && staysInPlace && taken.add(place)) {
+          numbers.put(place, place);
         }
-        differs = true;
       }
     }
-    return differs;
-  }
 
-  private Stream<PartySlot> servedIn(long revision) {
-    return slots.values().stream()
-        .filter(
-            slot -> slot.isListed() && !slot.isWithdrawn() && slot.body().revision() == revision);
+    /** After the highest number, and once there is no room left there, in the gaps. */
+    private void giveUnusedNumbers() {
+      int highest = taken.stream().reduce(slots.highestNumber(), Math::max);
+      List<Integer> withoutNumber = new ArrayList<>();
+      for (int place : parties.keySet()) {
+        if (!numbers.containsKey(place)) {
+          int number = highest < PartyId.MAX_NUMBER ? ++highest : firstGap();
+          if (number > PartyId.MAX_NUMBER) {
+            withoutNumber.add(place);
+          } else {
+            numbers.put(place, number);
+            taken.add(number);
+          }
+        }
+      }
+      withhold(withoutNumber, Reason.NO_NUMBER_LEFT);
+    }
+
+    private int firstGap() {
+      while (slots.get(lowestUnused) != null || taken.contains(lowestUnused)) {
+        lowestUnused++;
+      }
+      return lowestUnused;
+    }
+
+    private void send(Mention party, int number) {
+      PartyId id = new PartyId(filing, number);
+      PartySlot slot = slots.get(number);
+      if (slot == null || (slot.body() == null && slot.erased() == null)) {
+        NumberNotes.ofGap(id, slots.storedBefore(number)).forEach(out);
+      }
+      if (slot == null || slot.body() == null || saysAnything(party, slot.body())) {
+        Mention numbered = party.without(PartyId.MARK).withIds(id.format(), party.doc());
+        put(number, numbered);
+        out.accept(numbered);
+      } else if (party.load() > 0 || party.ticket() > 0) {
+        // The command still brings the party back, if an earlier one has withdrawn it.
+        out.accept(slot.body().withTicket(Math.max(party.load(), party.ticket())));
+      }
+      PartySlot sent = slots.get(number);
+      if (isOutdated && sent.isListed() && sent.body().revision() < latest) {
+        omit(sent, latest, null, out);
+      }
+    }
+
+    private void omitOthers() {
+      for (PartySlot slot : slots.listedBefore(revision)) {
+        omit(slot, revision, hasOnlyStrangers ? parties.get(slot.number()) : null, out);
+      }
+      // A late line of a lower revision must bring back none of the former parties.
+      if (!slots.isEmpty(Index.FORMER_TYPE) || slots.latestRevision() != revision) {
+        note(revision, out);
+      }
+    }
+
+    /**
+     * Whether the line leaves out or changes a party of its own revision, and yet none of its
+     * parties makes a conflict under the id of its place, which is where a receipt looks.
+     */
+    private boolean differsUnnoticed() {
+      boolean differs =
+          !PartyId.isBesideNumberedParty(first)
+              && slots.anyMatch(
+                  Index.SERVED_REVISION, revision, it -> !taken.contains(it.number()));
+      for (Map.Entry<Integer, Integer> party : numbers.entrySet()) {
+        int number = party.getValue();
+        if (first.load() == 0
+            && slots.has(Index.SERVED_REVISION, revision, number)
+            && isRival(parties.get(party.getKey()), slots.get(number).body())) {
+          if (party.getKey() == number) {
+            return false;
+          }
+          differs = true;
+        }
+      }
+      return differs;
+    }
+
+    /** The withdrawal covers no revision. It only has admission list the conflict. */
+    private void reportOtherLine() {
+      parties.keySet().stream()
+          .filter(place -> slots.get(place) != null && slots.get(place).body() != null)
+          .findFirst()
+          .map(parties::get)
+          .ifPresent(
+              party ->
+                  out.accept(
+                      withdrawal(
+                          party.id(),
+                          Withdrawal.NO_REVISION,
+                          Map.of(ConflictCause.OTHER_LINE, ConflictCause.otherLineOf(party)))));
+    }
   }
 
   private static boolean isRival(Mention party, Mention stored) {
@@ -163,35 +261,14 @@ final class FilingRoster {
         != BodyFingerprint.of(stored);
   }
 
-  /** The withdrawal covers no revision. It only has admission list the conflict. */
-  private void reportOtherLine(NavigableMap<Integer, Mention> line, Consumer<Mention> out) {
-    line.keySet().stream()
-        .filter(place -> slots.containsKey(place) && slots.get(place).body() != null)
-        .findFirst()
-        .map(line::get)
-        .ifPresent(
-            party ->
-                out.accept(
-                    withdrawal(
-                        party.id(),
-                        Withdrawal.NO_REVISION,
-                        Map.of(ConflictCause.OTHER_LINE, ConflictCause.otherLineOf(party)))));
-  }
-
-  /** The revision is noted, since a lower one may still arrive. */
-  private void omitAll(long revision, Consumer<Mention> out) {
-    for (PartySlot slot : List.copyOf(slots.values())) {
-      if (isOlder(slot, revision)) {
-        omit(slot, revision, /* stranger= */ null, out);
-      }
-    }
-    emptiedIn = Math.max(emptiedIn, revision);
-    String id = new PartyId(filing, PartyId.EMPTY_LIST).format();
-    out.accept(Mention.withdrawal(id, revision - 1, Mention.LAST_TICKET));
-  }
-
-  private static boolean isOlder(PartySlot slot, long revision) {
-    return slot.body() != null && slot.body().revision() < revision && slot.firstKept() < revision;
+  /**
+   * Versions before 0.4.0 numbered each revision by place. So a number may have had another party
+   * in a lower revision, and a body of that revision must make no conflict if it says nothing new.
+   */
+  private static boolean saysAnything(Mention party, Mention stored) {
+    return party.revision() >= stored.revision()
+        || party.id().equals(stored.id())
+        || PartySlots.contentOf(party) != PartySlots.contentOf(stored);
   }
 
   /** Notes an erasure that admission will apply before the next line. */
@@ -201,59 +278,30 @@ final class FilingRoster {
       ErasedId erased =
           new ErasedId(new PartyId(filing, number).format())
               .named(slot == null ? null : slot.body());
-      slots.put(number, new PartySlot(number, null, Withdrawal.NO_REVISION, false, erased));
+      slots.put(new PartySlot(number, null, Withdrawal.NO_REVISION, false, erased));
     }
-  }
-
-  /**
-   * Versions before 0.4.0 numbered each revision by place. So a number may have had another party
-   * in a lower revision, and a body of that revision must neither give an erasure its fingerprint,
-   * nor make a conflict if it says nothing new.
-   */
-  private static boolean isWorthSending(Mention party, PartySlot slot, boolean isHighest) {
-    if (slot.body() == null) {
-      return isHighest || slot.erased() == null || slot.fingerprint() != null;
-    }
-    return party.revision() >= slot.body().revision()
-        || party.id().equals(slot.body().id())
-        || !PartyMatching.contentOf(party).equals(PartyMatching.contentOf(slot.body()));
-  }
-
-  /** The revision of the whole filing. A single party may have been given a higher one. */
-  private long latestRevision() {
-    return slots.values().stream()
-        .filter(PartySlot::isListed)
-        .mapToLong(slot -> slot.body().revision())
-        .min()
-        .orElseGet(
-            () ->
-                slots.values().stream()
-                    .filter(slot -> slot.fingerprint() != null)
-                    .mapToLong(slot -> slot.erased().revision())
-                    .max()
-                    .orElse(Withdrawal.NO_REVISION));
-  }
-
-  private void send(int number, Mention party, Consumer<Mention> out) {
-    Mention numbered =
-        party.without(PartyId.MARK).withIds(new PartyId(filing, number).format(), party.doc());
-    put(number, numbered);
-    out.accept(numbered);
   }
 
   /** Notes a body that admission will store before the next line. */
   void put(int number, Mention numbered) {
     PartySlot known = slots.get(number);
     slots.put(
-        number,
         known == null
             ? new PartySlot(number, numbered, Withdrawal.NO_REVISION, false, null)
             : known.with(numbered));
   }
 
+  private void note(long revision, Consumer<Mention> out) {
+    if (revision > noted) {
+      noted = revision;
+      String id = new PartyId(filing, PartyId.EMPTY_LIST).format();
+      out.accept(Mention.withdrawal(id, revision - 1, Mention.LAST_TICKET));
+    }
+  }
+
   /** {@code stranger} is null unless the party is to be listed as a conflict. */
   private void omit(PartySlot slot, long revision, Mention stranger, Consumer<Mention> out) {
-    slots.put(slot.number(), slot.omittedBy(revision));
+    slots.put(slot.omittedBy(revision));
     Map<String, String> cause =
         stranger == null
             ? Map.of()

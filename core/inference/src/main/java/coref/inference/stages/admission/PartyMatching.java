@@ -1,103 +1,137 @@
 package coref.inference.stages.admission;
 
+import coref.dataflow.codec.Hashes;
 import coref.inference.schema.PartyFingerprint;
+import coref.inference.stages.admission.PartySlots.Index;
 import coref.model.corrections.PartyComparison;
-import coref.model.mentions.FilingJson;
 import coref.model.mentions.Mention;
-import coref.model.mentions.MentionJson;
-import coref.model.mentions.PartyId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
 
 /**
  * Finds the parties of one line of a filing among the numbers that the filing has in use. The
  * surest rule goes first. A doubtful party is left unmatched: a new number loses no body, whereas a
- * wrong one would put a stranger under the decisions on that number.
+ * wrong one would put a stranger under the decisions on that number. An erased party is known by
+ * its exact name alone.
  */
 final class PartyMatching {
-  /** Bounds the time for a long filing in which every party has changed. */
+  /** Bounds the time for a party, by each rule. */
   private static final int MAX_COMPARISONS = 64;
 
-  private static final int MAX_ERASED_IN_A_ROW = 3;
+  private static final BiPredicate<Mention, PartySlot> ANY = (party, slot) -> true;
 
+  private final String filing;
+  private final PartySlots slots;
   private final boolean isWhole;
-  private final NavigableMap<Integer, Mention> parties;
-  private final NavigableMap<Integer, PartySlot> free;
+  private final NavigableMap<Integer, Mention> unmatched;
   private final NavigableMap<Integer, Integer> numbers = new TreeMap<>();
+  private final Set<Integer> taken = new HashSet<>();
+  private final Set<Integer> erasedByNameAlone = new HashSet<>();
+  private int erasedMatched;
 
-  /** Both are by their numbers, which for the parties are their places in the line. */
+  /**
+   * @param line the parties by their places
+   */
   PartyMatching(
-      String filing,
-      NavigableMap<Integer, Mention> line,
-      boolean isWhole,
-      NavigableMap<Integer, PartySlot> slots) {
+      String filing, NavigableMap<Integer, Mention> line, boolean isWhole, PartySlots slots) {
+    this.filing = filing;
+    this.slots = slots;
     this.isWhole = isWhole;
-    parties = new TreeMap<>(line);
-    free = new TreeMap<>(slots);
+    unmatched = new TreeMap<>(line);
     long revision = line.firstEntry().getValue().revision();
     // The first line of a filing may come in pieces, and may name a party twice.
-    boolean isPieceOfFirstLine =
-        !isWhole
-            && slots.values().stream()
-                .allMatch(it -> it.body() == null || it.body().revision() == revision);
-    if (isPieceOfFirstLine) {
-      parties.keySet().retainAll(slots.keySet());
+    Map<Integer, Mention> furtherPieces = new TreeMap<>();
+    if (!isWhole && slots.areAllOf(revision)) {
+      furtherPieces.putAll(line);
+      furtherPieces.keySet().removeIf(place -> slots.get(place) != null);
+      furtherPieces.keySet().forEach(unmatched::remove);
     }
     // A party that is named twice may have a withdrawn number too, which a repeat must not take.
     match(
-        slot ->
-            slot.body() == null || slot.body().revision() != revision
-                ? null
-                : contentOf(slot.body()),
-        PartyMatching::contentOf,
-        (party, slot) -> true);
-    match(
-        slot -> slot.body() == null ? null : contentOf(slot.body()),
-        PartyMatching::contentOf,
-        (party, slot) -> true);
+        Index.CONTENT_IN_REVISION, party -> Hashes.of(PartySlots.contentOf(party), revision), ANY);
+    if (isWhole && isRepeat()) {
+      List.copyOf(unmatched.keySet()).forEach(place -> pair(place, slots.get(place)));
+    }
+    match(Index.CONTENT, PartySlots::contentOf, ANY);
     // An erased party that has not changed must not pass for a namesake that has.
+    match(Index.FINGERPRINT, party -> PartyFingerprint.of(filing, party).bits(), ANY);
     match(
-        PartySlot::fingerprint, party -> PartyFingerprint.of(filing, party), (party, slot) -> true);
-    match(
-        slot -> slot.body() == null ? null : PartyId.plainName(slot.body().name()),
-        party -> PartyId.plainName(party.name()),
+        Index.NAME,
+        PartySlots::nameOf,
         (party, slot) ->
             mayCorrect(party, slot) && !PartyComparison.areStrangers(party, slot.body()));
-    Map<Integer, Mention> furtherPieces = new TreeMap<>(isPieceOfFirstLine ? line : Map.of());
-    furtherPieces.keySet().removeAll(slots.keySet());
-    parties.putAll(furtherPieces);
-    match(
-        slot -> slot.fingerprint() == null ? null : slot.fingerprint().nameBits(),
-        party -> PartyFingerprint.of(filing, party).nameBits(),
-        (party, slot) -> true);
-    parties.keySet().removeAll(furtherPieces.keySet());
-    match(
-        slot -> slot.body() == null ? null : slot.body().type(),
-        Mention::type,
-        (party, slot) ->
-            mayCorrect(party, slot) && PartyComparison.isRespelled(party, slot.body()));
-    matchBetweenNeighbours(
-        slot -> slot.fingerprint() != null,
-        (party, slot) -> slot.fingerprint().fitsRespelling(filing, party));
-    // An erasure by an earlier version has kept no fingerprint, so the place alone decides.
-    matchBetweenNeighbours(
-        slot -> slot.body() == null && slot.fingerprint() == null, (party, slot) -> true);
+    unmatched.putAll(furtherPieces);
+    match(Index.ERASED_NAME, party -> PartyFingerprint.of(filing, party).nameBits(), ANY);
+    furtherPieces.keySet().forEach(unmatched::remove);
+    for (Index parties : List.of(Index.LISTED_TYPE, Index.FORMER_TYPE)) {
+      match(
+          parties,
+          party -> party.type().ordinal(),
+          (party, slot) ->
+              mayCorrect(party, slot) && PartyComparison.isRespelled(party, slot.body()));
+    }
+    if (isWhole && erasedMatched > 0) {
+      line.forEach(this::unpairIfStoredNamesakeIsMissing);
+    }
   }
 
   /** For the place of each party that was found, its number. */
   NavigableMap<Integer, Integer> numbers() {
     return numbers;
+  }
+
+  /** Whether a party that was not found may be an erased one: under another name, or once more. */
+  boolean mayBeErased(Mention party) {
+    if (slots.erased() == 0) {
+      return false;
+    }
+    PartyFingerprint fingerprint = PartyFingerprint.of(filing, party);
+    return erasedMatched < slots.erased()
+        || slots.find(Index.FINGERPRINT, fingerprint.bits()).hasNext()
+        || erasedByNameAlone.contains(fingerprint.nameBits());
+  }
+
+  /** A party with an erased one's name may as well be a namesake whom the line otherwise lacks. */
+  private void unpairIfStoredNamesakeIsMissing(int place, Mention party) {
+    Integer number = numbers.get(place);
+    if (number != null
+        && slots.get(number).erased() != null
+        && new Candidates(slots.find(Index.NAME, PartySlots.nameOf(party)))
+            .first(slot -> slot.isListed() && !PartyComparison.areStrangers(party, slot.body()))
+            .isPresent()) {
+      numbers.remove(place);
+      erasedMatched--;
+    }
+  }
+
+  /**
+   * Whether this is the stored line again, whose other places are erased without a fingerprint.
+   * Versions before 0.4.0 kept none, and numbered by place.
+   */
+  private boolean isRepeat() {
+    if (numbers.isEmpty() || !unmatched.keySet().stream().allMatch(this::isErasedUnnamed)) {
+      return false;
+    }
+    long revision = slots.get(numbers.firstEntry().getValue()).body().revision();
+    return revision == slots.latestRevision()
+        && numbers.entrySet().stream().allMatch(it -> it.getKey().equals(it.getValue()))
+        && !slots.anyMatch(Index.LISTED_REVISION, revision, it -> !taken.contains(it.number()));
+  }
+
+  private boolean isErasedUnnamed(int number) {
+    PartySlot slot = slots.get(number);
+    return slot != null && slot.erased() != null && slot.fingerprint() == null;
   }
 
   /**
@@ -111,70 +145,60 @@ final class PartyMatching {
 
   /** Pairs those that have one key and pass the test. Parties that have not moved choose first. */
   private void match(
-      Function<PartySlot, Object> keyOfSlot,
-      Function<Mention, Object> keyOfParty,
-      BiPredicate<Mention, PartySlot> test) {
-    if (parties.isEmpty() || free.isEmpty()) {
+      Index index, ToLongFunction<Mention> keyOf, BiPredicate<Mention, PartySlot> test) {
+    if (slots.isEmpty(index)) {
       return;
     }
-    Map<Object, Set<PartySlot>> byKey = new HashMap<>();
-    free.values()
-        .forEach(
-            slot ->
-                byKey
-                    .computeIfAbsent(keyOfSlot.apply(slot), key -> new LinkedHashSet<>())
-                    .add(slot));
-    for (boolean inPlace : List.of(true, false)) {
-      for (int place : new ArrayList<>(parties.keySet())) {
-        Mention party = parties.get(place);
-        Set<PartySlot> alike = byKey.getOrDefault(keyOfParty.apply(party), new LinkedHashSet<>());
-        (inPlace ? Stream.ofNullable(free.get(place)).filter(alike::contains) : alike.stream())
-            .limit(MAX_COMPARISONS)
-            .filter(slot -> test.test(party, slot))
-            .findFirst()
-            .ifPresent(
-                slot -> {
-                  alike.remove(slot);
-                  pair(place, slot.number());
-                });
+    Map<Integer, Long> keysOfMoved = new TreeMap<>();
+    for (int place : List.copyOf(unmatched.keySet())) {
+      Mention party = unmatched.get(place);
+      long key = keyOf.applyAsLong(party);
+      if (!taken.contains(place)
+          && slots.has(index, key, place)
+          && test.test(party, slots.get(place))) {
+        pair(place, slots.get(place));
+      } else {
+        keysOfMoved.put(place, key);
       }
     }
+    Map<Long, Candidates> byKey = new HashMap<>();
+    keysOfMoved.forEach(
+        (place, key) ->
+            byKey
+                .computeIfAbsent(key, absent -> new Candidates(slots.find(index, key)))
+                .first(slot -> test.test(unmatched.get(place), slot))
+                .ifPresent(slot -> pair(place, slot)));
   }
 
-  /** Pairs a party that is otherwise new with a slot that lies between the same neighbours. */
-  private void matchBetweenNeighbours(
-      Predicate<PartySlot> isCandidate, BiPredicate<Mention, PartySlot> test) {
-    TreeSet<Integer> candidates = new TreeSet<>();
-    free.values().stream().filter(isCandidate).forEach(slot -> candidates.add(slot.number()));
-    for (int place : new ArrayList<>(parties.keySet())) {
-      Map.Entry<Integer, Integer> previous = numbers.lowerEntry(place);
-      Map.Entry<Integer, Integer> next = numbers.higherEntry(place);
-      int after = previous == null ? 0 : previous.getValue();
-      int before = next == null ? Integer.MAX_VALUE : next.getValue();
-      Stream.concat(
-              Stream.of(place).filter(candidates::contains),
-              candidates.tailSet(after, false).stream().limit(MAX_ERASED_IN_A_ROW))
-          .filter(number -> after < number && number < before)
-          .filter(number -> test.test(parties.get(place), free.get(number)))
-          .findFirst()
-          .ifPresent(
-              number -> {
-                candidates.remove(number);
-                pair(place, number);
-              });
+  private void pair(int place, PartySlot slot) {
+    numbers.put(place, slot.number());
+    taken.add(slot.number());
+    Mention party = unmatched.remove(place);
+    erasedMatched += slot.erased() == null ? 0 : 1;
+    if (slot.fingerprint() != null
+        && !slot.fingerprint().equals(PartyFingerprint.of(filing, party))) {
+      erasedByNameAlone.add(slot.fingerprint().nameBits());
     }
   }
 
-  private void pair(int place, int number) {
-    numbers.put(place, number);
-    parties.remove(place);
-    free.remove(number);
-  }
+  /** The first slots of one key that no party has taken. */
+  private final class Candidates {
+    private final List<PartySlot> window = new ArrayList<>();
+    private final Iterator<PartySlot> rest;
 
-  /** What a body says of its party, without what it has from the filing. */
-  static Mention contentOf(Mention body) {
-    Map<String, String> own = new HashMap<>(MentionJson.withoutLayout(body).extra());
-    own.keySet().removeIf(key -> key.equals(FilingJson.OTHER_FIELDS) || Mention.isDateField(key));
-    return new Mention("", null, body.type(), body.name(), body.attrs(), body.context(), 0, own);
+    Candidates(Iterator<PartySlot> all) {
+      rest = all;
+    }
+
+    Optional<PartySlot> first(Predicate<PartySlot> test) {
+      window.removeIf(slot -> taken.contains(slot.number()));
+      while (window.size() < MAX_COMPARISONS && rest.hasNext()) {
+        PartySlot slot = rest.next();
+        if (!taken.contains(slot.number())) {
+          window.add(slot);
+        }
+      }
+      return window.stream().filter(test).findFirst();
+    }
   }
 }

@@ -36,20 +36,14 @@ record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, 
         new PartySlot(id.number(), body, firstKept, lookup.isWithdrawn(handle), null));
   }
 
-  /** For a {@link PartyId#note} that is not stored yet. */
-  static PartySlot ofNote(Mention note) {
-    long firstKept = Withdrawal.none(note.id()).and(note).firstKept();
-    return new PartySlot(PartyId.GAP_NOTE, null, firstKept, false, null);
+  /** For one of the {@link NumberNotes} that is not stored yet. */
+  static PartySlot ofNote(PartyId id, Mention note) {
+    return new PartySlot(id.number(), null, note.revision() + 1, false, null);
   }
 
   /** Null unless the party is erased, and its erasure has kept one. */
   PartyFingerprint fingerprint() {
     return erased == null ? null : erased.fingerprint();
-  }
-
-  /** The highest number that this shows to be in use. */
-  long highestNumber() {
-    return number == PartyId.GAP_NOTE ? PartyId.notedNumber(firstKept) : number;
   }
 
   /** Whether it has a body that no revision of the filing has left out. */
@@ -63,10 +57,13 @@ record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, 
 
   /** After a body has been sent to it. */
   PartySlot with(Mention sent) {
-    if (body == null || body.revision() > sent.revision()) {
+    if (erased != null) {
+      return new PartySlot(number, null, firstKept, false, erased.named(sent));
+    }
+    if (body != null && body.revision() > sent.revision()) {
       return this;
     }
-    if (body.revision() < sent.revision()) {
+    if (body == null || body.revision() < sent.revision()) {
       return new PartySlot(number, sent, firstKept, false, erased);
     }
     boolean wins =

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 /**
  * Sends each mention of the source to the shard of its id.
  *
- * @param sendsNotes whether it also sends the {@link PartyId#note}s that they need
+ * @param sendsNotes whether it also sends the {@link NumberNotes} that they need
  */
 public record ReadMentionsStage(
     MentionInput input,
@@ -94,7 +94,7 @@ public record ReadMentionsStage(
     long[] read = {0};
     DetectCommonValuesStage.OccurrenceSender uses =
         modelToCheck == null ? null : modelToCheck.sender();
-    PartyNumbering.NoteSender notes = new PartyNumbering.NoteSender(exchange);
+    NumberNotes.Sender notes = new NumberNotes.Sender(exchange);
     Consumer<PartyId> offerNote = notes::offer;
     input.readWithEpochs(
         shard.index(),
@@ -120,7 +120,7 @@ public record ReadMentionsStage(
             SentBody.send(key, epoch, body, exchange);
           }
           if (sendsNotes) {
-            PartyId.ofHighNumber(mention).ifPresent(offerNote);
+            NumberNotes.neededBy(mention).ifPresent(offerNote);
           }
           read[0]++;
           if (mention.isTombstone() || mention.isWithdrawal()) {

@@ -12,17 +12,17 @@ import coref.dataflow.Shard;
 import coref.dataflow.Stage;
 import coref.dataflow.Workers;
 import coref.dataflow.codec.ByteWriter;
-import coref.inference.schema.ErasedId;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.AdmitMentionsStage;
+import coref.inference.stages.admission.NumberNotes;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Stores each {@link PartyId#noteOfGap} that a record of version 0.3.0 or earlier lacks. */
+/** Stores the {@link NumberNotes} that a record of version 0.4.0 or earlier lacks. */
 public final class NoteFilingGaps {
   private static final Channel<String> PARTY_IDS =
       Channel.of("stored_party_ids", (id, out) -> out.string(id), in -> in.string());
@@ -47,8 +47,9 @@ public final class NoteFilingGaps {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(InferenceTables.MENTIONS, (handle, row) -> send(ShardLookup.idOf(row), exchange));
+      shard.scan(InferenceTables.ERASED, (handle, row) -> send(ShardLookup.idOf(row), exchange));
       shard.scan(
-          InferenceTables.ERASED, (handle, row) -> send(ErasedId.fromRow(row).id(), exchange));
+          InferenceTables.WITHDRAWALS, (handle, row) -> send(ShardLookup.idOf(row), exchange));
     }
 
     private static boolean send(String id, Exchange exchange) {
@@ -78,7 +79,7 @@ public final class NoteFilingGaps {
                           mapping(PartyId::number, toCollection(TreeSet::new))))
                   .forEach(
                       (filing, numbers) ->
-                          PartyId.noteOfGap(filing, numbers).ifPresent(it -> send(it, exchange))));
+                          NumberNotes.ofGaps(filing, numbers).forEach(it -> send(it, exchange))));
     }
 
     private static void send(Mention note, Exchange exchange) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.dataflow.InMemoryWorkers;
+import coref.dataflow.Table;
 import coref.inference.TestPopulation;
 import coref.inference.context.CounterNames;
 import coref.inference.schema.ErasedId;
@@ -15,6 +16,7 @@ import coref.inference.stages.rebuild.NoteFilingGaps;
 import coref.model.mentions.FilingJson;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
+import coref.model.mentions.WithheldParties;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -73,14 +75,28 @@ final class PartyNumberingTest {
   }
 
   @Test
-  void anErasureOfAnEarlierVersionIsKnownByItsNeighbours() {
+  void anErasureOfAnEarlierVersionIsKnownOnlyByItsPlaceInARepeat() {
     admit(line(0, "Ann Lee", "Eve Roy", "Bob Day"));
     eraseAsAnEarlierVersion("f#2");
+    admit(line(1, "Ann Lee", "Eve Roy", "Bob Day", "Gus Orr"));
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 3, "Bob Day"));
+    assertThat(withheld()).containsExactly("[2,4]");
 
-    admit(line(1, "Ann Lee", "Bob Day", "Gus Orr"));
+    admit(line(1, "Ann Lee", "Eve Roy", "Bob Day"));
     admit(line(2, "Eve Roy", "Bob Day", "Gus Orr"));
     admit(line(3, "Bob Day", "Gus Orr", "Eve Roy", "Cy Fox"));
     assertThat(served()).isEqualTo(Map.of(3, "Bob Day", 4, "Gus Orr", 5, "Cy Fox"));
+    assertThat(conflicts).isEqualTo(1);
+  }
+
+  @Test
+  void anErasureWhoseFilingHasLostThePartyKeepsItOut() {
+    admit(line(0, "Ann Lee", "Bob Day"));
+    admit(List.of(Mention.tombstone("f#70")));
+    admit(line(1, "Eve Roy", "Ann Lee", "Bob Day"));
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Day"));
+    assertThat(withheld()).containsExactly("[1]");
   }
 
   @Test
@@ -155,6 +171,7 @@ final class PartyNumberingTest {
     "Jon Smithers, John Smithers",
     "Peter Smithres, Peter Smithers",
     "Peter Smythers, 'SMITHERS, Peter'",
+    "Peggy Holt, Margarethe Vanderstraaten",
     "Peter Smithers, Peter Alan Smithers",
     "Peter A. Smithers, Peter Smithers"
   })
@@ -163,17 +180,23 @@ final class PartyNumberingTest {
     admit(List.of(Mention.tombstone("f#2")));
     admit(line(1, "Gus Orr", "Ann Lee", corrected, "Bob Day"));
 
-    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 3, "Bob Day", 4, "Gus Orr"));
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 3, "Bob Day"));
+    assertThat(withheld()).containsExactly("[1,3]");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"Gus Orr", "Peter Lee", "Mario Lee", "Maria Fox"})
-  void aNewPartyMayTakeThePlaceOfAnErasedOne(String name) {
+  void aNewPartyInThePlaceOfAnErasedOneIsReportedUntilItHasAnId(String name) {
     admit(line(0, "Maria Lee", "Bob Day"));
     admit(List.of(Mention.tombstone("f#1")));
     admit(line(1, name, "Bob Day"));
+    admit(line(1, name, "Bob Day"));
+    assertThat(served()).isEqualTo(Map.of(2, "Bob Day"));
+    assertThat(withheld()).containsExactly("[1]");
 
+    admit(line(1, name + "\",\"id\":\"f#3", "Bob Day"));
     assertThat(served()).isEqualTo(Map.of(2, "Bob Day", 3, name));
+    assertThat(conflicts).isEqualTo(1);
   }
 
   @Test
@@ -182,20 +205,128 @@ final class PartyNumberingTest {
     admit(line(1, "Peter Smithers"));
     admit(List.of(Mention.tombstone("f#1")));
     admit(line(0, "P. Smithers"));
-    admit(line(2, "Gus Orr"));
+    admit(line(2, "Gus Orr", "Peter Smithers"));
 
     assertThat(served()).isEqualTo(Map.of(2, "Gus Orr"));
   }
 
   @Test
-  void anErasedPartyIsToldFromItsNamesakes() {
-    admit(line(0, "Jo Day/1950-01-02", "Jo Day", "Cy Fox"));
+  void anErasedPartyIsToldFromANamesakeByItsAttributes() {
+    admit(line(0, "Jo Day@Hull", "Jo Day", "Cy Fox"));
     admit(List.of(Mention.tombstone("f#1")));
-    admit(line(1, "Jo Day/1950-01-02", "Cy Fox"));
+    admit(line(1, "Jo Day@Hull", "Cy Fox"));
     assertThat(served()).containsOnlyKeys(3);
 
-    admit(line(2, "Jo Day/1980-11-23", "Jo Day", "Jo Day/1950-01-02", "Cy Fox"));
+    admit(line(2, "Jo Day@Leeds/1980-11-23", "Jo Day", "Jo Day@Hull", "Cy Fox"));
     assertThat(served()).containsOnlyKeys(2, 3, 4);
+    assertThat(rowsOf(InferenceTables.MENTIONS).toString())
+        .contains("Leeds")
+        .doesNotContain("Hull");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Jo Day/1950-01-02, Jo Day/1980-11-23, Jo Day/1950-01-02",
+    "Jo Day@Hull, Jo Day@Hull, Jo Day@Hull",
+    "Jo Day@Hull, Jo Day@Leeds, Jo Day@York"
+  })
+  void neitherOfTwoThatMayBeTheErasedPartyIsStored(String erased, String one, String other) {
+    admit(line(0, erased, "Cy Fox"));
+    admit(List.of(Mention.tombstone("f#1")));
+    admit(line(1, one, other, "Cy Fox"));
+
+    assertThat(served()).containsOnlyKeys(2);
+    assertThat(withheld()).containsExactly("[2]");
+  }
+
+  @Test
+  void aCorrectedNamesakeDoesNotPassForTheErasedPartyInSilence() {
+    admit(line(0, "Jo Day/1950-01-02", "Jo Day/1980", "Cy Fox"));
+    admit(List.of(Mention.tombstone("f#1")));
+    admit(line(1, "Jo Day/1980-11-23", "Cy Fox"));
+
+    assertThat(withheld()).containsExactly("[1]");
+  }
+
+  @Test
+  void twoLinesOfOneRevisionAreNotMixed() {
+    admit(line(0, "Ann Lee", "Bob Day"));
+    admit(
+        Stream.of(line(1, "Ann Lee", "Bob Day"), line(1, "Bob Day", "Ann Lee"))
+            .flatMap(List::stream)
+            .toList());
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Day"));
+  }
+
+  @Test
+  void aCommandBringsBackAPartyWhoseBodyItHasNothingToAddTo() {
+    admit(line(1, "Ann Lee", "Bob Day"));
+    admit(line(2, "Bob Day"));
+    admit(line(3, "Bob Day"));
+    admit(List.of(Mention.withdrawal("f#2", 3, 7)));
+    admit(line(2, "Bob Day").stream().map(it -> it.withTicket(6)).toList());
+    assertThat(served()).isEmpty();
+
+    admit(line(2, "Bob Day").stream().map(it -> it.withTicket(8)).toList());
+    assertThat(served()).isEqualTo(Map.of(2, "Bob Day"));
+  }
+
+  @Test
+  void numbersComeFromTheGapsOnceTheHighestIsInUse() {
+    admit(List.of(plain("Ann Lee", "f#1"), plain("Bob Day", "f#" + PartyId.MAX_NUMBER)));
+    admit(line(1, "Cy Fox", "Bob Day", "Ann Lee"));
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Cy Fox", 99_999, "Bob Day"));
+  }
+
+  @Test
+  void aPartyForWhichNoNumberIsLeftIsReported() {
+    admit(
+        IntStream.rangeClosed(1, PartyId.MAX_NUMBER)
+            .mapToObj(
+                n -> new Mention("f#" + n, "f", Mention.Type.COMPANY, "Co " + n, Map.of(), null))
+            .toList());
+    admit(line(1, "Bob Day"));
+
+    assertThat(served().keySet()).allMatch(number -> number <= PartyId.MAX_NUMBER);
+    assertThat(withheld()).containsExactly("[1]");
+  }
+
+  @Test
+  void everyNumberIsFoundWithFewLookUps() {
+    for (int number = 1; number <= PartyId.MAX_NUMBER; number += number < 5100 ? 1 : 49) {
+      PartyId party = new PartyId("f", number);
+      Map<Integer, PartySlot> stored = new TreeMap<>();
+      stored.put(number, new PartySlot(number, null, 0, false, null));
+      for (Mention note : NumberNotes.ofGap(party, 0)) {
+        PartyId node = NumberNotes.idOf(note).orElseThrow();
+        stored.put(node.number(), PartySlot.ofNote(node, note));
+      }
+      NumberSearch search = new NumberSearch();
+      List<PartySlot> found = new ArrayList<>();
+      int lookUps = 0;
+      for (int[] asked; (asked = search.next(List.of(), found, List.of())).length > 0; ) {
+        lookUps += asked.length;
+        IntStream.of(asked).filter(stored::containsKey).forEach(it -> found.add(stored.get(it)));
+      }
+
+      assertThat(found).as("%s", party).contains(stored.get(number));
+      assertThat(lookUps).as("%s", party).isLessThan(260);
+    }
+  }
+
+  @Test
+  void aLineSendsNothingToPartiesThatHaveLeftBefore() {
+    FilingRoster roster = new FilingRoster("f", List.of());
+    for (int revision = 1; revision <= 300; revision++) {
+      List<Mention> parties =
+          line(
+              revision, "Ann Lee", "Bob Day@Town " + revision + "/" + (1700 + revision) + "-01-01");
+      List<Mention> sent = new ArrayList<>();
+      roster.add(new TreeMap<>(Map.of(1, parties.get(0), 2, parties.get(1))), sent::add);
+      assertThat(sent).hasSizeLessThanOrEqualTo(4);
+    }
   }
 
   @Test
@@ -239,7 +370,7 @@ final class PartyNumberingTest {
             line(1, "Ann Lee", "Bob Day"),
             List.of(Mention.tombstone("f#2")),
             line(0, "Ann Lee", "Cy Fox"),
-            line(2, "Ann Lee", "Cy Fox", "Di Orr"));
+            line(2, "Ann Lee", "Cy Fox", "Di Orr", "Bob Day"));
     epochs.forEach(this::admit);
     Map<Integer, String> first = served();
     startAfresh();
@@ -379,7 +510,7 @@ final class PartyNumberingTest {
 
   @Test
   void aNoteDoesNotWithdrawAMentionThatHasItsId() {
-    String id = new PartyId("f", PartyId.GAP_NOTE).format();
+    String id = new PartyId("f", NumberNotes.ROOT).format();
     admit(List.of(plain("Ann Lee", id), plain("Bob Day", "f#22")));
 
     long key = ShardLookup.keyOf(id);
@@ -432,12 +563,12 @@ final class PartyNumberingTest {
   }
 
   @Test
-  void soIsSuchALineThatComesInPieces() {
+  void aPieceOfSuchALineListsNoConflict() {
     admit(line(0, "Ann Lee", "Bob Day", "Cy Fox"));
     line(0, "Ann Lee", "Bob Day").forEach(party -> admit(List.of(party)));
 
     assertThat(served()).hasSize(3);
-    assertThat(conflicts).as("one for each piece").isEqualTo(2);
+    assertThat(conflicts).isZero();
   }
 
   @Test
@@ -506,14 +637,15 @@ final class PartyNumberingTest {
         });
   }
 
-  /** A name may be followed by a slash and a date of birth. */
+  /** A name may be followed by an @ and a city, and then by a slash and a date of birth. */
   private static List<Mention> line(long revision, String... parties) {
     String mentions =
         Stream.of(parties)
             .map(
                 it ->
                     "{\"type\":\"person\",\"name\":\"%s\"}"
-                        .formatted(it.replace("/", "\",\"dob\":\"")))
+                        .formatted(it.replace("/", "\",\"dob\":\""))
+                        .replaceFirst("@([^\"]*)\"", "\",\"attrs\":{\"city\":\"$1\"}"))
             .collect(joining(","));
     byte[] json =
         "{\"doc\":\"f\",\"revision\":%d,\"mentions\":[%s]}"
@@ -526,10 +658,14 @@ final class PartyNumberingTest {
     admit(TestPopulation.source(mentions));
   }
 
-  /** A pass without a search. */
   private void admit(MentionInput input) {
+    conflicts += admit(input, workers);
+  }
+
+  /** A pass without a search. Returns how many conflicts it adds. */
+  static long admit(MentionInput input, InMemoryWorkers workers) {
     new ReadMentionsStage(input, Integer.MAX_VALUE, null).runOn(workers);
-    conflicts += workers.run(new AdmitMentionsStage(0)).get(CounterNames.CONFLICTS);
+    long conflicts = workers.run(new AdmitMentionsStage(0)).get(CounterNames.CONFLICTS);
     workers.run(
         (shard, exchange, sums) -> {
           List<Long> leaving = new ArrayList<>();
@@ -538,22 +674,35 @@ final class PartyNumberingTest {
           shard.clear(InferenceTables.ERASING);
           shard.clear(InferenceTables.CHANGES);
         });
+    return conflicts;
   }
 
   private Map<Integer, String> served() {
     Map<Integer, String> names = new TreeMap<>();
-    for (int shard = 0; shard < workers.sharding().shards(); shard++) {
-      workers
-          .rows(shard)
-          .scan(
-              InferenceTables.MENTIONS,
-              (handle, row) -> {
-                Mention party = ShardLookup.mentionOf(row);
-                assertThat(party.extra()).doesNotContainKey(PartyId.MARK);
-                names.put(PartyId.parse(party.id()).orElseThrow().number(), party.name());
-                return true;
-              });
+    for (Mention party : rowsOf(InferenceTables.MENTIONS)) {
+      assertThat(party.extra()).doesNotContainKey(PartyId.MARK);
+      names.put(PartyId.parse(party.id()).orElseThrow().number(), party.name());
     }
     return names;
+  }
+
+  /** The places that each conflict of withheld parties names. */
+  private List<String> withheld() {
+    return rowsOf(InferenceTables.CONFLICTS).stream()
+        .flatMap(it -> Stream.ofNullable(it.extra().get(WithheldParties.DETAILS)))
+        .map(details -> details.substring(details.indexOf('['), details.indexOf(']') + 1))
+        .toList();
+  }
+
+  private List<Mention> rowsOf(Table table) {
+    return rowsOf(table, workers);
+  }
+
+  static List<Mention> rowsOf(Table table, InMemoryWorkers workers) {
+    List<Mention> rows = new ArrayList<>();
+    for (int shard = 0; shard < workers.sharding().shards(); shard++) {
+      workers.rows(shard).scan(table, (key, row) -> rows.add(ShardLookup.mentionOf(row)));
+    }
+    return rows;
   }
 }

@@ -2,9 +2,11 @@ package coref.server.gateway.endpoints;
 
 import coref.common.BadInputException;
 import coref.inference.schema.BodyFingerprint;
+import coref.model.mentions.FilingBoundaries;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import coref.model.mentions.Revisions;
+import coref.model.mentions.WithheldParties;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.ingest.ReceiptEndpoint;
@@ -35,6 +37,7 @@ final class IngestRequest {
   private final boolean hasRevisions;
   private final boolean wantsReceipt;
   private final boolean waits;
+  private final FilingBoundaries lines = new FilingBoundaries();
   private volatile String receipt;
   private int counted;
 
@@ -93,6 +96,9 @@ final class IngestRequest {
     Mention mention = source.qualify(given);
     if (wantsReceipt) {
       fingerprints.add(BodyFingerprint.of(mention));
+      if (!lines.continuesLine(mention) && PartyId.ofUnnumbered(mention).isPresent()) {
+        fingerprints.add(BodyFingerprint.of(WithheldParties.conflictOf(mention)));
+      }
     }
     if (waits && !PartyId.isEmptyList(mention) && ++counted <= AwaitedEntities.MAX_MENTIONS) {
       awaited.computeIfAbsent(mention.id(), id -> new HashSet<>()).add(BodyFingerprint.of(mention));

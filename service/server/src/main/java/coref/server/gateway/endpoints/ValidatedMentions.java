@@ -43,12 +43,7 @@ public record ValidatedMentions(List<LogEntry> batches, long standIns) {
       InputStream body, long maxRevision, UnaryOperator<Mention> prepare, LongConsumer memory)
       throws IOException {
     List<LogEntry> batches = new ArrayList<>();
-    LogEntry.Batcher batcher =
-        new LogEntry.Batcher(
-            batch -> {
-              memory.accept(batch.bytes().length);
-              batches.add(batch);
-            });
+    LogEntry.Batcher batcher = new LogEntry.Batcher(batches::add, memory);
     long[] standIns = {0};
     readWithStandIns(
         body,

@@ -1,0 +1,125 @@
+package coref.inference.stages.admission;
+
+import static java.util.stream.Collectors.toSet;
+
+import coref.model.mentions.FilingBoundaries;
+import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
+
+/** Puts the parties that one pass has of a filing together as lines, and those in order. */
+final class FilingLines {
+  /** A replay follows the order of the first epochs, each of which numbered before it erased. */
+  private static final Comparator<SentParty> BY_VERSION =
+      Comparator.comparingLong(SentParty::epoch)
+          .thenComparing(it -> it.body().isTombstone())
+          .thenComparingLong(it -> it.body().revision())
+          .thenComparing(SentParty::isPlain)
+          // The longest first, so that a shorter one of its revision is seen to leave somebody out.
+          .thenComparingInt(it -> it.isPlain() ? 0 : -PartyId.markOf(it.body()));
+
+  private static final Comparator<SentParty> BY_BYTES =
+      Comparator.comparing(it -> it.sent().body(), Arrays::compareUnsigned);
+
+  private FilingLines() {}
+
+  /**
+   * @param parties in the order in which they were read
+   * @param out takes what is to be admitted, with its epoch
+   */
+  static void number(
+      FilingRoster roster,
+      List<SentParty> parties,
+      List<SentParty> plain,
+      ObjLongConsumer<Mention> out) {
+    Map<SentParty, List<SentParty>> byVersion = new TreeMap<>(BY_VERSION);
+    Stream.concat(parties.stream(), outsideLines(plain, parties))
+        .forEach(party -> byVersion.computeIfAbsent(party, absent -> new ArrayList<>()).add(party));
+    byVersion.forEach(
+        (first, version) -> {
+          if (first.body().isTombstone()) {
+            version.forEach(erased -> roster.erase(erased.id().number()));
+          } else if (first.isPlain()) {
+            version.sort(BY_BYTES);
+            version.forEach(one -> roster.put(one.id().number(), one.body()));
+          } else {
+            for (List<SentParty> line : linesOf(version)) {
+              roster.add(byPlace(line), mention -> out.accept(mention, first.epoch()));
+            }
+          }
+        });
+  }
+
+  /** A plain mention that may have come in one of the lines is no earlier state of the filing. */
+  private static Stream<SentParty> outsideLines(List<SentParty> plain, List<SentParty> parties) {
+    if (plain.isEmpty()) {
+      return Stream.empty();
+    }
+    Set<Long> mixedEpochs =
+        parties.stream()
+            .filter(it -> !it.body().isTombstone() && PartyId.isBesideNumberedParty(it.body()))
+            .map(SentParty::epoch)
+            .collect(toSet());
+    return plain.stream().filter(it -> !mixedEpochs.contains(it.epoch()));
+  }
+
+  /** The lines that have come whole, each once, and then what the pieces of others come to. */
+  private static List<List<SentParty>> linesOf(List<SentParty> version) {
+    int size = Math.max(1, Math.abs(PartyId.markOf(version.get(0).body())));
+    List<List<SentParty>> runs = new ArrayList<>();
+    FilingBoundaries boundaries = new FilingBoundaries();
+    for (SentParty party : version) {
+      if (!boundaries.continuesLine(party.body())) {
+        runs.add(new ArrayList<>());
+      }
+      runs.get(runs.size() - 1).add(party);
+    }
+    Set<List<SentParty>> whole = new TreeSet<>(FilingLines::compare);
+    Set<SentParty> pieces = new TreeSet<>(BY_BYTES);
+    for (List<SentParty> run : runs) {
+      if (run.size() == size) {
+        whole.add(run);
+      } else {
+        pieces.addAll(run);
+      }
+    }
+    List<List<SentParty>> lines = new ArrayList<>(whole);
+    lines.addAll(joined(pieces));
+    return lines;
+  }
+
+  private static int compare(List<SentParty> one, List<SentParty> other) {
+    return Arrays.compare(one.toArray(SentParty[]::new), other.toArray(SentParty[]::new), BY_BYTES);
+  }
+
+  /** A place may have several bodies. The n-th of each place make a line. */
+  private static List<List<SentParty>> joined(Set<SentParty> pieces) {
+    List<List<SentParty>> lines = new ArrayList<>();
+    Map<Integer, Integer> bodiesByPlace = new HashMap<>();
+    for (SentParty party : pieces) {
+      int line = bodiesByPlace.merge(party.id().number(), 1, Integer::sum) - 1;
+      if (line == lines.size()) {
+        lines.add(new ArrayList<>());
+      }
+      lines.get(line).add(party);
+    }
+    return lines;
+  }
+
+  private static NavigableMap<Integer, Mention> byPlace(List<SentParty> line) {
+    NavigableMap<Integer, Mention> parties = new TreeMap<>();
+    line.forEach(party -> parties.put(party.id().number(), party.body()));
+    return parties;
+  }
+}
