@@ -36,7 +36,7 @@ A killed run left the same note as a running one, so a later client left a share
 | option | |
 | --- | --- |
 | put the options into the note's checksum | done, but not enough: a run that is killed before it sends hides its share from a run with the same options too |
-| count only the runs that have finished | every client would wait for the slowest, or send its share again |
+| count only the runs that have finished | every client would wait for the slowest, or send its share again. [Chosen later](bugs/connectors/part-killed-near-the-end-is-not-taken-over.md), beside the heartbeats |
 | an expiry time in the note | it needs the clients' clocks to agree |
 | **each run renews a heartbeat, and marks it when it has finished** | chosen (`PartHeartbeats`). A client times only the changes that it sees. Six missed heartbeats, about 19 s with two parts, make a run dead |
 

@@ -22,6 +22,18 @@ The client keeps 64-bit hashes of its ids. A collision would keep one mention th
 
 Parts relied on any other run that was alive. A replacement has to know that the others are *done*, so the part with the first share waits for that, and takes over the share of one that dies. Two runs can both hold the first share, and would wait for each other. So a heartbeat now says whether its run has sent all that it has undertaken.
 
+## One point for all parts
+
+The source used to be listed after all files were read, so whatever a feed had added by then was withdrawn. Now the command takes its fence and its snapshot as it begins, beside the reading. The other parts wait for the first one's verdict, which names its epoch, and hold that epoch in case they have to take over.
+
+| option | why not |
+| --- | --- |
+| Take the fence only once the files have passed | A refused command would disturb no running one. But the rows that an earlier replacement stored in between would need a second listing, which cannot tell them from a feed's |
+| Each part judges for itself | Each would read all files and list the whole source |
+| The parts share the snapshot, and send at once | After a refusal their rows would be stored, and would disarm the guard for the next run |
+
+The snapshot is the first that holds all that was acknowledged before the command. Its cut can be up to an epoch later, and what arrives until then counts as earlier. An exact moment would need an order between the log's streams.
+
 ## A late request of a killed replacement
 
 Its rows came after the next replacement had listed the source, and so stayed (`killed-replacement-adds-a-row`). Now a replacement notes its ticket for the source before it lists, and a gateway reads that note for each request of a replacement, between parsing and appending. Parts have tickets of their own, so they are known by the contents of all files and the options. Two runs that agree in those send the same rows, so neither can harm the other. Each part reads all local files once more for that; of an object it takes the ETag. Names and sizes, which we used first, let in the rows of an earlier list of the same length.
@@ -31,16 +43,14 @@ Its rows came after the next replacement had listed the source, and so stayed (`
 | The epoch drops the rows of a fenced ticket | It is exact, but the fence would have to be in the log, in replays, exports and salvages, and reach every shard |
 | The gateway looks again after the append, and withdraws what it has stored | A late row with a higher revision would take the good row with it |
 
-**What is left:** a gateway that has passed the fence, and stalls before its append until the later command has taken its barrier, still adds its rows (`stalled-replacement-adds-a-row`). The fence and the log are two stores, and only the first option above makes them one.
-
-We looked for a smaller rule, on paper, and found none:
+A gateway that had passed the fence, and stalled before its append until the later command had taken its barrier, still added its rows (`stalled-replacement-adds-a-row`).
 
 | option | why not |
 | --- | --- |
 | Check again just before the append | The gap is shorter, and the case would miss it, but a gateway can stall after any check |
 | A request notes that it is under way, and the later command waits for it | A dead gateway looks like a stalled one, so the wait is endless or ends by a clock |
 | The late row loses by its ticket | Its id is in neither the listing nor the later files, so there is nothing for it to lose to |
-| The later command seals all streams, and a request may go only to a stream that was open before its check | Exact, and needs no new format. But an appender now moves a refused group to a new stream by itself, and a gateway may forward to another's stream. The condition would have to pass through both logs and the forwarding, which every acknowledgement depends on. Not built; it is the one to try |
+| **The later command seals all streams, and a request may go only to a stream that was open before its check** | Built. An append carries a `Precondition`, which the log checks each time that it is about to write it to an open stream. Such a request is never forwarded. It costs one more read of ZooKeeper for each group of appends, and one sealing for each replacement. Withdrawals pass the same fence |
 
 ## Tombstones
 

@@ -1,5 +1,7 @@
 # Two copies of derived tables, and a rebuild in one
 
+The automatic switch to two copies is gone: [a third lies in the reserve](a-third-copy-in-the-reserve.md). [Partners were neighbours](scattering-copies.md), so the odds under "Copy sets" held only for random nodes.
+
 **The problem.** A node with 8 GiB of disk should hold 3 million mentions. With the default settings ingest stopped at 2.4 million, so every large run switched [the reserve](room-for-a-rebuild.md) off.
 Even then [500 nodes were full after three days](where-the-time-goes.md#pushed-further-the-disks-filled), and their shards kept moving.
 

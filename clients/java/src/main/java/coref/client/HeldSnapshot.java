@@ -35,6 +35,13 @@ public final class HeldSnapshot implements AutoCloseable {
     holder.start();
   }
 
+  /** A snapshot that holds all that was acknowledged before the call. */
+  public static HeldSnapshot ofAllAcknowledged(CorefClient client, EpochFailureMonitor failures)
+      throws IOException, InterruptedException {
+    Barrier.awaitHeld(client, failures);
+    return new HeldSnapshot(client, "latest");
+  }
+
   public JsonNode figures() {
     return figures;
   }

@@ -49,6 +49,13 @@ public final class TableLoad implements AutoCloseable {
     var unused = client.ingest(new byte[0], parameters(LineKind.MENTIONS));
   }
 
+  /** What a request of its withdrawals has in its query. */
+  public String queryOfWithdrawals() throws IOException, InterruptedException {
+    List<String> parameters = new ArrayList<>(replacement);
+    parameters.add("ticket=" + number());
+    return String.join("&", parameters);
+  }
+
   /** What a request of such lines has in its query. Only a load can vouch for its ids. */
   List<String> parameters(LineKind kind) throws IOException, InterruptedException {
     List<String> parameters = new ArrayList<>(replacement);

@@ -9,6 +9,7 @@ import coref.model.mentions.Mention;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
+import coref.store.log.Precondition;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.EpochReport;
@@ -28,6 +29,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +106,43 @@ public abstract class StorageContract {
       }
     }
     assertThat(storage.log().cut(cut).mentionsSince(cut)).isZero();
+  }
+
+  /**
+   * The append stalls just after its check. The first one finds no open stream, the second does.
+   */
+  @Test
+  void noAppendIsStoredOnceItsPreconditionIsFalseAndTheStreamsAreSealed() throws Exception {
+    IngestLog log = storage.log();
+    try (IngestLog.Appender appender = log.appender()) {
+      for (int round = 0; round < 2; round++) {
+        AtomicBoolean holds = new AtomicBoolean(true);
+        CompletableFuture<Void> checked = new CompletableFuture<>();
+        CompletableFuture<Void> stall = new CompletableFuture<>();
+        Precondition stalling =
+            () -> {
+              if (!holds.get()) {
+                throw new IOException("fenced");
+              }
+              checked.complete(null);
+              // A log whose seal waits for the append would otherwise never end the stall.
+              stall.completeOnTimeout(null, 2, TimeUnit.SECONDS).join();
+            };
+        CompletableFuture<Void> late = appender.append(batch("late"), stalling);
+        checked.get();
+
+        holds.set(false);
+        log.seal(log.streams());
+        Cut fenced = cutNow();
+        stall.complete(null);
+        late.exceptionally(refused -> null).get();
+
+        assertThatThrownBy(appender.append(batch("later"), stalling)::get)
+            .hasMessageContaining("fenced");
+        appender.append(batch("plain")).get();
+        assertThat(idsBetween(log, fenced, log.cut(fenced))).containsExactly("plain");
+      }
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import coref.cli.options.ClientOptions;
 import coref.client.Barrier;
 import coref.client.CorefClient;
 import coref.client.EpochFailureMonitor;
+import coref.client.HeldSnapshot;
 import coref.client.TableLoad;
 import coref.client.removal.SourceSelection;
 import coref.common.BadInputException;
@@ -63,12 +64,11 @@ public final class SourceCommand {
     PrintWriter out = spec.commandLine().getOut();
     try (TableLoad load = TableLoad.begin(client, /* sharedIds= */ false);
         ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
-      long ticket = load.number();
       if (confirmed) {
         load.beginReplacing(name, null);
       }
       progress.setActivity("listing what the source has");
-      try (SourceSelection all = SourceSelection.of(name, id -> true, client, failures)) {
+      try (SourceSelection all = selectAll(name, client, failures)) {
         if (all.size() == 0) {
           throw new BadInputException(
               "No mention is of the source \"%s\"; see `coref source list`.".formatted(name));
@@ -78,13 +78,21 @@ public final class SourceCommand {
               "%s has %d mentions. Pass --yes to withdraw them all.".formatted(name, all.size()));
         }
         progress.setActivity("withdrawing its mentions");
-        all.withdraw(ticket);
+        all.withdraw(load);
         out.printf("%d mentions of %s withdrawn.%n", all.size(), name);
       }
       if (await) {
         progress.setActivity("waiting for a settled snapshot without them");
         out.println(StatusCommand.describe(Barrier.awaitSettled(client, failures)));
       }
+    }
+  }
+
+  private static SourceSelection selectAll(
+      String name, CorefClient client, EpochFailureMonitor failures)
+      throws IOException, InterruptedException {
+    try (HeldSnapshot snapshot = HeldSnapshot.ofAllAcknowledged(client, failures)) {
+      return SourceSelection.of(name, id -> true, client, snapshot);
     }
   }
 }

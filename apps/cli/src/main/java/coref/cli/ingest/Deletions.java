@@ -46,7 +46,7 @@ final class Deletions implements InputObserver {
     if (pending.isEmpty()) {
       return;
     }
-    long unknown = new BulkRemoval(client).withdraw(pending, load.number());
+    long unknown = new BulkRemoval(client).withdraw(pending, load);
     if (unknown > 0) {
       user.printf(
           "%d of %d deletions name no mention or relation of the service, and change nothing. The first of all is of \"%s\".%n",

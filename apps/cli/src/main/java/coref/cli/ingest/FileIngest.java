@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import picocli.CommandLine;
@@ -130,7 +131,27 @@ final class FileIngest {
   /** Bad lines go to {@code kept}, unless that is null. */
   void send(RejectsFile kept, IngestProgress progress) throws IOException, InterruptedException {
     rejects = kept;
+    if (options.replacement != null) {
+      beginReplacement(progress);
+    }
     sendFiles(baseClient(), progress);
+  }
+
+  /** No part sends a row before the one with the first share has checked all files, and planned. */
+  private void beginReplacement(IngestProgress progress) throws IOException, InterruptedException {
+    String id = part == null ? null : part.idOfAllRows();
+    if (!replaces()) {
+      progress.setActivity("waiting for part %d to check the files".formatted(part.firstShare()));
+      OptionalLong planned = part.awaitPlan();
+      if (planned.isPresent()) {
+        options.replacement.join(load, id, client, planned.getAsLong());
+        return;
+      }
+      files.addAll(part.takeFirstShare());
+      input.check(part.allFiles(), files);
+    }
+    options.replacement.begin(
+        load, id, client, new EpochFailureMonitor(client, options.failureTimeout));
   }
 
   /** {@code baseClient} is null unless they are sent as a base. */
@@ -203,14 +224,17 @@ final class FileIngest {
       }
     }
     progress.setActivity("listing what the source has");
-    options.replacement.plan(client, new EpochFailureMonitor(client, options.failureTimeout));
+    long epoch = options.replacement.plan(client);
+    if (part != null) {
+      part.notePlan(OptionalLong.of(epoch));
+    }
   }
 
   /** Call it after {@link #send}, if there are several parts. */
   void sendSharesOfAbsentParts(IngestProgress progress) throws IOException, InterruptedException {
     long own = ingestClient.acknowledged();
     progress.setActivity("waiting for the other parts to begin");
-    for (List<InputFile> share; !(share = part.claimShare(replaces())).isEmpty(); ) {
+    for (List<InputFile> share; !(share = part.claimShare()).isEmpty(); ) {
       files.clear();
       files.addAll(share);
       input.check(part.allFiles(), files);
@@ -296,9 +320,6 @@ final class FileIngest {
         progress.setActivity("comparing the relations with those of the service");
         requireEarlierStatements();
       }
-      if (options.replacement != null) {
-        load.beginReplacing(input.source(), part == null ? null : part.idOfAllRows());
-      }
       if (plans) {
         planReplacement(progress);
       }
@@ -309,6 +330,9 @@ final class FileIngest {
             .forEach(command.getErr()::println);
       }
     } catch (BadInputException e) {
+      if (part != null && replaces()) {
+        part.notePlan(OptionalLong.empty());
+      }
       throw new BadInputException(
           e.getMessage()
               + (ingestClient.acknowledged() == 0

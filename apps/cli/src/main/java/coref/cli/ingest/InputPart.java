@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -92,17 +93,35 @@ final class InputPart implements AutoCloseable {
 
   /**
    * The files of a further part, which nobody else is known to send. Empty once there is none. Call
-   * it when the last ones are sent.
-   *
-   * @param untilAllAreSent whether it is not enough that the other parts are sending
+   * it when the last ones are sent. It waits until every other share is acknowledged, or has no
+   * sender.
    */
-  List<InputFile> claimShare(boolean untilAllAreSent) throws IOException, InterruptedException {
+  List<InputFile> claimShare() throws IOException, InterruptedException {
     return listings == null
         ? List.of()
         : listings
-            .claimOneOf(otherShares.keySet(), isOfBase, untilAllAreSent)
+            .claimOneOf(otherShares.keySet(), isOfBase)
             .map(otherShares::removeAll)
             .orElse(List.of());
+  }
+
+  /**
+   * The epoch by which the sender of the first share has planned the replacement. Empty if there is
+   * none, and this client has to {@linkplain #takeFirstShare take that share}.
+   */
+  OptionalLong awaitPlan() throws IOException, InterruptedException {
+    return listings.awaitPlan(firstShare, idOfAllRows());
+  }
+
+  List<InputFile> takeFirstShare() {
+    return otherShares.removeAll(firstShare);
+  }
+
+  /** Tells the other parts the epoch of this client's plan, or that it has refused the files. */
+  void notePlan(OptionalLong epoch) throws IOException, InterruptedException {
+    if (listings != null) {
+      listings.notePlan(idOfAllRows(), epoch);
+    }
   }
 
   /** The lowest part that has any file. */

@@ -25,15 +25,7 @@ final class PartHeartbeats implements AutoCloseable {
 
   private static final int MISSED_BEFORE_DEAD = 6;
 
-  enum State {
-    /** It has finished, or its note was seen to change of late. */
-    RELIABLE,
-    /** Its note is from before this run, and has not been watched for long enough. */
-    UNKNOWN,
-    DEAD
-  }
-
-  private record Heartbeat(String value, long seenAt, boolean seenToChange) {}
+  private record Heartbeat(String value, long seenAt) {}
 
   private final CorefClient client;
   private final String kind;
@@ -49,7 +41,7 @@ final class PartHeartbeats implements AutoCloseable {
   private long beats;
 
   /** By run. */
-  private Map<String, Heartbeat> latest;
+  private Map<String, Heartbeat> latest = Map.of();
 
   /** Notes the first heartbeat of this run. {@code key} is the same for all runs of its part. */
   PartHeartbeats(CorefClient client, String kind, String key, String run, int parts)
@@ -89,9 +81,9 @@ final class PartHeartbeats implements AutoCloseable {
   /** Two runs that wait until each other's shares are sent would otherwise wait for ever. */
   void setWaiting(boolean waiting) throws IOException, InterruptedException {
     synchronized (noting) {
-      boolean resumes = isWaiting && !waiting;
+      boolean changes = isWaiting != waiting;
       isWaiting = waiting;
-      if (resumes) {
+      if (changes) {
         beat();
       }
     }
@@ -108,29 +100,22 @@ final class PartHeartbeats implements AutoCloseable {
         (noted, value) -> {
           Matcher parts = VALUE.matcher(value);
           if (noted.startsWith(KEY_PREFIX) && parts.matches()) {
-            Heartbeat last = latest == null ? null : latest.get(parts.group(1));
+            Heartbeat last = latest.get(parts.group(1));
             seen.put(
                 parts.group(1),
                 last != null && last.value.equals(parts.group(2))
                     ? last
-                    : new Heartbeat(parts.group(2), System.nanoTime(), latest != null));
+                    : new Heartbeat(parts.group(2), System.nanoTime()));
           }
         });
     latest = seen;
   }
 
-  synchronized State stateOf(String otherRun) {
+  synchronized boolean isDead(String otherRun) {
     Heartbeat last = latest.get(otherRun);
-    if (last == null) {
-      return State.DEAD;
-    }
-    if (last.value.equals(FINISHED)) {
-      return State.RELIABLE;
-    }
-    if (System.nanoTime() - last.seenAt > MISSED_BEFORE_DEAD * interval.toNanos()) {
-      return State.DEAD;
-    }
-    return last.seenToChange ? State.RELIABLE : State.UNKNOWN;
+    return last == null
+        || (!last.value.equals(FINISHED)
+            && System.nanoTime() - last.seenAt > MISSED_BEFORE_DEAD * interval.toNanos());
   }
 
   /** Whether all that the run has undertaken is acknowledged. */

@@ -7,8 +7,9 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
-import coref.cli.ingest.PartHeartbeats.State;
+import com.google.common.collect.Sets;
 import coref.client.CorefClient;
+import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
@@ -22,8 +23,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -43,6 +44,11 @@ final class PartListings implements AutoCloseable {
    * value has the versions of its share, and then those of all files.
    */
   private static final String END = "e";
+
+  /** Begins the key of a replacement's plan. The value is its epoch, or {@link #REFUSED}. */
+  private static final String PLAN = "r";
+
+  private static final String REFUSED = "refused";
 
   private static final Pattern KEY = Pattern.compile("([ce]?)(\\d{1,9})\\.(\\d{1,9})\\.(.+)");
 
@@ -100,6 +106,7 @@ final class PartListings implements AutoCloseable {
   private final SetMultimap<Integer, String> senders = HashMultimap.create();
 
   private final PartHeartbeats heartbeats;
+  private final Set<String> keysAtStart;
   private Set<String> notedKeys;
 
   private final long begun = System.nanoTime();
@@ -126,6 +133,7 @@ final class PartListings implements AutoCloseable {
     }
     heartbeats = new PartHeartbeats(client, KIND, keyOf(part.index), run(), part.count);
     read(client.note(KIND, keyOf(part.index), undertaking(part.index), /* replaces= */ true));
+    keysAtStart = notedKeys;
   }
 
   private String run() {
@@ -165,7 +173,7 @@ final class PartListings implements AutoCloseable {
       isEarlier &= !note.getKey().equals(ownKey);
       read(note.getKey(), note.getValue(), isEarlier);
     }
-    senders.values().removeIf(run -> heartbeats.stateOf(run) == State.DEAD);
+    senders.values().removeIf(heartbeats::isDead);
   }
 
   /** {@code isEarlier} if it was noted before this run began. */
@@ -207,20 +215,18 @@ final class PartListings implements AutoCloseable {
 
   /**
    * Undertakes to send the share of one of these parts that nobody else sends, even after a wait.
-   * Empty if there is none, which ends this run. The parts of a base may name different files.
-   *
-   * @param untilAllAreSent whether it goes on until the other shares are acknowledged
+   * Empty once all are acknowledged, which ends this run. The parts of a base may name different
+   * files.
    */
-  Optional<Integer> claimOneOf(Set<Integer> others, boolean base, boolean untilAllAreSent)
+  Optional<Integer> claimOneOf(Set<Integer> others, boolean base)
       throws IOException, InterruptedException {
-    Predicate<String> suffices =
-        untilAllAreSent ? heartbeats::hasSentAll : run -> heartbeats.stateOf(run) == State.RELIABLE;
     while (true) {
       read(client.notes(KIND));
       if (!base) {
         requireNoOtherFolder();
       }
-      if (others.stream().allMatch(index -> senders.get(index).stream().anyMatch(suffices))) {
+      if (others.stream()
+          .allMatch(index -> senders.get(index).stream().anyMatch(heartbeats::hasSentAll))) {
         heartbeats.finish();
         if (!base) {
           client.note(KIND, END + keyOf(part.index), versionsOf(part.index), /* replaces= */ true);
@@ -229,7 +235,7 @@ final class PartListings implements AutoCloseable {
       }
       Optional<Integer> open =
           others.stream().filter(it -> !senders.containsKey(it)).min(Comparator.naturalOrder());
-      if (open.isEmpty() || System.nanoTime() - begun < START_TIMEOUT.toNanos()) {
+      if (open.isEmpty() || !hasWaitedForOthers()) {
         heartbeats.setWaiting(true);
         pause();
       } else {
@@ -239,6 +245,46 @@ final class PartListings implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** See {@link InputPart#notePlan}. */
+  void notePlan(String replacement, OptionalLong epoch) throws IOException, InterruptedException {
+    String verdict = epoch.isPresent() ? Long.toString(epoch.getAsLong()) : REFUSED;
+    var unused = client.note(KIND, keyOfPlan(replacement, run()), verdict, /* replaces= */ true);
+  }
+
+  private static String keyOfPlan(String replacement, String run) {
+    return PLAN + replacement + "." + run;
+  }
+
+  /** See {@link InputPart#awaitPlan}. A refusal from before this run says nothing about it. */
+  OptionalLong awaitPlan(int first, String replacement) throws IOException, InterruptedException {
+    while (true) {
+      Map<String, String> notes = client.notes(KIND);
+      read(notes);
+      for (String run : senders.get(first)) {
+        String verdict = notes.getOrDefault(keyOfPlan(replacement, run), REFUSED);
+        if (!verdict.equals(REFUSED)) {
+          return OptionalLong.of(Long.parseLong(verdict));
+        }
+      }
+      if (Sets.difference(notes.keySet(), keysAtStart).stream()
+          .anyMatch(key -> key.startsWith(PLAN + replacement) && notes.get(key).equals(REFUSED))) {
+        throw new BadInputException(
+            "The part that checks all files for --replace has refused them, and says why. Nothing was stored.");
+      }
+      if (senders.get(first).stream().anyMatch(heartbeats::hasSentAll)) {
+        return OptionalLong.empty(); // It has planned for other files.
+      }
+      if (!senders.containsKey(first) && hasWaitedForOthers() && claim(first)) {
+        return OptionalLong.empty();
+      }
+      pause();
+    }
+  }
+
+  private boolean hasWaitedForOthers() {
+    return System.nanoTime() - begun >= START_TIMEOUT.toNanos();
   }
 
   /** False if another part has been first. */

@@ -2,6 +2,8 @@ package coref.cli.ingest;
 
 import coref.client.CorefClient;
 import coref.client.EpochFailureMonitor;
+import coref.client.HeldSnapshot;
+import coref.client.ParallelTasks;
 import coref.client.TableLoad;
 import coref.client.removal.SourceSelection;
 import coref.common.BadInputException;
@@ -14,9 +16,10 @@ import java.io.Closeable;
 import java.io.IOException;
 
 /**
- * Withdraws the mentions of a source that a load lacks. It hears all of the load, then {@linkplain
- * #plan plans} before anything is sent, and {@linkplain #withdraw withdraws} after everything is.
- * See journal/replacing-a-source.md.
+ * Withdraws the mentions of a source that a load lacks. It {@linkplain #begin begins} by fixing the
+ * one snapshot that it judges by, hears all of the load, then {@linkplain #plan plans} before
+ * anything is sent, and {@linkplain #withdraw withdraws} after everything is. See
+ * journal/replacing-a-source.md.
  */
 final class SourceReplacement implements InputObserver, Closeable {
   private final String source;
@@ -25,12 +28,46 @@ final class SourceReplacement implements InputObserver, Closeable {
   /** Hashes of the load's ids, and of its filings whose parties the service numbers. */
   private final LongBigArrayBigList kept = new LongBigArrayBigList();
 
+  private final ParallelTasks beginning = new ParallelTasks(1);
+
+  private long plannedByOther;
+
+  /** Null until it is fixed. */
+  private volatile HeldSnapshot snapshot;
+
   /** Null until it has planned. */
   private SourceSelection lacking;
 
   SourceReplacement(String source, boolean mayWithdrawMost) {
     this.source = source;
     this.mayWithdrawMost = mayWithdrawMost;
+  }
+
+  /**
+   * Fences out earlier replacements, and then takes a snapshot with all that they and others have
+   * stored. That is done while the files are read, so what is added meanwhile is not in it.
+   *
+   * @param id what the parts have in common, or null if this is the only one
+   */
+  void begin(TableLoad load, String id, CorefClient client, EpochFailureMonitor failures)
+      throws IOException, InterruptedException {
+    beginning.start(
+        () -> {
+          load.beginReplacing(source, id);
+          snapshot = HeldSnapshot.ofAllAcknowledged(client, failures);
+        });
+  }
+
+  /** Takes the snapshot by which another part has planned, in case that one dies. */
+  void join(TableLoad load, String id, CorefClient client, long epoch)
+      throws IOException, InterruptedException {
+    load.beginReplacing(source, id);
+    plannedByOther = epoch;
+    try {
+      snapshot = new HeldSnapshot(client, Long.toString(epoch));
+    } catch (IOException retired) {
+      // That part may have finished long ago. If this one has to plan, it asks again.
+    }
   }
 
   @Override
@@ -49,15 +86,21 @@ final class SourceReplacement implements InputObserver, Closeable {
     return lacking != null;
   }
 
-  void plan(CorefClient client, EpochFailureMonitor failures)
-      throws IOException, InterruptedException {
+  /** Returns the epoch by which it has judged. */
+  long plan(CorefClient client) throws IOException, InterruptedException {
+    beginning.awaitAll();
+    if (snapshot == null) {
+      snapshot = new HeldSnapshot(client, Long.toString(plannedByOther));
+    }
     LongBigArrays.radixSort(kept.elements(), 0, kept.size64());
-    lacking = SourceSelection.of(source, id -> !isKept(id), client, failures);
+    lacking = SourceSelection.of(source, id -> !isKept(id), client, snapshot);
+    snapshot.close();
     if (2 * lacking.size() > lacking.ofSource() && !mayWithdrawMost) {
       throw new BadInputException(
           "--replace would withdraw %d of the %d mentions of %s. Check that the files are whole and have the same ids as before, or pass --yes"
               .formatted(lacking.size(), lacking.ofSource(), source));
     }
+    return snapshot.epoch();
   }
 
   /** Which parties a numbered filing keeps is for its revisions to say. */
@@ -71,12 +114,16 @@ final class SourceReplacement implements InputObserver, Closeable {
 
   /** Returns what to tell the user. */
   String withdraw(TableLoad load) throws IOException, InterruptedException {
-    lacking.withdraw(load.number());
+    lacking.withdraw(load);
     return "%d other mentions of %s withdrawn.".formatted(lacking.size(), source);
   }
 
   @Override
   public void close() throws IOException {
+    beginning.close();
+    if (snapshot != null) {
+      snapshot.close();
+    }
     if (lacking != null) {
       lacking.close();
     }

@@ -8,6 +8,7 @@ import com.google.common.collect.Iterators;
 import coref.client.Barrier;
 import coref.client.CorefClient;
 import coref.client.ParallelTasks;
+import coref.client.TableLoad;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,17 +34,19 @@ public final class BulkRemoval {
   /**
    * Returns, once all are acknowledged, how many of the ids name no mention.
    *
-   * @param ticket the command's, so that a late try cannot undo what a later command has sent
+   * @param load the command's, whose ticket goes along so that a late try cannot undo what a later
+   *     command has sent
    */
-  public long withdraw(Collection<String> ids, long ticket)
+  public long withdraw(Collection<String> ids, TableLoad load)
       throws IOException, InterruptedException {
-    return withdrawLines(linesOf(ids), ticket);
+    return withdrawLines(linesOf(ids), load);
   }
 
-  long withdrawLines(Iterator<String> lines, long ticket) throws IOException, InterruptedException {
+  long withdrawLines(Iterator<String> lines, TableLoad load)
+      throws IOException, InterruptedException {
     AtomicLong unknown = new AtomicLong();
     post(
-        "/v1/withdrawals?ticket=" + ticket,
+        "/v1/withdrawals?" + load.queryOfWithdrawals(),
         lines,
         answer -> unknown.addAndGet(answer.path("unknown").asLong()));
     return unknown.get();

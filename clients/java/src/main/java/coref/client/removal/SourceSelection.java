@@ -5,11 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.FileBackedOutputStream;
 import com.google.common.primitives.Ints;
-import coref.client.Barrier;
 import coref.client.CorefClient;
-import coref.client.EpochFailureMonitor;
 import coref.client.HeldSnapshot;
 import coref.client.ParallelTasks;
+import coref.client.TableLoad;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -37,17 +36,15 @@ public final class SourceSelection implements Closeable {
   }
 
   /**
-   * Chooses among all that was acknowledged before the call.
+   * Chooses among the mentions of the snapshot.
    *
    * @param isSelected is given each id, by several threads
    */
   public static SourceSelection of(
-      String source, Predicate<String> isSelected, CorefClient client, EpochFailureMonitor failures)
+      String source, Predicate<String> isSelected, CorefClient client, HeldSnapshot snapshot)
       throws IOException, InterruptedException {
-    Barrier.awaitHeld(client, failures);
     SourceSelection selection = new SourceSelection(client);
-    try (HeldSnapshot snapshot = new HeldSnapshot(client, "latest");
-        ParallelTasks streams = new ParallelTasks(streamsFor(snapshot))) {
+    try (ParallelTasks streams = new ParallelTasks(streamsFor(snapshot))) {
       int parts = snapshot.streamsPerSlice(1);
       for (int part : acrossShards(parts)) {
         String path =
@@ -109,9 +106,9 @@ public final class SourceSelection implements Closeable {
    * Returns once that is acknowledged. A mention stays if it has since been given a higher
    * revision, or was sent by a command with a higher ticket.
    */
-  public void withdraw(long ticket) throws IOException, InterruptedException {
+  public void withdraw(TableLoad load) throws IOException, InterruptedException {
     try (BufferedReader in = lines.asByteSource().asCharSource(UTF_8).openBufferedStream()) {
-      var unused = new BulkRemoval(client).withdrawLines(in.lines().iterator(), ticket);
+      var unused = new BulkRemoval(client).withdrawLines(in.lines().iterator(), load);
     }
   }
 

@@ -4,6 +4,7 @@ import coref.rpc.Scheduler;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
+import coref.store.log.Precondition;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -63,10 +64,12 @@ public final class LogForwarder implements IngestLog.Appender {
   }
 
   @Override
-  public CompletableFuture<Void> append(LogEntry batch) {
-    Optional<String> to = mayForward(batch) ? writer.get() : Optional.empty();
+  public CompletableFuture<Void> append(LogEntry batch, Precondition precondition) {
+    // A writer could not check a precondition.
+    boolean forwards = mayForward(batch) && precondition.equals(Precondition.NONE);
+    Optional<String> to = forwards ? writer.get() : Optional.empty();
     if (to.isEmpty()) {
-      return own.append(batch);
+      return own.append(batch, precondition);
     }
     CompletableFuture<EntryAddress> forwarded =
         client.call(to.get(), LogWriter.requestFor(batch)).thenApply(EntryAddress::fromBytes);

@@ -15,6 +15,7 @@ import coref.replication.log.UnpublishedAppends;
 import coref.store.log.Cut;
 import coref.store.log.Cut.StreamPosition;
 import coref.store.log.LogEntry;
+import coref.store.log.Precondition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,7 +50,9 @@ final class LedgerAppender implements StreamAppender {
   private static final long IDLE_SECONDS = 10;
   private static final Duration TRIM_CHECK_INTERVAL = Duration.ofSeconds(2);
 
-  private record PendingAppend(LogEntry batch, CompletableFuture<EntryAddress> done) {
+  private record PendingAppend(
+      LogEntry batch, Precondition precondition, CompletableFuture<EntryAddress> done)
+      implements Precondition.Pending {
     int bytes() {
       return batch.bytes().length;
     }
@@ -80,8 +83,8 @@ final class LedgerAppender implements StreamAppender {
   }
 
   @Override
-  public CompletableFuture<EntryAddress> store(LogEntry batch) {
-    PendingAppend append = new PendingAppend(batch, new CompletableFuture<>());
+  public CompletableFuture<EntryAddress> store(LogEntry batch, Precondition precondition) {
+    PendingAppend append = new PendingAppend(batch, precondition, new CompletableFuture<>());
     waiting.add(append);
     if (closed) {
       failWaiting(new IOException("The gateway is stopping"));
@@ -136,10 +139,6 @@ final class LedgerAppender implements StreamAppender {
         commit(group, deadline);
       }
       groupBytes = Math.min(MAX_GROUP_BYTES, groupBytes + groupBytes / 8 + 1);
-      long entry = stream.position().entries() - group.size();
-      for (PendingAppend append : group) {
-        append.done().complete(new EntryAddress(stream.id(), entry++));
-      }
     } catch (IOException | RuntimeException e) {
       LOG.warn("Could not append to the log: {}", e.toString());
       endStream();
@@ -166,10 +165,14 @@ final class LedgerAppender implements StreamAppender {
     return false;
   }
 
-  private void commit(List<PendingAppend> group, long deadline) throws IOException {
+  private void commit(List<PendingAppend> offered, long deadline) throws IOException {
+    List<PendingAppend> group =
+        Precondition.admit(offered.stream().filter(it -> !it.done().isDone()).toList());
+    if (group.isEmpty()) {
+      return;
+    }
     long entries = stream.position().entries();
     long mentions = stream.position().mentions();
-    boolean isFirst = entries == 0;
     List<CompletableFuture<Long>> writes = new ArrayList<>();
     for (PendingAppend append : group) {
       writes.add(ledger.writeAsync(entries++, LedgerIngestLog.encode(append.batch())));
@@ -185,6 +188,10 @@ final class LedgerAppender implements StreamAppender {
       record(ledgers.get(), List.of(update), deadline);
     }
     stream = after(update);
+    long entry = entries - group.size();
+    for (PendingAppend append : group) {
+      append.done().complete(new EntryAddress(stream.id(), entry++));
+    }
   }
 
   /** Records the positions of any gateways' streams, and returns once they are on three disks. */

@@ -9,6 +9,7 @@ import coref.model.mentions.Mention;
 import coref.rpc.Scheduler;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
+import coref.store.log.Precondition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,7 +46,7 @@ class LogForwarderTest {
     private final UnpublishedAppends unpublished = new UnpublishedAppends();
 
     @Override
-    public CompletableFuture<EntryAddress> store(LogEntry batch) {
+    public CompletableFuture<EntryAddress> store(LogEntry batch, Precondition precondition) {
       return after(5)
           .thenApply(
               due -> {

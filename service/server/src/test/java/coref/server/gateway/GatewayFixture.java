@@ -27,6 +27,7 @@ import coref.store.local.LocalStorage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
+import coref.store.log.Precondition;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -442,8 +443,10 @@ final class GatewayFixture implements Deployment, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> append(LogEntry batch) {
-      return logBroken ? failedFuture(new IOException("two bookies")) : real.append(batch);
+    public CompletableFuture<Void> append(LogEntry batch, Precondition precondition) {
+      return logBroken
+          ? failedFuture(new IOException("two bookies"))
+          : real.append(batch, precondition);
     }
 
     @Override

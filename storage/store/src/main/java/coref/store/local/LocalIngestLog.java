@@ -4,6 +4,7 @@ import coref.common.ThreadPools;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
+import coref.store.log.Precondition;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,7 +30,9 @@ import java.util.function.Consumer;
  * all the batches that are waiting. The newest file is never trimmed, so no number is used twice.
  */
 final class LocalIngestLog implements IngestLog, AutoCloseable {
-  private record QueuedBatch(LogEntry batch, CompletableFuture<Void> done) {}
+  private record QueuedBatch(
+      LogEntry batch, Precondition precondition, CompletableFuture<Void> done)
+      implements Precondition.Pending {}
 
   private final Path folder;
   private final long fileBytes;
@@ -61,8 +64,8 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
   public Appender appender() {
     return new Appender() {
       @Override
-      public CompletableFuture<Void> append(LogEntry batch) {
-        QueuedBatch entry = new QueuedBatch(batch, new CompletableFuture<>());
+      public CompletableFuture<Void> append(LogEntry batch, Precondition precondition) {
+        QueuedBatch entry = new QueuedBatch(batch, precondition, new CompletableFuture<>());
         waiting.add(entry);
         try {
           writer.execute(LocalIngestLog.this::writeWaiting);
@@ -83,12 +86,13 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
   }
 
   private void writeWaiting() {
-    List<QueuedBatch> group = new ArrayList<>();
+    List<QueuedBatch> polled = new ArrayList<>();
     long bytes = 0;
     for (QueuedBatch next; bytes < fileBytes && (next = waiting.poll()) != null; ) {
-      group.add(next);
+      polled.add(next);
       bytes += next.batch.bytes().length;
     }
+    List<QueuedBatch> group = Precondition.admit(polled);
     if (group.isEmpty()) {
       return;
     }

@@ -11,7 +11,12 @@ public interface IngestLog {
   /** A gateway's end of the log. Thread-safe. */
   interface Appender extends AutoCloseable {
     /** Completes when the batch is durable. On failure it may or may not be in a later cut. */
-    CompletableFuture<Void> append(LogEntry batch);
+    default CompletableFuture<Void> append(LogEntry batch) {
+      return append(batch, Precondition.NONE);
+    }
+
+    /** The same, but it fails unless the precondition holds. */
+    CompletableFuture<Void> append(LogEntry batch, Precondition precondition);
 
     /** How many of the mentions appended here the cut does not hold. */
     long backlog(Cut published);

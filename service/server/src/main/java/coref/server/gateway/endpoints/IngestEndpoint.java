@@ -19,10 +19,12 @@ import coref.server.gateway.ingest.BarrierEndpoint;
 import coref.server.gateway.ingest.NotesEndpoint;
 import coref.server.gateway.ingest.ReceiptEndpoint;
 import coref.server.gateway.ingest.ReplacementFence;
+import coref.server.gateway.ingest.ReplacementFence.Claim;
 import coref.store.DiskReserve;
 import coref.store.Orders;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
+import coref.store.log.Precondition;
 import coref.store.restore.RestoreStaging;
 import coref.store.snapshot.EpochNumbers;
 import coref.store.snapshot.Manifest;
@@ -32,6 +34,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -57,6 +60,8 @@ public final class IngestEndpoint implements AutoCloseable {
    * mentions that it sent.
    */
   private final String gateway = UUID.randomUUID().toString();
+
+  private record Append(ValidatedMentions body, Precondition precondition) {}
 
   private final Deployment deployment;
   private final SnapshotSelector epochs;
@@ -199,24 +204,30 @@ public final class IngestEndpoint implements AutoCloseable {
               if (weight() > 0 && weight() >= allowed) {
                 throw overloaded();
               }
-              return parsers.call(
-                  () -> requireNoRestore(parse(upload, due, asked), "Nothing was stored."));
+              return parsers.call(() -> checked(parse(upload, due, asked), asked.replacement()));
             })
         .thenCompose(this::append);
   }
 
   public CompletableFuture<ApiResponse> withdrawals(ApiRequest request) {
+    Optional<Claim> claim =
+        Optional.ofNullable(Claim.of(request, LoadEndpoint.numberIn(request, "ticket")));
     return withdrawals
         .read(request)
-        .thenCompose(read -> storeInBulk(read.lines(), read.reply()))
+        .thenCompose(read -> storeInBulk(read.lines(), claim, read.reply()))
         .whenComplete((stored, failure) -> deployment.wake());
   }
 
   /** Stores withdrawals or erasures, which share the backlog of mentions, and gives the reply. */
   CompletableFuture<ApiResponse> storeInBulk(ValidatedMentions lines, ApiResponse reply) {
+    return storeInBulk(lines, Optional.empty(), reply);
+  }
+
+  private CompletableFuture<ApiResponse> storeInBulk(
+      ValidatedMentions lines, Optional<Claim> claim, ApiResponse reply) {
     requireEpochsLeft(EpochNumbers.LAST_FOR_MENTIONS);
     return parsers
-        .call(() -> requireNoRestore(lines, "Nothing was stored."))
+        .call(() -> checked(lines, claim))
         .thenCompose(
             body ->
                 epochs
@@ -225,10 +236,16 @@ public final class IngestEndpoint implements AutoCloseable {
                     .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS));
   }
 
+  /** It blocks. */
+  private Append checked(ValidatedMentions lines, Optional<Claim> claim) throws IOException {
+    Precondition fence = claim.isPresent() ? replacements.pass(claim.get()) : Precondition.NONE;
+    return requireNoRestore(new Append(lines, fence), "Nothing was stored.");
+  }
+
   /** Gives how many it stored. */
-  private CompletableFuture<Long> append(ValidatedMentions body) {
-    return allowance(requireDiskSpace(body).weight())
-        .thenCompose(most -> admit(body, most, deployment.mentionCapacity()))
+  private CompletableFuture<Long> append(Append append) {
+    return allowance(requireDiskSpace(append.body).weight())
+        .thenCompose(most -> admit(append, most, deployment.mentionCapacity()))
         .thenCompose(this::requireNoRestoreAfterAppend);
   }
 
@@ -255,11 +272,7 @@ public final class IngestEndpoint implements AutoCloseable {
     if (System.nanoTime() - due > 0) {
       throw overloaded();
     }
-    ValidatedMentions mentions = asked.parse(upload.read(), epochs.lastSeen(), upload.expansion());
-    if (asked.replacement().isPresent()) {
-      replacements.pass(asked.replacement().get());
-    }
-    return mentions;
+    return asked.parse(upload.read(), epochs.lastSeen(), upload.expansion());
   }
 
   /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */
@@ -287,7 +300,10 @@ public final class IngestEndpoint implements AutoCloseable {
   CompletableFuture<ApiResponse> storeOne(LogEntry batch, ApiResponse reply) {
     requireEpochsLeft(EpochNumbers.LAST_FOR_DECISIONS);
     long room = deployment.mentionCapacity() + DiskReserve.MENTIONS_FOR_ORDERS;
-    return admit(ValidatedMentions.of(batch), backlogLimit() + DECISION_HEADROOM, room)
+    return admit(
+            new Append(ValidatedMentions.of(batch), Precondition.NONE),
+            backlogLimit() + DECISION_HEADROOM,
+            room)
         .thenCompose(stored -> keepAsOrders(List.of(batch)))
         .thenCompose(this::requireNoRestoreAfterAppend)
         .thenApply(kept -> reply.withHeader(GATEWAY, gateway));
@@ -320,7 +336,8 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   /** Gives how many it stored. */
-  private CompletableFuture<Long> admit(ValidatedMentions body, long allowed, long room) {
+  private CompletableFuture<Long> admit(Append append, long allowed, long room) {
+    ValidatedMentions body = append.body;
     if (body.mentions() == 0) {
       return completedFuture(0L);
     }
@@ -328,7 +345,7 @@ public final class IngestEndpoint implements AutoCloseable {
       throw overloaded();
     }
     return parsers
-        .call(() -> body.appendTo(appender))
+        .call(() -> body.appendTo(appender, append.precondition))
         .thenCompose(Function.identity())
         .handle((done, failure) -> appended(body, failure));
   }

@@ -8,6 +8,7 @@ import coref.model.mentions.Revisions;
 import coref.server.gateway.http.ProblemException;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
+import coref.store.log.Precondition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -123,8 +124,10 @@ public record ValidatedMentions(List<LogEntry> batches, long standIns) {
   }
 
   /** Completes when all of it is durable. */
-  CompletableFuture<Void> appendTo(IngestLog.Appender log) {
+  CompletableFuture<Void> appendTo(IngestLog.Appender log, Precondition precondition) {
     return CompletableFuture.allOf(
-        batches.stream().map(log::append).toArray(CompletableFuture[]::new));
+        batches.stream()
+            .map(batch -> log.append(batch, precondition))
+            .toArray(CompletableFuture[]::new));
   }
 }

@@ -6,7 +6,10 @@ import coref.model.mentions.Source;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;
+import coref.store.log.IngestLog;
+import coref.store.log.Precondition;
 import java.io.IOException;
+import java.util.Map;
 
 /**
  * Keeps out the late requests of a replacement of a source, once a later one has begun. That one
@@ -14,6 +17,9 @@ import java.io.IOException;
  */
 public final class ReplacementFence {
   private static final String DOCUMENT = "replacements";
+
+  /** Ends the key of the replacement for which the log's streams were last sealed. */
+  private static final String SEALED = "-sealed";
 
   /**
    * What a request says of itself.
@@ -49,27 +55,52 @@ public final class ReplacementFence {
     }
   }
 
+  /** That no later replacement has begun. The requests of one replacement have equal ones. */
+  private record IsLatest(NoteStore notes, String source, String id) implements Precondition {
+    @Override
+    public void require() throws IOException {
+      requireIn(notes.read(DOCUMENT));
+    }
+
+    void requireIn(Map<String, String> read) {
+      if (!read.getOrDefault(keyOf(source), "").endsWith("." + id)) {
+        throw new ProblemException(
+            409,
+            "A later command has begun to replace, drop or apply a delta to \"%s\". Nothing of this request was stored."
+                .formatted(source));
+      }
+    }
+  }
+
   private final NoteStore notes;
 
   public ReplacementFence(Deployment deployment) {
     notes = new NoteStore(deployment);
   }
 
-  /** Fences out all earlier replacements of the source, or throws if this is one. It blocks. */
-  public void pass(Claim claim) throws IOException {
-    String key = Long.toHexString(Hashes.of(claim.source));
-    String latest = notes.read(DOCUMENT).get(key);
-    if (claim.isLaterThan(latest)) {
-      latest =
-          notes
-              .update(DOCUMENT, key, now -> claim.isLaterThan(now) ? claim.toNote() : now)
-              .get(key);
+  /**
+   * Fences out all earlier replacements of the source, or throws if this is one. Once it returns,
+   * the log stores no more of their requests. It blocks.
+   *
+   * @return what this request has to be appended under
+   */
+  public Precondition pass(Claim claim) throws IOException {
+    String key = keyOf(claim.source);
+    Map<String, String> read = notes.read(DOCUMENT);
+    if (claim.isLaterThan(read.get(key))) {
+      read = notes.update(DOCUMENT, key, now -> claim.isLaterThan(now) ? claim.toNote() : now);
     }
-    if (!latest.endsWith("." + claim.id)) {
-      throw new ProblemException(
-          409,
-          "A later command has begun to replace, drop or apply a delta to \"%s\". Nothing of this request was stored."
-              .formatted(claim.source));
+    IsLatest latest = new IsLatest(notes, claim.source, claim.id);
+    latest.requireIn(read);
+    if (!claim.id.equals(read.get(key + SEALED))) {
+      IngestLog log = notes.deployment().storage().log();
+      log.seal(log.streams());
+      var unused = notes.keep(DOCUMENT, key + SEALED, claim.id, /* replaces= */ true);
     }
+    return latest;
+  }
+
+  private static String keyOf(String source) {
+    return Long.toHexString(Hashes.of(source));
   }
 }
