@@ -64,8 +64,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No distributor with executors is running, so nothing new is resolved."}
 
+      # An attempt that runs without a further failure needs no help, however long it takes.
       - alert: CorefEpochsFailing
-        expr: max by (job) (coref_epoch_failures) > 0
+        expr: >-
+          max by (job) (coref_epoch_failures) > 0 unless
+          (max by (job) (coref_epoch_retry_running) > 0 and changes(max by (job) (coref_epoch_failures)[4m:30s]) == 0)
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "The next epoch has failed {{ $value }} times."}

@@ -36,3 +36,13 @@ def test_a_timeout_takes_the_place_of_that_hour(watch):
     assert not deadline.has_passed()
     watch(deadline, STALLED, 2)
     assert deadline.has_passed()
+
+
+def test_an_attempt_that_runs_is_waited_for_unless_failures_keep_coming(watch):
+    deadline = Deadline(None)
+    retried = {"next": 7, "failing": True, "running": True, "stalled": False}
+    watch(deadline, retried | {"failures": 1}, 200)
+    for failures in range(2, 8):
+        watch(deadline, retried | {"failures": failures}, 11)
+    with pytest.raises(TimeoutError, match="Epoch 7"):
+        watch(deadline, retried | {"failures": 8}, 1)

@@ -116,7 +116,7 @@ class Backups(Reader):
         deadline = Deadline(timeout)
         while (state := self._get("/v1/restore"))["state"] == "restoring":
             epochs = self._get("/v1/status/epochs")["epochs"]
-            if epochs["failures"] >= _MOST_FAILURES:
+            if epochs["failures"] >= _MOST_FAILURES and not epochs.get("running"):
                 raise BackupFailed(f"The restore keeps failing, and the service keeps trying: {epochs['error']}")
             deadline.watch_epochs(epochs)
             _pause(deadline)

@@ -75,8 +75,9 @@ function findings(status) {
   note(lost.advice, "danger", lost.advice);
   note(
     epochs.failing && !lost.needs_salvage,
-    "danger",
-    `Epoch ${number(epochs.next)} is failing (${count(epochs.failures, "attempt")} so far): ${epochs.error}`,
+    epochs.running ? "warning" : "danger",
+    `Epoch ${number(epochs.next)} is ${epochs.running ? "being built again" : "failing"} ` +
+      `(${count(epochs.failures, "failed attempt")} so far): ${epochs.error}`,
   );
   note(epochs.stalled, "danger", `Epoch ${number(epochs.next)} has stalled: work waits, and nothing moves.`);
   note(!epochs.failing && distributor?.last_error, "danger", `Epochs cannot run: ${distributor?.last_error}`);

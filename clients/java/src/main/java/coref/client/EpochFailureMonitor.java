@@ -11,6 +11,9 @@ public final class EpochFailureMonitor {
   /** A single stage of a large epoch can report a stall for minutes. */
   private static final Duration STALL_TIMEOUT = Duration.ofHours(1);
 
+  /** So many failures end a wait, even if each comes after longer than the timeout. */
+  private static final int MAX_LATE_FAILURES = 3;
+
   private final CorefClient client;
   private final Duration timeout;
   private long askedAt = System.nanoTime();
@@ -18,9 +21,12 @@ public final class EpochFailureMonitor {
   private long stalledEpoch = -1;
   private long failingSince;
   private long failingEpoch = -1;
+  private long failures;
+  private long failedAt;
+  private int lateFailures;
   private volatile String failure;
 
-  /** The timeout is for how long one epoch may keep failing. */
+  /** The timeout is for how long one epoch may keep failing. An attempt that is running is waited for, however long it takes. */
   public EpochFailureMonitor(CorefClient client, Duration timeout) {
     this.client = client;
     this.timeout = timeout;
@@ -33,14 +39,20 @@ public final class EpochFailureMonitor {
 
   /** The {@code epochs} of a status in words, or null if they are not failing. */
   public static String describe(JsonNode epochs) {
-    return epochs.path("failing").asBoolean()
-        ? "Epoch %s is failing (failed attempts since %s: %s): %s"
-            .formatted(
-                epochs.path("next"),
-                epochs.path("since").asText(),
-                epochs.path("failures"),
-                epochs.path("error").asText())
-        : null;
+    if (!epochs.path("failing").asBoolean()) {
+      return null;
+    }
+    return describe(epochs, epochs.path("running").asBoolean() ? "being built again" : "failing");
+  }
+
+  private static String describe(JsonNode epochs, String state) {
+    return "Epoch %s is %s (failed attempts since %s: %s): %s"
+        .formatted(
+            epochs.path("next"),
+            state,
+            epochs.path("since").asText(),
+            epochs.path("failures"),
+            epochs.path("error").asText());
   }
 
   /** Throws once the timeout has passed. */
@@ -61,11 +73,28 @@ public final class EpochFailureMonitor {
   private void checkFailing(JsonNode epochs, long now) throws IOException {
     failure = describe(epochs);
     long epoch = failure == null ? -1 : epochs.path("next").asLong();
-    failingSince = epoch == failingEpoch ? failingSince : now;
-    failingEpoch = epoch;
-    if (failure != null && now - failingSince >= timeout.toNanos()) {
+    long count = epochs.path("failures").asLong();
+    if (epoch != failingEpoch) {
+      failingEpoch = epoch;
+      failingSince = now;
+      failedAt = now;
+      failures = count;
+      lateFailures = 0;
+    }
+    boolean hasFailedAgain = count > failures;
+    if (hasFailedAgain) {
+      if (now - failedAt >= timeout.toNanos() && ++lateFailures < MAX_LATE_FAILURES) {
+        failingSince = now;
+      }
+      failures = count;
+      failedAt = now;
+    }
+    if (failure != null
+        && now - failingSince >= timeout.toNanos()
+        && (hasFailedAgain || !epochs.path("running").asBoolean())) {
       throw new IOException(
-          failure + ". The mentions are stored, and will be resolved once epochs succeed.");
+          describe(epochs, "failing")
+              + ". The mentions are stored, and will be resolved once epochs succeed.");
     }
   }
 

@@ -27,6 +27,8 @@ public enum RpcMethod {
   LOG_READ(25),
   /** To a shard server, with files to put into a backup. */
   UPLOAD(26),
+  /** To a shard server, for its machine's time of day. */
+  WALL_CLOCK(29),
   /** To a supervisor, with the address of another that knows more of the cluster. */
   INTRODUCE(20),
   /** To a seed's supervisor, with the id of a new cluster. */

@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.common.WallClock;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toCollection;
 
@@ -133,7 +134,7 @@ final class DraftSnapshot {
             built.report().stages(),
             totals.sums(),
             built.report().rounds());
-    long now = System.currentTimeMillis();
+    long now = WallClock.OF_PROCESS.millis();
     long epoch = base.epoch() + 1;
     ChangeLogState changeLog =
         base.changeLog().after(epoch, totals, base.provenance().replacesRecord(epoch), now);

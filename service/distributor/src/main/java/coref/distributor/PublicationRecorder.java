@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.common.WallClock;
 import coref.store.changelog.Publication;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -22,7 +23,7 @@ final class PublicationRecorder {
     }
     if (pointer.progress().publication().of(newest.epoch(), newest.publishedAt()).isEmpty()) {
       // An earlier release recorded no such time, and may have published long ago.
-      long time = newest.needsUpgrade() ? newest.publishedAt() : System.currentTimeMillis() + 1;
+      long time = newest.needsUpgrade() ? newest.publishedAt() : WallClock.OF_PROCESS.millis() + 1;
       pointer.progress().record(new Publication(newest.epoch(), newest.publishedAt(), time));
     }
     recordedEpoch = newest.epoch();

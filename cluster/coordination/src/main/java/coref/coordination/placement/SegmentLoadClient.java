@@ -13,8 +13,13 @@ public interface SegmentLoadClient {
    */
   CompletableFuture<Void> load(String node, Set<Integer> shards, Manifest manifest);
 
-  /** Has a node put files into a backup. Gives how many bytes it stored. */
-  default CompletableFuture<Long> upload(String node, UploadTask task) {
+  /** Has a node put files into a backup. */
+  default CompletableFuture<UploadTask.Progress> upload(String node, UploadTask task) {
     throw new UnsupportedOperationException("This client only loads segments");
+  }
+
+  /** The node's time of day, in milliseconds since 1970. */
+  default CompletableFuture<Long> wallClock(String node) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException());
   }
 }

@@ -56,6 +56,7 @@ public final class DistributorCandidate {
       election.awaitNextInLine();
       StandbyDistributor standby = StandbyDistributor.prepare(node, curator, servers);
       standby.warmUpInBackground();
+      new ClockComparison(standby.servers(), standby.members()::get).start();
       LOG.info("Ready to lead");
       String leaderZnode = election.awaitLeadership();
       LOG.info("Elected as {}", leaderZnode);

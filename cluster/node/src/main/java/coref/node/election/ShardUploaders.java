@@ -36,7 +36,7 @@ record ShardUploaders(
   }
 
   @Override
-  public CompletableFuture<Long> upload(String node, UploadTask task) {
+  public CompletableFuture<UploadTask.Progress> upload(String node, UploadTask task) {
     return servers.upload(node, task);
   }
 }

@@ -66,9 +66,15 @@ public final class NodeClients implements SegmentLoadClient {
   }
 
   @Override
-  public CompletableFuture<Long> upload(String node, UploadTask task) {
+  public CompletableFuture<UploadTask.Progress> upload(String node, UploadTask task) {
     return call(node, RpcMethod.UPLOAD, task.toBytes())
-        .thenApply(reply -> new ByteReader(reply).varint());
+        .thenApply(UploadTask.Progress::fromBytes);
+  }
+
+  @Override
+  public CompletableFuture<Long> wallClock(String node) {
+    return call(node, RpcMethod.WALL_CLOCK, new byte[0])
+        .thenApply(reply -> new ByteReader(reply).fixed64());
   }
 
   /** From the stack that most servers have open. Each of a shard's holders gets the same. */

@@ -225,7 +225,9 @@ public final class NodeServer implements Deployment {
       case UPLOAD ->
           uploader
               .upload(node.id(), UploadTask.fromBytes(payload))
-              .thenApply(bytes -> new ByteWriter().varint(bytes).toBytes());
+              .thenApply(UploadTask.Progress::toBytes);
+      case WALL_CLOCK ->
+          completedFuture(new ByteWriter().fixed64(System.currentTimeMillis()).toBytes());
       case APPEND -> logWriter.answer(payload);
       case RECORD_POSITION -> positionWriter.answer(payload);
       case LOG_READ -> gateway.storeLoggedRead(payload).thenApply(stored -> NOTHING);

@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import coref.common.WallClock;
 import coref.distributor.rebuild.Checkpoint;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
@@ -148,7 +149,7 @@ public record BackupRestorer(
                 .withPins(List.of())
                 .with(old.erasures().purgeRequested() ? pending.withPurgeRequested() : pending)
                 .withTuning(tuningOf(plan, backup)));
-    new LastRestore(plan.newest().number(), epoch, System.currentTimeMillis()).writeTo(backup);
+    new LastRestore(plan.newest().number(), epoch, WallClock.OF_PROCESS.millis()).writeTo(backup);
     return base;
   }
 

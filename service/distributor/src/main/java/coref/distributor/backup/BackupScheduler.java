@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import coref.common.WallClock;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.common.Periodic;
@@ -153,7 +154,7 @@ public final class BackupScheduler implements AutoCloseable {
             it ->
                 it.with(
                     new BackupOutcome(
-                        it.request().number(), System.currentTimeMillis(), stalled, false)));
+                        it.request().number(), WallClock.OF_PROCESS.millis(), stalled, false)));
       } else if (!running.backup.isRunning() && isDue(target)) {
         running.backup.start(() -> backUp(address, running.backup));
       }
@@ -172,7 +173,7 @@ public final class BackupScheduler implements AutoCloseable {
   }
 
   private boolean isDue(TargetState target) throws IOException {
-    return isDue(target, isBehindPurge(target), System.currentTimeMillis());
+    return isDue(target, isBehindPurge(target), WallClock.OF_PROCESS.millis());
   }
 
   /** Whether its newest backup is from before the last purge, or it has bytes that are due. */
@@ -222,7 +223,7 @@ public final class BackupScheduler implements AutoCloseable {
   private Optional<BackupOutcome> attempt(BackupState state, TargetState target, Job job)
       throws IOException, InterruptedException, DeposedException {
     long request = target.request().number();
-    long began = System.currentTimeMillis();
+    long began = WallClock.OF_PROCESS.millis();
     try {
       BackupWriter writer = writerOf(state, target.address());
       Backup backup = open(writer, target);
@@ -249,7 +250,7 @@ public final class BackupScheduler implements AutoCloseable {
       return Optional.of(
           new BackupOutcome(
               request,
-              System.currentTimeMillis(),
+              WallClock.OF_PROCESS.millis(),
               describe(e),
               e instanceof BackupRefusedException));
     }
@@ -260,7 +261,7 @@ public final class BackupScheduler implements AutoCloseable {
     try {
       return writer.open(target.isRequested());
     } catch (ForkedBackupException e) {
-      if (target.isRequested() || target.hasMissedSchedule(System.currentTimeMillis())) {
+      if (target.isRequested() || target.hasMissedSchedule(WallClock.OF_PROCESS.millis())) {
         BackupBranch.begin(target.address());
         var unused = BackupState.update(requests, all -> all.withBranchOf(target));
       }

@@ -25,7 +25,7 @@ public record BackupSource(
     /** The nodes to ask for the files of this key, best first. */
     List<String> nodesFor(long key);
 
-    /** Gives how many bytes were stored. */
-    CompletableFuture<Long> upload(String node, UploadTask task);
+    /** The node may leave a part of the task. */
+    CompletableFuture<UploadTask.Progress> upload(String node, UploadTask task);
   }
 }

@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import coref.common.WallClock;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.store.snapshot.ErasureState;
@@ -12,18 +13,25 @@ import java.time.Duration;
  */
 final class ErasureDeadline {
   private final Duration wait;
-  private final long startMillis = System.currentTimeMillis();
-  private final long startNanos = System.nanoTime();
+
+  /** The first confirmed time, less the monotonic clock's; or null. */
+  private Long steadyOffset;
 
   /** The last tenth of the deadline is left for a new backup, and for a target that fails. */
   ErasureDeadline(Duration deadline) {
     this.wait = deadline.minus(deadline.dividedBy(10));
+    var unused = dueErasures(ErasureState.NONE); // So that a later jump back is seen as one.
   }
 
   /** Counted from the founding of the service. A clock that is set back delays none. */
-  long dueErasures(ErasureState state) {
-    long steady = startMillis + NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  synchronized long dueErasures(ErasureState state) {
+    if (!WallClock.OF_PROCESS.isConfirmed()) {
+      return state.dueInBackups(Duration.ofMillis(Long.MAX_VALUE), 0);
+    }
+    long now = WallClock.OF_PROCESS.millis();
+    long monotonic = NANOSECONDS.toMillis(System.nanoTime());
+    steadyOffset = steadyOffset == null ? now - monotonic : steadyOffset;
     return Math.max(
-        state.dueInBackups(wait, System.currentTimeMillis()), state.dueInBackups(wait, steady));
+        state.dueInBackups(wait, now), state.dueInBackups(wait, steadyOffset + monotonic));
   }
 }

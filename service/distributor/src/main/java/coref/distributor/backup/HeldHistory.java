@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import coref.common.WallClock;
 import coref.distributor.disk.BackupHolds;
 import coref.store.backup.BackupPoint.PublishedCut;
 import coref.store.backup.BackupState;
@@ -80,7 +81,7 @@ final class HeldHistory implements BackupHolds {
       Pinned newest = pinNewest(address);
       boolean isStillNewest = false;
       try {
-        long now = System.currentTimeMillis();
+        long now = WallClock.OF_PROCESS.millis();
         Cut acknowledged = log.cut(newest.snapshot.cut());
         isStillNewest = pointer.latest().epoch() == newest.snapshot.epoch();
         if (isStillNewest) {

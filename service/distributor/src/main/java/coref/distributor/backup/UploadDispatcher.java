@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import java.util.TreeMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -30,7 +31,10 @@ final class UploadDispatcher {
   private static final int FILES_PER_TASK = 32;
   private static final long BYTES_PER_TASK = 64 << 20;
 
-  /** A node whose mount hangs still answers pings. */
+  /** So that each gets enough of a slow target's speed to finish a file in time. */
+  private static final int MAX_TASKS = 128;
+
+  /** A node whose mount hangs still answers pings. One that moves reports far sooner. */
   private static final Duration TASK_TIMEOUT = Duration.ofMinutes(10);
 
   private record Assignment(List<String> nodes, UploadTask task) {}
@@ -108,32 +112,51 @@ final class UploadDispatcher {
   private CompletableFuture<Void> run(List<Assignment> tasks) {
     CompletableFuture<Void> result = new CompletableFuture<>();
     Map<String, Deque<CompletableFuture<?>>> lastOfNode = new HashMap<>();
-    for (Assignment assignment : tasks) {
+    Deque<CompletableFuture<?>> lastOfAll = new ArrayDeque<>();
+    for (Assignment assignment : inTurns(tasks)) {
       Deque<CompletableFuture<?>> last =
           lastOfNode.computeIfAbsent(assignment.nodes.get(0), node -> new ArrayDeque<>());
-      CompletableFuture<?> earlier =
-          last.size() < TASKS_PER_NODE ? completedFuture(null) : last.remove();
-      last.add(
-          earlier.thenCompose(done -> result.isDone() ? result : attempt(assignment, 0, result)));
+      CompletableFuture<?> task =
+          CompletableFuture.allOf(
+                  last.size() < TASKS_PER_NODE ? completedFuture(null) : last.remove(),
+                  lastOfAll.size() < MAX_TASKS ? completedFuture(null) : lastOfAll.remove())
+              .thenCompose(done -> attempt(assignment, 0, result));
+      last.add(task);
+      lastOfAll.add(task);
     }
     var unused =
-        CompletableFuture.allOf(
-                lastOfNode.values().stream()
-                    .flatMap(Deque::stream)
-                    .toArray(CompletableFuture[]::new))
+        CompletableFuture.allOf(lastOfAll.toArray(CompletableFuture[]::new))
             .thenRun(() -> result.complete(null));
     return result;
   }
 
+  /** The first task of each node, then the second of each, and so on. */
+  private static List<Assignment> inTurns(List<Assignment> tasks) {
+    Map<String, Integer> counts = new HashMap<>();
+    Map<Integer, List<Assignment>> turns = new TreeMap<>();
+    for (Assignment task : tasks) {
+      int turn = counts.merge(task.nodes.get(0), 1, Integer::sum);
+      turns.computeIfAbsent(turn, absent -> new ArrayList<>()).add(task);
+    }
+    return turns.values().stream().flatMap(List::stream).toList();
+  }
+
   private CompletableFuture<Void> attempt(
       Assignment assignment, int node, CompletableFuture<Void> result) {
+    if (result.isDone()) {
+      return result;
+    }
+    UploadTask task = assignment.task;
     return uploaders
-        .upload(assignment.nodes.get(node), assignment.task)
+        .upload(assignment.nodes.get(node), task)
         .orTimeout(TASK_TIMEOUT.toSeconds(), SECONDS)
-        .thenAccept(
-            bytes -> {
-              storedBytes.addAndGet(bytes);
-              finishedSegmentBytes.addAndGet(bytesOf(assignment.task.segments()));
+        .thenCompose(
+            run -> {
+              storedBytes.addAndGet(run.storedBytes());
+              finishedSegmentBytes.addAndGet(bytesOf(task.segments().subList(0, run.segments())));
+              return task.after(run)
+                  .map(rest -> attempt(new Assignment(assignment.nodes, rest), node, result))
+                  .orElse(completedFuture(null));
             })
         .exceptionallyCompose(
             failure -> {

@@ -1,5 +1,6 @@
 package coref.distributor.maintenance;
 
+import coref.common.WallClock;
 import coref.store.ExponentialBackoff;
 import coref.store.snapshot.ErasureState;
 import java.io.IOException;
@@ -51,7 +52,7 @@ final class PurgeSchedule {
 
   static PurgeSchedule onThisMachine(Duration deadline) {
     return new PurgeSchedule(
-        deadline, uptimeNanos(Path.of("/proc/uptime")), System::currentTimeMillis);
+        deadline, uptimeNanos(Path.of("/proc/uptime")), WallClock.OF_PROCESS::millis);
   }
 
   /** Call it with each state that is published. */

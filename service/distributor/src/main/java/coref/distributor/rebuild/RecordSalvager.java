@@ -1,5 +1,6 @@
 package coref.distributor.rebuild;
 
+import coref.common.WallClock;
 import static java.util.stream.Collectors.toSet;
 
 import coref.dataflow.Counters;
@@ -180,7 +181,7 @@ final class RecordSalvager {
             .afterSalvage(
                 listParts.get(ErasureRepair.REVIVED),
                 older.oldestEpoch(),
-                System.currentTimeMillis());
+                WallClock.OF_PROCESS.millis());
     return passes.result(published.resolution(), published.provenance().with(state));
   }
 

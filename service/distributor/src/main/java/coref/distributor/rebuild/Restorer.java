@@ -1,5 +1,6 @@
 package coref.distributor.rebuild;
 
+import coref.common.WallClock;
 import static java.util.stream.Collectors.toSet;
 
 import coref.common.BadInputException;
@@ -168,7 +169,7 @@ final class Restorer {
                     new Cut(new TreeMap<>(ReplayedLog.store(orders.entries(), environment, epoch))),
                     /* isExact= */ false));
     // The export's model may have been fitted to mentions that were erased since.
-    ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, System.currentTimeMillis());
+    ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, WallClock.OF_PROCESS.millis());
     return passes.result(
         restored,
         new Provenance(FormatVersions.CURRENT, restore)

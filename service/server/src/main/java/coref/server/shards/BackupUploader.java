@@ -1,5 +1,6 @@
 package coref.server.shards;
 
+import java.time.Duration;
 import coref.distributor.backup.BackupSource;
 import coref.server.BoundedThreadPool;
 import coref.store.backup.UploadTask;
@@ -10,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Puts this process's files into backups, on threads that give way to queries. */
 public final class BackupUploader implements BackupSource.Uploaders, AutoCloseable {
+  private static final Duration REPORT_INTERVAL = Duration.ofMinutes(1);
+
   private final BoundedThreadPool pool = BoundedThreadPool.lowPriority("backup-upload", 4);
   private final SegmentCache segments;
   private final IngestLog log;
@@ -25,8 +28,8 @@ public final class BackupUploader implements BackupSource.Uploaders, AutoCloseab
   }
 
   @Override
-  public CompletableFuture<Long> upload(String node, UploadTask task) {
-    return pool.call(() -> task.run(segments, log));
+  public CompletableFuture<UploadTask.Progress> upload(String node, UploadTask task) {
+    return pool.call(() -> task.run(segments, log, REPORT_INTERVAL));
   }
 
   @Override

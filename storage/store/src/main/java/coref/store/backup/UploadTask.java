@@ -1,5 +1,7 @@
 package coref.store.backup;
 
+import java.time.Duration;
+import java.util.Optional;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.store.log.IngestLog;
@@ -17,12 +19,42 @@ import java.util.stream.Stream;
  */
 public record UploadTask(
     String address, String owner, List<Segment> segments, List<LogPiece> log, boolean checksFirst) {
-  /** Returns how many bytes it has stored. */
-  public long run(SegmentCache cache, IngestLog source) throws IOException {
+  /**
+   * What one run has done.
+   *
+   * @param segments so many of the first are in the backup now
+   */
+  public record Progress(long storedBytes, int segments) {
+    public byte[] toBytes() {
+      return new ByteWriter().varint(storedBytes).varint(segments).toBytes();
+    }
+
+    public static Progress fromBytes(byte[] bytes) {
+      ByteReader in = new ByteReader(bytes);
+      return new Progress(in.varint(), Math.toIntExact(in.varint()));
+    }
+  }
+
+  /** The segments that a run has left. */
+  public Optional<UploadTask> after(Progress run) {
+    List<Segment> left = segments.subList(run.segments, segments.size());
+    return left.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new UploadTask(address, owner, left, List.of(), checksFirst));
+  }
+
+  /**
+   * It stores the log, and at least one segment. It begins no further one once the time has passed,
+   * so that a slow target can be told from a silent one, and a task that was given up ends.
+   */
+  public Progress run(SegmentCache cache, IngestLog source, Duration time) throws IOException {
+    long began = System.nanoTime();
     // This also shows that the node sees the same folder as the distributor.
     Backup backup = Backup.openOwn(address, owner);
     long bytes = 0;
-    for (Segment segment : segments) {
+    int done = 0;
+    while (done < segments.size() && (done == 0 || System.nanoTime() - began < time.toNanos())) {
+      Segment segment = segments.get(done++);
       if (!checksFirst || !backup.hasIntact(segment)) {
         cache.withIntactFile(
             segment, file -> backup.target().put(Backup.segmentFile(segment), file));
@@ -38,7 +70,7 @@ public record UploadTask(
         bytes += Files.size(file.path());
       }
     }
-    return bytes;
+    return new Progress(bytes, done);
   }
 
   public byte[] toBytes() {

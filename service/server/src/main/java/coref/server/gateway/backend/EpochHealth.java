@@ -9,12 +9,14 @@ import java.time.Instant;
  *
  * @param next the epoch that is published next
  * @param stalled whether work waits for it, and nothing has moved for half a minute
+ * @param running whether it is failing, and another attempt is under way
  * @param since when the first attempt at it failed; null like the rest, unless it is failing
  */
 public record EpochHealth(
     long next,
     boolean stalled,
     boolean failing,
+    boolean running,
     int failures,
     String since,
     String cause,
@@ -23,10 +25,10 @@ public record EpochHealth(
   public static EpochHealth of(EpochAttempts attempts, Manifest newest, boolean stalled) {
     long next = newest.epoch() + 1;
     if (!attempts.areFailingAfter(newest)) {
-      return new EpochHealth(next, stalled, false, 0, null, null, null);
+      return new EpochHealth(next, stalled, false, false, 0, null, null, null);
     }
     String since = Instant.ofEpochMilli(attempts.firstFailedAt()).toString();
     return new EpochHealth(
-        next, stalled, true, attempts.failures(), since, attempts.cause(), attempts.error());
+        next, stalled, true, attempts.running(), attempts.failures(), since, attempts.cause(), attempts.error());
   }
 }

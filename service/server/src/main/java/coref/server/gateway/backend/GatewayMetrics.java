@@ -85,6 +85,10 @@ public final class GatewayMetrics {
         "1 if work waits, and nothing has moved for half a minute",
         () -> stalled ? 1 : 0);
     gauge(
+        "epoch_retry_running",
+        "1 if an attempt at the next epoch has failed, and another is under way",
+        () -> health.get().running() ? 1 : 0);
+    gauge(
         "settled",
         "1 if that epoch is settled, and the next is not failing",
         () -> resolution.get().settled() && !health.get().failing() ? 1 : 0);
