@@ -30,5 +30,5 @@ Two more ways cut the retention short in a purge that nobody had asked for: any 
 
 ## Given up
 
-A wall clock that is days ahead begins a purge early. No fix is possible: a service that was really down or paused for those days sees the same clocks and the same files, and must purge.
+A cluster now goes by [the median of its voters' clocks](../backups/one-wrong-clock-deletes-the-backups.md). In `coref serve`, a wall clock that is days ahead begins a purge early: a service that was really down or paused for those days sees the same clocks and the same files, and must purge.
 Ignoring the clock would make that purge late. `PurgeScheduleTest.aNewDistributorWhoseClockIsAheadStillBeginsAPurgeEarly` is expected to fail.

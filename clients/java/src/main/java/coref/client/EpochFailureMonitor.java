@@ -26,7 +26,10 @@ public final class EpochFailureMonitor {
   private int lateFailures;
   private volatile String failure;
 
-  /** The timeout is for how long one epoch may keep failing. An attempt that is running is waited for, however long it takes. */
+  /**
+   * The timeout is for how long one epoch may keep failing. An attempt that is running is waited
+   * for, however long it takes.
+   */
   public EpochFailureMonitor(CorefClient client, Duration timeout) {
     this.client = client;
     this.timeout = timeout;

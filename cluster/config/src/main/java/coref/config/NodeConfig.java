@@ -186,7 +186,12 @@ public record NodeConfig(
 
   /** How many mentions for each shard fill an epoch. As many again may arrive while it runs. */
   public long backlogPerShard() {
-    return setting("backlog").map(Long::parseLong).orElse(passMentions());
+    return backlogPerShard(passMentions());
+  }
+
+  /** The same, if a pass has the memory for so many. */
+  public long backlogPerShard(long passMentions) {
+    return setting("backlog").map(Long::parseLong).orElse(passMentions);
   }
 
   /** How many mentions of a shard one pass has the memory for, with four shards to a core. */

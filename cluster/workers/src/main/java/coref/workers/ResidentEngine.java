@@ -25,6 +25,7 @@ import coref.workers.protocol.ExchangeSettings;
 import coref.workers.protocol.ObjectCodec;
 import coref.workers.protocol.StageHistory;
 import coref.workers.protocol.Transport;
+import coref.workers.protocol.WorkerBudget;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -386,6 +387,12 @@ public final class ResidentEngine implements EpochWorkers.Factory {
   @Override
   public int cores() {
     return registry.usableCores();
+  }
+
+  /** What every worker that answers has the memory for. It first asks those that are new. */
+  public WorkerBudget smallestBudget() {
+    probeUnknown(registry.live());
+    return registry.smallestBudget();
   }
 
   @Override

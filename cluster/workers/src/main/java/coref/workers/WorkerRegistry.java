@@ -8,6 +8,7 @@ import coref.rpc.RpcMethod;
 import coref.rpc.Scheduler;
 import coref.workers.protocol.Heartbeat;
 import coref.workers.protocol.Transport;
+import coref.workers.protocol.WorkerBudget;
 import coref.workers.stragglers.NodeSpeeds;
 import java.time.Duration;
 import java.util.Collection;
@@ -132,6 +133,13 @@ final class WorkerRegistry {
   /** The cores of those. */
   synchronized int usableCores() {
     return usable().keySet().stream().mapToInt(node -> entry(node).reply.cores()).sum();
+  }
+
+  /** What each of those has the memory for. */
+  synchronized WorkerBudget smallestBudget() {
+    return usable().keySet().stream()
+        .map(node -> entry(node).reply.budget())
+        .reduce(WorkerBudget.UNLIMITED, WorkerBudget::min);
   }
 
   private Entry entry(PeerAddress node) {

@@ -25,6 +25,7 @@ import coref.store.worker.EpochWorkers;
 import coref.workers.SimulatedCluster.Node;
 import coref.workers.protocol.ExchangeSettings;
 import coref.workers.protocol.Heartbeat;
+import coref.workers.protocol.WorkerBudget;
 import coref.workers.protocol.WorkerExit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -586,5 +587,14 @@ class ResidentFaultsTest {
         };
     failureOf(ended, SCATTER);
     assertThat(waited.get()).isBetween(ofSeconds(15), ofSeconds(16));
+  }
+
+  @Test
+  void theSmallestWorkerSetsTheBudget() {
+    cluster = new SimulatedCluster(1, 4, 8, folder);
+    node(1).budget = new WorkerBudget(100, 4000, 16_000);
+    node(3).budget = new WorkerBudget(200, 2000, 32_000);
+
+    assertThat(cluster.elect().smallestBudget()).isEqualTo(new WorkerBudget(100, 2000, 16_000));
   }
 }

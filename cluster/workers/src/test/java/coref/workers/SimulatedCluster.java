@@ -18,6 +18,7 @@ import coref.workers.executor.Worker;
 import coref.workers.protocol.CheckedTransport;
 import coref.workers.protocol.ExchangeSettings;
 import coref.workers.protocol.Transport;
+import coref.workers.protocol.WorkerBudget;
 import coref.workers.protocol.WorkerExit;
 import java.io.File;
 import java.io.IOException;
@@ -123,6 +124,7 @@ final class SimulatedCluster {
   }
 
   final class Node implements Machine {
+    WorkerBudget budget = WorkerBudget.UNLIMITED;
     final String name;
     final PeerAddress address;
     String version = VERSION;
@@ -220,6 +222,11 @@ final class SimulatedCluster {
     @Override
     public Executor cores() {
       return core;
+    }
+
+    @Override
+    public WorkerBudget budget() {
+      return budget;
     }
 
     @Override

@@ -1,9 +1,9 @@
 package coref.distributor;
 
-import coref.common.WallClock;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toCollection;
 
+import coref.common.WallClock;
 import coref.dataflow.Counters;
 import coref.dataflow.plan.Pipeline;
 import coref.inference.pass.PassResult;

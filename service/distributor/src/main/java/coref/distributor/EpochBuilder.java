@@ -1,11 +1,12 @@
 package coref.distributor;
 
 import coref.dataflow.plan.Pipeline;
+import coref.distributor.checkpoint.Checkpoint;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.MergeTiming;
-import coref.distributor.rebuild.Checkpoint;
 import coref.distributor.rebuild.OrderKeeper;
 import coref.distributor.rebuild.Purger;
+import coref.distributor.rebuild.RestoreClaim;
 import coref.distributor.rebuild.Salvager;
 import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.EpochResolver;
@@ -47,6 +48,7 @@ final class EpochBuilder {
   private final DiskBudget diskBudget;
   private final AttemptLog attempts;
   private final Checkpoint checkpoint;
+  private final RestoreClaim restoreClaim;
   private final LongSupplier clock;
 
   EpochBuilder(
@@ -71,6 +73,7 @@ final class EpochBuilder {
             clock);
     this.attempts = new AttemptLog(environment.storage().pointer());
     this.checkpoint = new Checkpoint(environment.storage(), clock);
+    this.restoreClaim = new RestoreClaim(environment.storage());
     this.clock = clock;
     this.environment = environment;
     this.factory = factory;
@@ -148,7 +151,7 @@ final class EpochBuilder {
         environment,
         workers,
         search,
-        new SnapshotRebuilder(environment, workers, search, checkpoint));
+        new SnapshotRebuilder(environment, workers, search, checkpoint, restoreClaim));
   }
 
   Checkpoint checkpoint() {
@@ -160,7 +163,7 @@ final class EpochBuilder {
   }
 
   SnapshotRebuilder rebuilder() {
-    return new SnapshotRebuilder(environment, factory, search, checkpoint);
+    return new SnapshotRebuilder(environment, factory, search, checkpoint, restoreClaim);
   }
 
   /** Makes what {@link #build} has made fit to be published. */

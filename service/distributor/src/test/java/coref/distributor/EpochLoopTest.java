@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import coref.dataflow.Channel;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
+import coref.dataflow.Sharding;
 import coref.dataflow.Stage;
 import coref.dataflow.Table;
 import coref.dataflow.Workers;
@@ -21,7 +22,6 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
 import coref.query.changelog.EpochSummary;
 import coref.query.index.PassPosition;
-import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.changelog.Publication;
@@ -38,6 +38,7 @@ import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
+import coref.store.worker.EpochWorkers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
@@ -54,6 +55,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -225,12 +227,7 @@ final class EpochLoopTest {
   private void start(
       Storage storage, EpochLoop.SnapshotLoader loader, EpochLoop.Settings settings) {
     loop = new EpochLoop(storage, builder(), loader, settings);
-    running =
-        new FutureTask<>(
-            () -> {
-              loop.run();
-              return null;
-            });
+    running = new FutureTask<>(() -> run(loop));
     new Thread(running).start();
   }
 
@@ -493,31 +490,67 @@ final class EpochLoopTest {
     assertThat(refits).hasSize(1);
   }
 
-  @Test
-  void noAttemptIsMadeWhileNodesAreAwaitedAndASuccessorGoesOnWithTheWait() throws Exception {
+  /** Publishes two epochs. The second has a model that cannot be read while the flag is set. */
+  private Storage withModelLost(List<String> downNodes, AtomicBoolean isLost) throws Exception {
     Manifest first = publish("a", "b", "c");
     long lost = local.storage.blobs().write(new byte[1], 1);
     ModelRef model = new ModelRef("v", lost + ":v", 3, 0, 3);
     pointer().publish(build("d").with(first.resolution().with(model, null)));
-    record WithNodeDown(
-        IngestLog log, BlobStore blobs, EpochPointer pointer, AccessStore access, long lost)
-        implements Storage {
-      @Override
-      public boolean suspectsDamage() {
-        return true;
-      }
+    return (Storage)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Storage.class},
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "suspectsDamage" -> isLost.get();
+                  case "findUnreadable" ->
+                      List.of(new Storage.UnreadableData(lost, false, downNodes));
+                  default -> method.invoke(local.storage, arguments);
+                });
+  }
 
-      @Override
-      public List<UnreadableData> findUnreadable(Set<Long> blobs, Cut published, Cut cut) {
-        return List.of(new UnreadableData(lost, false, List.of("node7")));
-      }
+  @Test
+  void aRebuildIsAbandonedWithinItsStageWhenTheFilesReturn() throws Exception {
+    AtomicBoolean isLost = new AtomicBoolean(true);
+    Storage storage = withModelLost(List.of(), isLost);
+    CountDownLatch rebuilding = new CountDownLatch(1);
+    Object endless =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {EpochWorkers.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("run")) {
+                rebuilding.countDown();
+                new CountDownLatch(1).await();
+              }
+              return method.getName().equals("sharding") ? new Sharding(3) : null;
+            });
+    EpochWorkers.Factory workers =
+        (base, mentions) ->
+            isLost.get() && !pointer().progress().dataLoss().ledgers().isEmpty()
+                ? (EpochWorkers) endless
+                : local.workers.begin(base, mentions);
+    EpochBuilder builder =
+        new EpochBuilder(local.environment, workers, SETTINGS.search(), models -> this::storeIds);
+    loop = new EpochLoop(storage, builder, candidate -> {}, SETTINGS);
+    new Thread(new FutureTask<>(() -> run(loop))).start();
+    rebuilding.await();
+    append("e");
 
-      @Override
-      public void close() {}
-    }
-    Storage storage =
-        new WithNodeDown(
-            local.storage.log(), local.storage.blobs(), pointer(), local.storage.access(), lost);
+    isLost.set(false);
+
+    await(() -> idsIn(pointer().latest()).contains("e"));
+    assertThat(pointer().progress().checkpoint()).isEmpty();
+  }
+
+  private static Void run(EpochLoop loop) throws DeposedException {
+    loop.run();
+    return null;
+  }
+
+  @Test
+  void noAttemptIsMadeWhileNodesAreAwaitedAndASuccessorGoesOnWithTheWait() throws Exception {
+    Storage storage = withModelLost(List.of("node7"), new AtomicBoolean(true));
     start(storage, candidate -> {}, SETTINGS);
     await(() -> "UnreadableDerivedTables".equals(pointer().progress().attempts().cause()));
     refits.clear();

@@ -186,6 +186,18 @@ final class StagedRestoreTest {
   }
 
   @Test
+  void norOnThatOfAnotherExportOfTheSameEpoch() throws IOException {
+    RestoreStaging gateway = new RestoreStaging(local.storage.blobs());
+    Manifest next = firstEpoch();
+    gateway.clear();
+    List<StagedChunk> fuller = List.of(upload("erasures", "{\"id\":\"old\"}"));
+    gateway.submit(new RestoreSubmission(new SnapshotClaim(9, 1, 1, 0, null), 0, 1, 0, fuller));
+
+    assertThatThrownBy(() -> builder.rebuilder().claimRestore(next))
+        .hasMessageContaining("aborted");
+  }
+
+  @Test
   void anExportThatWasNotSettledIsShownAsItWasAndThenRefitted() throws IOException {
     String model = stageWithModel(/* unsettled= */ true, null);
 
@@ -239,6 +251,30 @@ final class StagedRestoreTest {
         .isEqualTo(expected.provenance().restore());
     Manifest next = builder.build(base, local.storage.log().cut(base.cut()), 0);
     assertThat(local.reader(next).mention("m7").join().orElseThrow().entity()).isEqualTo(ENTITY);
+  }
+
+  @Test
+  void aRestoreIsNotRepeatedIfTheEpochThatIsBuiltOnItFails() throws Exception {
+    List<String> models = new ArrayList<>();
+    EpochLoop.SnapshotLoader failingOnce =
+        candidate -> {
+          models.add(candidate.resolution().model().address());
+          if (models.size() == 1) {
+            throw new IOException("no server has loaded it");
+          }
+        };
+    stageWithModel(/* unsettled= */ false, null);
+    try (EpochLoop loop =
+        new EpochLoop(local.storage, builder, failingOnce, EpochLoop.Settings.DEFAULT)) {
+      loop.runWhile(() -> models.size() < 2);
+    }
+
+    Manifest restored = local.storage.pointer().latest();
+    assertThat(models).containsOnly(restored.resolution().model().address());
+    assertThat(restored.blobs().allMatch(BlobStore.isAmong(local.storage.blobs().list().stream())))
+        .isTrue();
+    assertThat(local.reader(restored).mention("m7").join().orElseThrow().entity())
+        .isEqualTo(ENTITY);
   }
 
   /** Stages 400 holders of one identifier instead, and returns the version of their model. */

@@ -2,7 +2,7 @@ package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.distributor.rebuild.Checkpoint;
+import coref.distributor.checkpoint.Checkpoint;
 import coref.inference.context.InferenceSettings;
 import coref.store.BlobStore;
 import coref.store.snapshot.Manifest;

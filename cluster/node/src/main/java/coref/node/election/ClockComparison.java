@@ -3,15 +3,15 @@ package coref.node.election;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.common.Periodic;
-import coref.common.WallClock;
 import coref.common.ThreadPools;
-import java.util.concurrent.Executors;
+import coref.common.WallClock;
 import coref.coordination.placement.SegmentLoadClient;
 import coref.coordination.zookeeper.ClusterMembers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /** Keeps this process's {@link WallClock} at the median of the voters' clocks. */
@@ -21,7 +21,12 @@ record ClockComparison(SegmentLoadClient servers, Supplier<ClusterMembers> membe
 
   void start() {
     WallClock.OF_PROCESS.compareWith(List.of(), 1);
-    var unused = Periodic.schedule(Executors.newSingleThreadScheduledExecutor(ThreadPools.background("clock-comparison")), Duration.ZERO, INTERVAL, this::compare);
+    var unused =
+        Periodic.schedule(
+            Executors.newSingleThreadScheduledExecutor(ThreadPools.background("clock-comparison")),
+            Duration.ZERO,
+            INTERVAL,
+            this::compare);
   }
 
   private void compare() {

@@ -32,6 +32,7 @@ import coref.store.snapshot.Manifest;
 import coref.store.worker.TaskEnvironment;
 import coref.workers.ResidentEngine;
 import coref.workers.executor.WorkerMain;
+import coref.workers.protocol.WorkerBudget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,13 +64,19 @@ final class DistributorTerm {
   private final ImpairmentWatch impairments;
   private final PlacementController placementController;
   private final ResidentEngine engine;
-  private final EpochLoop epochs;
+  private final TaskEnvironment environment;
+  private final BackupSource backups;
   private final LeaderZnodes leaderZnodes;
   private final EpochPointer pointer;
   private final ResignationPolicy policy;
   private final ReplicaLeader replicas;
   private final StallMeter stalls = StallMeter.start();
   private boolean hasPublished;
+
+  /** It only shrinks, so a small node that comes and goes renews the loop once. */
+  private WorkerBudget budget;
+
+  private volatile EpochLoop epochs;
 
   /**
    * @param workers selects the members whose resident workers are asked
@@ -115,9 +122,20 @@ final class DistributorTerm {
     deleteStateOfSparksMasters(curator);
     engine.setPlacement(placementController::current);
     engine.setReplicaPlan(replicas::plan);
-    TaskEnvironment environment =
-        new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
-    epochs =
+    environment = new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
+    backups =
+        new BackupSource(
+            "",
+            new NodeFolders(node, curator, members),
+            DerivedTokens.fingerprint(node.secret().adminToken()),
+            new ShardUploaders(standby.servers(), placementController::current, members::get),
+            FAILOVER_TIME.multipliedBy(node.timeoutFactor()));
+    budget = WorkerMain.budget(node);
+    epochs = newLoop();
+  }
+
+  private EpochLoop newLoop() {
+    EpochLoop loop =
         new EpochLoop(
             environment,
             engine,
@@ -127,22 +145,17 @@ final class DistributorTerm {
                 IDLE_POLL_INTERVAL,
                 BURST_WINDOW,
                 InferenceSettings.STANDARD
-                    .withFullMentions(node.backlogPerShard())
-                    .withSliceMentions(node.passMentions())
-                    .withTaskBytes(WorkerMain.taskBytes(node))
-                    .withWorkerHeapBytes(WorkerMain.workerHeapBytes(node))
+                    .withFullMentions(node.backlogPerShard(budget.passMentions()))
+                    .withSliceMentions(budget.passMentions())
+                    .withTaskBytes(budget.taskBytes())
+                    .withWorkerHeapBytes(budget.heapBytes())
                     .withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 3),
                 node.idleDelay(),
                 node.erasureDeadline(),
                 node.autoSplitMentions()));
-    epochs.giveUpIf(this::hasFailedTooOften);
-    epochs.makeBackupsOf(
-        new BackupSource(
-            "",
-            new NodeFolders(node, curator, members),
-            DerivedTokens.fingerprint(node.secret().adminToken()),
-            new ShardUploaders(standby.servers(), placementController::current, members::get),
-            FAILOVER_TIME.multipliedBy(node.timeoutFactor())));
+    loop.giveUpIf(this::hasFailedTooOften);
+    loop.makeBackupsOf(backups);
+    return loop;
   }
 
   /** Reads how the predecessors have fared, and places the shards. */
@@ -260,10 +273,28 @@ final class DistributorTerm {
 
   private void runEpochs() {
     try {
-      epochs.runWhile(() -> !isHostCrowded());
+      do {
+        epochs.runWhile(() -> !isHostCrowded() && budget.equals(smallestBudget()));
+      } while (!Thread.currentThread().isInterrupted() && shrinkBudget());
     } catch (DeposedException e) {
       LOG.warn("Deposed: {}", e.getMessage());
     }
+  }
+
+  private WorkerBudget smallestBudget() {
+    return budget.min(engine.smallestBudget());
+  }
+
+  /** Returns whether a smaller worker has called for a new loop. */
+  private boolean shrinkBudget() {
+    WorkerBudget before = budget;
+    budget = smallestBudget();
+    if (budget.equals(before)) {
+      return false;
+    }
+    LOG.info("Epochs are now sized for a smaller worker: {}", budget);
+    epochs = newLoop();
+    return true;
   }
 
   private boolean isHostCrowded() {

@@ -67,8 +67,7 @@ public final class NodeClients implements SegmentLoadClient {
 
   @Override
   public CompletableFuture<UploadTask.Progress> upload(String node, UploadTask task) {
-    return call(node, RpcMethod.UPLOAD, task.toBytes())
-        .thenApply(UploadTask.Progress::fromBytes);
+    return call(node, RpcMethod.UPLOAD, task.toBytes()).thenApply(UploadTask.Progress::fromBytes);
   }
 
   @Override

@@ -3,7 +3,6 @@ package coref.replication.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.store.changelog.Publication;
-import coref.store.snapshot.CheckpointRef;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.DistributorProgress;
 import coref.store.snapshot.EpochAges;

@@ -4,6 +4,7 @@ import coref.dataflow.Packet;
 import coref.rpc.RpcClient.PeerAddress;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
+import coref.workers.protocol.WorkerBudget;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,11 @@ public interface Machine {
   default void setModelSource(Optional<PeerAddress> worker) {}
 
   long heapBytes();
+
+  /** The distributor sizes all tasks for the smallest. */
+  default WorkerBudget budget() {
+    return WorkerBudget.UNLIMITED;
+  }
 
   Path spillFolder();
 

@@ -11,6 +11,7 @@ import coref.rpc.RpcClient.PeerAddress;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
 import coref.store.worker.TaskEnvironment;
+import coref.workers.protocol.WorkerBudget;
 import coref.workers.warmup.WorkerWarmup;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -37,6 +38,7 @@ final class NodeMachine implements Machine {
   private final WorkerWarmup warmup;
   private final ModelRelay models;
   private final Executor cores;
+  private final WorkerBudget budget;
   private final int coreCount;
   private final Executor spareThreads = Executors.newCachedThreadPool(ThreadPools.daemons("task"));
   private final Executor mail = Executors.newSingleThreadExecutor(ThreadPools.background("mail"));
@@ -46,15 +48,26 @@ final class NodeMachine implements Machine {
       new ScheduledThreadPoolExecutor(1, ThreadPools.background("stall-guard"));
   private final HeapTrimmer heap = new HeapTrimmer(timer);
 
-  NodeMachine(int cores, TaskEnvironment environment, WorkerWarmup warmup, ModelRelay models) {
+  NodeMachine(
+      int cores,
+      WorkerBudget budget,
+      TaskEnvironment environment,
+      WorkerWarmup warmup,
+      ModelRelay models) {
     this.models = models;
     this.warmup = warmup;
     this.environment = environment;
     coreCount = cores;
+    this.budget = budget;
     this.cores = Executors.newFixedThreadPool(cores, ThreadPools.daemons("task"));
     timer.setRemoveOnCancelPolicy(true);
     // Now, so that it does not inherit the priority of a task.
     timer.prestartCoreThread();
+  }
+
+  @Override
+  public WorkerBudget budget() {
+    return budget;
   }
 
   @Override

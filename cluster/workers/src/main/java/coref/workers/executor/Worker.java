@@ -134,7 +134,8 @@ public final class Worker implements RpcServer.RpcHandler {
         machine.coreCount(),
         attempts.values().stream().mapToInt(Participant::furthestStage).max().orElse(-1),
         machine.stealPercent(),
-        slownessPercent);
+        slownessPercent,
+        machine.budget());
   }
 
   private Optional<Participant> newest() {

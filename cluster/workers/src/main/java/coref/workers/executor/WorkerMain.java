@@ -19,6 +19,7 @@ import coref.store.lsm.SegmentCache;
 import coref.store.worker.BlobModelStore;
 import coref.store.worker.TaskEnvironment;
 import coref.workers.protocol.Transport;
+import coref.workers.protocol.WorkerBudget;
 import coref.workers.warmup.WorkerWarmup;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,10 @@ public final class WorkerMain {
   /** The old generation of a worker's heap, which holds whatever lasts for a pass. */
   public static long workerHeapBytes(NodeConfig node) {
     return ((long) heapMb(node) << 20) * 4 / 5;
+  }
+
+  public static WorkerBudget budget(NodeConfig node) {
+    return new WorkerBudget(node.passMentions(), taskBytes(node), workerHeapBytes(node));
   }
 
   /** For the supervisor. */
@@ -87,7 +92,7 @@ public final class WorkerMain {
             Release.VERSION,
             Scheduler.of(loop),
             transport,
-            new NodeMachine(node.cores(), environment, warmup, models));
+            new NodeMachine(node.cores(), budget(node), environment, warmup, models));
     RpcServer.RpcHandler handler =
         (method, payload) ->
             method == RpcMethod.MODEL ? models.answer(payload) : worker.answer(method, payload);

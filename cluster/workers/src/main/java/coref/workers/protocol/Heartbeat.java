@@ -39,7 +39,8 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
       int cores,
       int stage,
       int stealPercent,
-      int slownessPercent) {
+      int slownessPercent,
+      WorkerBudget budget) {
     public byte[] toBytes() {
       return new ByteWriter()
           .string(version)
@@ -50,6 +51,9 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
           .signed(stage)
           .varint(stealPercent)
           .varint(slownessPercent)
+          .varint(budget.passMentions())
+          .varint(budget.taskBytes())
+          .varint(budget.heapBytes())
           .toBytes();
     }
 
@@ -63,7 +67,10 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
           in.hasMore() ? in.count() : 0,
           in.hasMore() ? (int) in.signed() : -1,
           in.hasMore() ? in.count() : 0,
-          in.hasMore() ? in.count() : 100);
+          in.hasMore() ? in.count() : 100,
+          in.hasMore()
+              ? new WorkerBudget(in.varint(), in.varint(), in.varint())
+              : WorkerBudget.UNLIMITED);
     }
   }
 

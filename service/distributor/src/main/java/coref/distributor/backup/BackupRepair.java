@@ -2,7 +2,7 @@ package coref.distributor.backup;
 
 import static java.util.stream.Collectors.toSet;
 
-import coref.distributor.rebuild.Checkpoint;
+import coref.distributor.checkpoint.Checkpoint;
 import coref.store.backup.Backup;
 import coref.store.backup.DownloadStage;
 import coref.store.snapshot.DataLoss;

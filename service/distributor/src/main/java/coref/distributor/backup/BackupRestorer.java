@@ -1,7 +1,7 @@
 package coref.distributor.backup;
 
 import coref.common.WallClock;
-import coref.distributor.rebuild.Checkpoint;
+import coref.distributor.checkpoint.Checkpoint;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;

@@ -101,7 +101,7 @@ final class BackupRun {
     this.target = target;
     this.deadline = deadline;
     this.supervisor = supervisor;
-    this.uploads = new UploadDispatcher(source.uploaders(), backup);
+    this.uploads = new UploadDispatcher(source.uploaders(), backup.address(), backup.owner());
   }
 
   /** Returns false if a purge has taken away what it was copying, so that it has to begin again. */

@@ -1,10 +1,10 @@
 package coref.distributor.backup;
 
-import coref.common.WallClock;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.common.Periodic;
 import coref.common.ThreadPools;
+import coref.common.WallClock;
 import coref.distributor.disk.GarbageCollector;
 import coref.store.Storage;
 import coref.store.backup.Backup;

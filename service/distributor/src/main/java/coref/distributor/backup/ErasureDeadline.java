@@ -1,8 +1,8 @@
 package coref.distributor.backup;
 
-import coref.common.WallClock;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import coref.common.WallClock;
 import coref.store.snapshot.ErasureState;
 import java.time.Duration;
 

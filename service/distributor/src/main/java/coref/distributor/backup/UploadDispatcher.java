@@ -1,12 +1,10 @@
 package coref.distributor.backup;
 
-import java.util.TreeMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.dataflow.Sharding;
 import coref.dataflow.codec.Hashes;
-import coref.store.backup.Backup;
 import coref.store.backup.LogPiece;
 import coref.store.backup.UploadTask;
 import coref.store.snapshot.Segment;
@@ -19,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -40,13 +39,15 @@ final class UploadDispatcher {
   private record Assignment(List<String> nodes, UploadTask task) {}
 
   private final BackupSource.Uploaders uploaders;
-  private final Backup backup;
+  private final String address;
+  private final String owner;
   private final AtomicLong storedBytes = new AtomicLong();
   private final AtomicLong finishedSegmentBytes = new AtomicLong();
 
-  UploadDispatcher(BackupSource.Uploaders uploaders, Backup backup) {
+  UploadDispatcher(BackupSource.Uploaders uploaders, String address, String owner) {
     this.uploaders = uploaders;
-    this.backup = backup;
+    this.address = address;
+    this.owner = owner;
   }
 
   long storedBytes() {
@@ -63,7 +64,7 @@ final class UploadDispatcher {
       tasks.add(
           new Assignment(
               nodesFor(Sharding.key(Hashes.of(piece.stream(), piece.first()))),
-              new UploadTask(backup.address(), backup.owner(), List.of(), List.of(piece), false)));
+              new UploadTask(address, owner, List.of(), List.of(piece), false)));
     }
     return run(tasks);
   }
@@ -88,9 +89,7 @@ final class UploadDispatcher {
             }
             tasks.add(
                 new Assignment(
-                    nodes,
-                    new UploadTask(
-                        backup.address(), backup.owner(), some, List.of(), checksFirst)));
+                    nodes, new UploadTask(address, owner, some, List.of(), checksFirst)));
           }
         });
     return run(tasks);

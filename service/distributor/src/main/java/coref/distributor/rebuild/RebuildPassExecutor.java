@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import coref.dataflow.Counters;
 import coref.dataflow.plan.Pipeline;
+import coref.distributor.checkpoint.Checkpoint;
 import coref.distributor.disk.DiskBudget;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;

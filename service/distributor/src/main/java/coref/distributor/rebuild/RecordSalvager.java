@@ -1,8 +1,8 @@
 package coref.distributor.rebuild;
 
-import coref.common.WallClock;
 import static java.util.stream.Collectors.toSet;
 
+import coref.common.WallClock;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
 import coref.dataflow.Table;

@@ -1,11 +1,12 @@
 package coref.distributor.rebuild;
 
-import coref.common.WallClock;
 import static java.util.stream.Collectors.toSet;
 
 import coref.common.BadInputException;
+import coref.common.WallClock;
 import coref.dataflow.Counters;
 import coref.dataflow.plan.Pipeline;
+import coref.distributor.checkpoint.Checkpoint;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ShardOverflowException;
@@ -169,7 +170,8 @@ final class Restorer {
                     new Cut(new TreeMap<>(ReplayedLog.store(orders.entries(), environment, epoch))),
                     /* isExact= */ false));
     // The export's model may have been fitted to mentions that were erased since.
-    ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, WallClock.OF_PROCESS.millis());
+    ErasureState erasures =
+        empty.erasures().afterEpoch(erased, 0, 0, WallClock.OF_PROCESS.millis());
     return passes.result(
         restored,
         new Provenance(FormatVersions.CURRENT, restore)

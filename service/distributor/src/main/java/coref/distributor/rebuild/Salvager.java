@@ -6,6 +6,7 @@ import coref.dataflow.Counters;
 import coref.dataflow.codec.Hashes;
 import coref.distributor.backup.BackedUpLog;
 import coref.distributor.backup.BackupRepair;
+import coref.distributor.checkpoint.Checkpoint;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ResolutionState;

@@ -3,6 +3,7 @@ package coref.distributor.rebuild;
 import coref.dataflow.WorkerFailure;
 import coref.dataflow.codec.Hashes;
 import coref.distributor.backup.BackupRestorer;
+import coref.distributor.checkpoint.Checkpoint;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
@@ -16,11 +17,8 @@ import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
 import coref.store.backup.BackupRefusedException;
 import coref.store.restore.RestoreStaging;
-import coref.store.restore.RestoreSubmission;
-import coref.store.restore.RestoredAccess;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
-import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import coref.store.worker.BlobModelStore;
@@ -56,19 +54,23 @@ public final class SnapshotRebuilder {
   private final InferenceSettings settings;
   private final RestoreStaging staging;
   private final Checkpoint checkpoint;
+  private final RestoreClaim claim;
   private long nextPollAt = System.nanoTime();
   private int restoresOutOfMemory;
 
   public SnapshotRebuilder(
       TaskEnvironment environment, EpochWorkers.Factory workers, InferenceSettings settings) {
-    this(environment, workers, settings, Checkpoint.none());
+    this(
+        environment, workers, settings, Checkpoint.none(), new RestoreClaim(environment.storage()));
   }
 
   public SnapshotRebuilder(
       TaskEnvironment environment,
       EpochWorkers.Factory workers,
       InferenceSettings settings,
-      Checkpoint checkpoint) {
+      Checkpoint checkpoint,
+      RestoreClaim claim) {
+    this.claim = claim;
     this.checkpoint = checkpoint;
     this.environment = environment;
     this.workers = workers;
@@ -100,7 +102,7 @@ public final class SnapshotRebuilder {
       return Optional.of(() -> upgrade(RestoredTuning.appliedTo(published, environment.storage())));
     }
     if (published.isEmpty() && (mentionsWait || System.nanoTime() - nextPollAt >= 0)) {
-      withdrawClaims();
+      claim.withdraw();
       RestoreStaging.StagingState staged = staging.state();
       if (staged.isComplete()) {
         return Optional.of(() -> restore(published, staged));
@@ -108,15 +110,6 @@ public final class SnapshotRebuilder {
       nextPollAt = System.nanoTime() + STAGING_POLL_INTERVAL.toNanos();
     }
     return Optional.empty();
-  }
-
-  /** This distributor is not publishing, and once it is known to lead, no earlier one can. */
-  private void withdrawClaims() throws IOException {
-    List<Long> claims = staging.claims();
-    if (!claims.isEmpty()) {
-      new RestoredAccess(environment.storage()).withdraw();
-      environment.storage().blobs().deleteAll(claims);
-    }
   }
 
   /** Gives up the restore of a backup if the epoch that was built on it has changed it. */
@@ -139,14 +132,7 @@ public final class SnapshotRebuilder {
    * restrictions are stored.
    */
   public void claimRestore(Manifest next) throws IOException {
-    Provenance.RestoreInfo restore = next.provenance().restore();
-    if (restore != null && restore.epoch() == next.epoch()) {
-      List<RestoreSubmission> submissions =
-          staging
-              .claim(restore.export(), restore.epoch())
-              .orElseThrow(() -> new IOException("The restore was aborted"));
-      new RestoredAccess(environment.storage()).store(submissions, restore);
-    }
+    claim.claim(next);
   }
 
   private Manifest upgrade(Manifest published) throws IOException {
@@ -184,6 +170,7 @@ public final class SnapshotRebuilder {
   }
 
   private Manifest restore(Manifest empty, RestoreStaging.StagingState staged) throws IOException {
+    claim.beginAttempt(staged);
     try {
       Manifest restored =
           RestoredTuning.appliedTo(
@@ -212,11 +199,7 @@ public final class SnapshotRebuilder {
 
   private Manifest restoreExport(Manifest empty, RestoreStaging.StagingState staged)
       throws IOException {
-    long upload =
-        staged.submissions().stream()
-            .flatMap(slice -> slice.chunks().stream())
-            .mapToLong(chunk -> Hashes.of(chunk.toString()))
-            .reduce(0, Hashes::of);
+    long upload = RestoreClaim.chunkHashes(staged.submissions()).reduce(0, Hashes::of);
     InferenceSettings sliced = withSlicesAsBegun("restore " + upload);
     return new Restorer(environment, workers, sliced, empty, staged, checkpoint).run();
   }

@@ -1,11 +1,11 @@
 package coref.server.shards;
 
-import java.time.Duration;
 import coref.distributor.backup.BackupSource;
 import coref.server.BoundedThreadPool;
 import coref.store.backup.UploadTask;
 import coref.store.log.IngestLog;
 import coref.store.lsm.SegmentCache;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,7 +1,5 @@
 package coref.store.backup;
 
-import java.time.Duration;
-import java.util.Optional;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.store.log.IngestLog;
@@ -9,7 +7,9 @@ import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.common.DurableFiles;
 import coref.store.changelog.Publication;
-import coref.store.snapshot.CheckpointRef;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.DistributorProgress;
 import coref.store.snapshot.EpochAges;

@@ -76,6 +76,15 @@ public record RestoreSubmission(
     return chunks.stream().filter(chunk -> chunk.kind().equals(kind)).toList();
   }
 
+  /** Only the first submission's count, so a repeat has to make the same choice. */
+  public boolean hasSameOtherErasures(RestoreSubmission other) {
+    return otherErasures().equals(other.otherErasures());
+  }
+
+  private List<String> otherErasures() {
+    return chunksOf(StagedChunk.OTHER_ERASURES).stream().map(StagedChunk::checksum).toList();
+  }
+
   /**
    * What counts of a slice that was sent twice, in either order. A reader's export lacks the
    * replaced revisions and their conflicts, and is otherwise the same.

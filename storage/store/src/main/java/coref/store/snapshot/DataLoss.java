@@ -4,12 +4,16 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.dataflow.codec.ByteWriter;
 import coref.dataflow.codec.Hashes;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -26,6 +30,8 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
   /** So that it fits in a znode. */
   private static final int MAX_STORED = 4_000;
 
+  private static final String DOWN_NODES = "downNodes";
+  private static final String NODE_LISTS = "nodeLists";
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** What a ledger held. */
@@ -173,11 +179,32 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
                 .formatted(awaitedNodes());
   }
 
+  /** Each list of nodes is stored once, since thousands of files may name the same hundreds. */
   public byte[] toBytes() throws IOException {
-    return JSON.writeValueAsBytes(new DataLoss(epoch, ledgers.stream().limit(MAX_STORED).toList()));
+    Map<List<String>, Integer> lists = new LinkedHashMap<>();
+    ObjectNode json = JSON.createObjectNode().put("epoch", epoch);
+    ArrayNode stored = json.putArray("ledgers");
+    for (LostLedger ledger : ledgers.stream().limit(MAX_STORED).toList()) {
+      ObjectNode entry = JSON.valueToTree(ledger);
+      if (!ledger.downNodes.isEmpty()) {
+        entry.put(DOWN_NODES, lists.computeIfAbsent(ledger.downNodes, absent -> lists.size()));
+      }
+      stored.add(entry);
+    }
+    if (!lists.isEmpty()) {
+      json.set(NODE_LISTS, JSON.valueToTree(lists.keySet()));
+    }
+    return JSON.writeValueAsBytes(json);
   }
 
   public static DataLoss fromBytes(byte[] bytes) throws IOException {
-    return JSON.readValue(bytes, DataLoss.class);
+    ObjectNode json = JSON.readValue(bytes, ObjectNode.class);
+    JsonNode lists = json.remove(NODE_LISTS);
+    for (JsonNode entry : json.path("ledgers")) {
+      if (entry.path(DOWN_NODES).isInt()) {
+        ((ObjectNode) entry).set(DOWN_NODES, lists.get(entry.path(DOWN_NODES).asInt()));
+      }
+    }
+    return JSON.treeToValue(json, DataLoss.class);
   }
 }

@@ -1,10 +1,13 @@
 package coref.store.snapshot;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.store.snapshot.DataLoss.Kind;
 import coref.store.snapshot.DataLoss.SalvageConsent;
+import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DataLossTest {
@@ -36,5 +39,34 @@ class DataLossTest {
   void aLostArchiveNeedsASalvageAndHoldsUpNoEpoch() {
     assertThat(lossOf(Kind.AUDIT).needsSalvage()).isTrue();
     assertThat(lossOf(Kind.AUDIT).irreplaceable()).isEmpty();
+  }
+
+  @Test
+  void theLossOfAThousandNodesFitsInAZnode() throws IOException {
+    List<String> down =
+        IntStream.range(0, 1000)
+            .mapToObj(it -> "node%d.rack.example.org:7600".formatted(it))
+            .toList();
+    DataLoss loss =
+        new DataLoss(
+            7,
+            IntStream.range(0, 4000)
+                .mapToObj(
+                    id ->
+                        new DataLoss.LostLedger(
+                            id, DataLoss.Kind.RECORD, id, null, down.subList(0, id % 3 * 500)))
+                .toList());
+
+    assertThat(loss.toBytes().length).isLessThan(1 << 19);
+    assertThat(DataLoss.fromBytes(loss.toBytes())).isEqualTo(loss);
+  }
+
+  @Test
+  void aLossThatListsTheNodesForEachFileIsReadToo() throws IOException {
+    String stored =
+        """
+        {"epoch":7,"ledgers":[{"id":1,"kind":"LOG","shard":null,"mentions":3,"downNodes":["a"]}]}""";
+
+    assertThat(DataLoss.fromBytes(stored.getBytes(UTF_8)).awaitedNodes()).containsExactly("a");
   }
 }

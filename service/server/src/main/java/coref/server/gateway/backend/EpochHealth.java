@@ -29,6 +29,13 @@ public record EpochHealth(
     }
     String since = Instant.ofEpochMilli(attempts.firstFailedAt()).toString();
     return new EpochHealth(
-        next, stalled, true, attempts.running(), attempts.failures(), since, attempts.cause(), attempts.error());
+        next,
+        stalled,
+        true,
+        attempts.running(),
+        attempts.failures(),
+        since,
+        attempts.cause(),
+        attempts.error());
   }
 }

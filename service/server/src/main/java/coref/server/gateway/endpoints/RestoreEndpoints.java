@@ -159,6 +159,11 @@ public final class RestoreEndpoints implements AutoCloseable {
       throw new ProblemException(
           409, "Another export is being restored: " + before.slices().get(0).export() + ".");
     }
+    if (before.isComplete() && !before.slices().get(0).hasSameOtherErasures(slice)) {
+      throw new ProblemException(
+          409,
+          "This backup is being restored already, and --other-erasures gave other mentions then. Give that restore up with `coref restore --abort`, and begin again.");
+    }
     Map<String, Object> entry = new TreeMap<>(details);
     entry.put("export", slice.export());
     audit.record(request, "restore", entry).join();

@@ -1,4 +1,4 @@
-package coref.distributor.rebuild;
+package coref.distributor.checkpoint;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -10,7 +10,7 @@ import coref.store.BlobStore;
 import coref.store.DiskReserve;
 import coref.store.Storage;
 import coref.store.backup.DownloadStage;
-import coref.store.snapshot.CheckpointRef;
+import coref.store.snapshot.DistributorProgress.CheckpointRef;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Segment;
@@ -103,12 +103,12 @@ public final class Checkpoint {
   }
 
   /** Notes the blobs that a step has left, which are then not discarded with its attempt. */
-  interface Keeper<T> {
+  public interface Keeper<T> {
     void keep(T result, FinishedSteps steps) throws IOException;
   }
 
   @SuppressWarnings("unchecked")
-  <T> T step(String name, Step<T> work, Keeper<T> keeper) throws IOException {
+  public <T> T step(String name, Step<T> work, Keeper<T> keeper) throws IOException {
     if (!recording) {
       return work.run();
     }
@@ -167,7 +167,8 @@ public final class Checkpoint {
                 (fetched, steps) -> steps.keep(DownloadStage.blobsIn(fetched))));
   }
 
-  static long hashOf(List<List<Segment>> stacks) {
+  /** Names these stacks by their blobs. */
+  public static long hashOf(List<List<Segment>> stacks) {
     return stacks.stream()
         .flatMapToLong(
             stack -> LongStream.concat(LongStream.of(-1), stack.stream().mapToLong(Segment::blob)))
@@ -175,7 +176,7 @@ public final class Checkpoint {
   }
 
   /** The stacks after the last stored step of that series. */
-  List<List<Segment>> stacks(String series) {
+  public List<List<Segment>> stacks(String series) {
     return finished.stacks(series);
   }
 

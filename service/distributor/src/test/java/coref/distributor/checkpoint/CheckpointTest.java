@@ -1,4 +1,4 @@
-package coref.distributor.rebuild;
+package coref.distributor.checkpoint;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;

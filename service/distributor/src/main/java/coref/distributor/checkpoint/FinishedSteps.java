@@ -1,4 +1,4 @@
-package coref.distributor.rebuild;
+package coref.distributor.checkpoint;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
  * The contents of a {@link Checkpoint}. Only the release that wrote them goes on with them, so they
  * use Java's serialization, as stages do.
  */
-final class FinishedSteps implements Serializable {
+public final class FinishedSteps implements Serializable {
   private static final long serialVersionUID = 1L;
 
   private static final ObjectInputFilter VALUES =
@@ -55,11 +55,12 @@ final class FinishedSteps implements Serializable {
     names.add(name);
   }
 
-  void keep(LongStream blobs) {
+  public void keep(LongStream blobs) {
     blobs.forEach(otherBlobs::add);
   }
 
-  void keepStacks(String series, List<List<Segment>> latest) {
+  /** They replace the earlier ones of that series. */
+  public void keepStacks(String series, List<List<Segment>> latest) {
     ByteWriter out = new ByteWriter().varint(latest.size());
     latest.forEach(stack -> Segment.write(stack, out));
     stacks.put(series, out.toBytes());
