@@ -48,6 +48,17 @@ class CorpusCommandsTest {
   }
 
   @Test
+  void evaluateFailsForACrowdThoughAnotherEntityHasMoreMisplacedMentions() throws IOException {
+    Path truth = file("truth", "a 1;b 1;c 1;d 2;e 2;f 2;g 3;h 4;i 5");
+    Path ours = file("ours", "a x;b x;c x;d x;e x;f x;g y;h y;i y");
+    assertThat(run("evaluate", "--max-true-entities", 3, truth, ours)).isZero();
+    assertThat(out.toString()).contains("most true entities in one: 3, with 3 mentions");
+
+    assertThat(run("evaluate", "--max-true-entities", 2, truth, ours)).isOne();
+    assertThat(err.toString()).contains("One entity holds 3 true entities");
+  }
+
+  @Test
   void aSubsetIsScoredOnlyWhenAskedFor() throws IOException {
     Path truth = file("truth", "a 1;b 1;c 2;d 2");
     assertThat(run("evaluate", "--subset", "--json", truth, file("ours", "a x;b x;c y"))).isZero();

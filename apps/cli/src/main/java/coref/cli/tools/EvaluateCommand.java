@@ -77,16 +77,35 @@ public final class EvaluateCommand implements Callable<Integer> {
               + " that day, what it touched and revised, the hot name and the giant.")
   Integer day;
 
+  @Option(
+      names = "--max-true-entities",
+      paramLabel = "N",
+      description = "Exits with 1 if one entity holds more than N true entities.")
+  Long maxTrueEntities;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
+    if (maxTrueEntities != null && (maxTrueEntities < 1 || labels.file != null)) {
+      throw new BadInputException("--max-true-entities takes 1 or more, and needs TRUTH.tsv");
+    }
+    FalseMerge crowd = FalseMerge.NONE;
     if (labels.file == null) {
-      compareWithTruth(out);
+      crowd = compareWithTruth(out);
     } else {
       compareWithLabels(out);
     }
     out.flush();
-    return 0;
+    if (maxTrueEntities == null || crowd.trueEntities() <= maxTrueEntities) {
+      return 0;
+    }
+    spec.commandLine()
+        .getErr()
+        .printf(
+            "One entity holds %d true entities, and --max-true-entities allows %d.%n",
+            crowd.trueEntities(), maxTrueEntities)
+        .flush();
+    return 1;
   }
 
   private void compareWithLabels(PrintWriter out) throws IOException, InterruptedException {
@@ -103,7 +122,8 @@ public final class EvaluateCommand implements Callable<Integer> {
     out.println(json ? report.json() : report.text());
   }
 
-  private void compareWithTruth(PrintWriter out) {
+  /** Returns the entity with the most true entities. */
+  private FalseMerge compareWithTruth(PrintWriter out) {
     if (files.size() != 2) {
       throw new BadInputException("give TRUTH.tsv and PREDICTED.tsv, or --labels FILE");
     }
@@ -113,17 +133,15 @@ public final class EvaluateCommand implements Callable<Integer> {
       ClusteringEvaluation evaluation = FileEvaluation.read(truth, predicted, subset);
       QualityScores scores = evaluation.scores();
       FalseMerge worst = evaluation.worstMerge();
-      out.println(json ? json(scores, "," + json(worst)) : table(scores) + line(worst));
-    } else {
-      out.println(describe(slices(truth, predicted), json));
+      FalseMerge crowd = evaluation.largestCrowd();
+      out.println(json ? json(scores, json(worst, crowd)) : table(scores) + lines(worst, crowd));
+      return crowd;
     }
-  }
-
-  private Map<EvaluationSlice, QualityScores> slices(Path truth, Path predicted) {
     SyntheticCorpus corpus = CorpusFolder.read(truth.toAbsolutePath().getParent());
     DayEvaluation evaluation = new DayEvaluation(corpus, day, day);
     new AssignmentFile(predicted).forEach(evaluation::add);
-    return evaluation.scores();
+    out.println(describe(evaluation.scores(), json));
+    return evaluation.largestCrowd();
   }
 
   static String describe(Map<EvaluationSlice, QualityScores> slices, boolean json) {
@@ -138,11 +156,12 @@ public final class EvaluateCommand implements Callable<Integer> {
   }
 
   /** The same as JSON, with the worst false merge among the overall scores. */
-  static String json(Map<EvaluationSlice, QualityScores> slices, FalseMerge worst) {
+  static String json(
+      Map<EvaluationSlice, QualityScores> slices, FalseMerge worst, FalseMerge crowd) {
     StringJoiner all = new StringJoiner(",", "{", "}");
     slices.forEach(
         (slice, scores) -> {
-          String more = slice == EvaluationSlice.OVERALL ? "," + json(worst) : "";
+          String more = slice == EvaluationSlice.OVERALL ? json(worst, crowd) : "";
           all.add('"' + slice.label() + "\":" + json(scores, more));
         });
     return all.toString();
@@ -166,25 +185,30 @@ public final class EvaluateCommand implements Callable<Integer> {
         ScoreFormat::json);
   }
 
-  private static String json(FalseMerge worst) {
+  private static String json(FalseMerge worst, FalseMerge crowd) {
     return String.format(
         Locale.ROOT,
-        "\"worst_false_merge\":{\"mentions\":%d,\"true_entities\":%d,\"misplaced\":%d}",
+        ",\"worst_false_merge\":{\"mentions\":%d,\"true_entities\":%d,\"misplaced\":%d},"
+            + "\"most_true_entities\":%d",
         worst.mentions(),
         worst.trueEntities(),
-        worst.misplaced());
+        worst.misplaced(),
+        Math.max(1, crowd.trueEntities()));
   }
 
-  private static String line(FalseMerge worst) {
+  private static String lines(FalseMerge worst, FalseMerge crowd) {
     if (worst.misplaced() == 0) {
       return System.lineSeparator() + "worst false merge: none";
     }
     return String.format(
         Locale.ROOT,
-        "%nworst false merge: %d mentions of %d true entities, %d outside the largest",
+        "%nworst false merge: %d mentions of %d true entities, %d outside the largest"
+            + "%nmost true entities in one: %d, with %d mentions",
         worst.mentions(),
         worst.trueEntities(),
-        worst.misplaced());
+        worst.misplaced(),
+        crowd.trueEntities(),
+        crowd.mentions());
   }
 
   private static String format(

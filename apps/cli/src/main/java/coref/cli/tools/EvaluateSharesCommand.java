@@ -1,11 +1,15 @@
 package coref.cli.tools;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.mentions.MentionJson;
 import coref.tools.corpus.CorpusPart;
+import coref.tools.corpus.LabeledMention;
 import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.evaluation.DistributedEvaluation;
 import coref.tools.evaluation.DistributedEvaluation.PartitionSums;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +62,11 @@ public final class EvaluateSharesCommand {
   @Command(description = "Step 3: adds the files of sums, and prints the scores as JSON.")
   void add(
       @Mixin CorpusSpecOptions corpus,
+      @Option(
+              names = "--crowd",
+              paramLabel = "OUT.ndjson",
+              description = "Gets the mentions of the worst entity, if it has over 20 true ones.")
+          Path crowdFile,
       @Parameters(arity = "1..*", paramLabel = "SUMS.json") List<Path> files)
       throws IOException {
     List<PartitionSums> shares = new ArrayList<>();
@@ -66,7 +75,20 @@ public final class EvaluateSharesCommand {
     }
     DistributedEvaluation evaluation =
         new DistributedEvaluation(new SyntheticCorpus(corpus.recipe()));
-    print(EvaluateCommand.json(evaluation.add(shares), DistributedEvaluation.worstMerge(shares)));
+    PartitionSums worst = DistributedEvaluation.withLargestCrowd(shares);
+    print(
+        EvaluateCommand.json(
+            evaluation.add(shares),
+            DistributedEvaluation.worstMerge(shares),
+            worst.largestCrowd()));
+    if (crowdFile != null) {
+      try (OutputStream out = Files.newOutputStream(crowdFile)) {
+        for (LabeledMention labeled : evaluation.crowdOf(worst)) {
+          out.write(MentionJson.toBytes(labeled.mention()));
+          out.write('\n');
+        }
+      }
+    }
   }
 
   private void print(String line) {

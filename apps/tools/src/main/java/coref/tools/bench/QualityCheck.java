@@ -8,6 +8,7 @@ import coref.tools.corpus.GroundTruth;
 import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.evaluation.DayEvaluation;
 import coref.tools.evaluation.EvaluationSlice;
+import coref.tools.evaluation.FalseMerge;
 import coref.tools.evaluation.QualityScores;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -65,6 +66,11 @@ public final class QualityCheck {
     AssignmentReader.readExport(export, service::add);
     Map<EvaluationSlice, QualityScores> found = service.scores();
     Map<EvaluationSlice, QualityScores> scratch = againstScratch ? fromScratch() : Map.of();
+    long crowd = Math.max(1, service.largestCrowd().trueEntities());
+    results.check(
+        crowd <= FalseMerge.MAX_TRUE_ENTITIES,
+        "the worst entity holds %,d true entities; %d are allowed"
+            .formatted(crowd, FalseMerge.MAX_TRUE_ENTITIES));
     List<SliceScores> rows = new ArrayList<>();
     found.forEach(
         (slice, scores) -> {

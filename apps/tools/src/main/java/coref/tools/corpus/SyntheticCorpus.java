@@ -52,6 +52,12 @@ public final class SyntheticCorpus {
     return calendar.size(Objects.checkIndex(day, corpusSpec.days() + 1));
   }
 
+  /** The mention with this {@linkplain GroundTruth#number number}. */
+  public LabeledMention mention(long number) {
+    int day = calendar.dayOf(number);
+    return mention(day, number - calendar.start(day));
+  }
+
   /** One mention of a day. For a run of them, {@link #forEach} is a few times faster. */
   public LabeledMention mention(int day, long index) {
     List<LabeledMention> one = new ArrayList<>(1);

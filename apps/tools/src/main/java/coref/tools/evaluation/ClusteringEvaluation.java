@@ -2,6 +2,7 @@ package coref.tools.evaluation;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -47,6 +48,20 @@ public final class ClusteringEvaluation {
 
   /** The predicted entity with the most misplaced mentions. */
   public FalseMerge worstMerge() {
+    return worstBy(FalseMerge.LEAST_FIRST);
+  }
+
+  /** The predicted entity with the most true entities. */
+  public FalseMerge largestCrowd() {
+    return worstBy(FalseMerge.FEWEST_ENTITIES_FIRST);
+  }
+
+  /** The bits of a predicted entity that count. */
+  static long keyOf(long predictedEntity) {
+    return predictedEntity << SLICES.length >> SLICES.length;
+  }
+
+  private FalseMerge worstBy(Comparator<FalseMerge> order) {
     LongArrays.radixSort(predicted, truth, 0, size);
     FalseMerge worst = FalseMerge.NONE;
     for (int from = 0, to; from < size; from = to) {
@@ -58,8 +73,10 @@ public final class ClusteringEvaluation {
         end = endOfRun(truth, 0, overlap, to);
         largest = Math.max(largest, end - overlap);
       }
-      FalseMerge merge = new FalseMerge(to - from, overlaps, to - from - largest);
-      if (overlaps > 1 && FalseMerge.LEAST_FIRST.compare(merge, worst) > 0) {
+      FalseMerge merge =
+          new FalseMerge(
+              to - from, overlaps, to - from - largest, predicted[from] >> SLICES.length);
+      if (overlaps > 1 && order.compare(merge, worst) > 0) {
         worst = merge;
       }
     }

@@ -63,6 +63,11 @@ public final class DayEvaluation {
     }
   }
 
+  /** The predicted entity with the most true entities. */
+  public synchronized FalseMerge largestCrowd() {
+    return evaluation.largestCrowd();
+  }
+
   private int slices(GroundTruth truth) {
     boolean fresh = truth.day() >= Math.max(1, firstDay);
     boolean named = touched.contains(truth.entity());

@@ -4,6 +4,7 @@ import coref.common.BadInputException;
 import coref.dataflow.codec.Hashes;
 import coref.tools.corpus.CorpusPart;
 import coref.tools.corpus.GroundTruth;
+import coref.tools.corpus.LabeledMention;
 import coref.tools.corpus.SyntheticCorpus;
 import it.unimi.dsi.fastutil.io.FastBufferedInputStream;
 import it.unimi.dsi.fastutil.io.FastBufferedOutputStream;
@@ -16,9 +17,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -34,9 +36,20 @@ public record DistributedEvaluation(SyntheticCorpus corpus) {
   private static final String BY_PREDICTION = "by-prediction";
   private static final int LINE_BYTES = 3 * Long.BYTES + 1;
 
-  /** What one share adds to the scores. */
+  /** Of the mentions of one crowd. */
+  private static final int MAX_KEPT = 5_000;
+
+  /**
+   * What one share adds to the scores.
+   *
+   * @param crowdMentions the numbers of the largest crowd's mentions, if it has too many entities
+   */
   public record PartitionSums(
-      CorpusPart share, SliceSums.PrecisionAndRecallSums sums, FalseMerge worstMerge) {}
+      CorpusPart share,
+      SliceSums.PrecisionAndRecallSums sums,
+      FalseMerge worstMerge,
+      FalseMerge largestCrowd,
+      List<Long> crowdMentions) {}
 
   /** Deals the lines of one machine's files into the folders out/share-N. */
   public void split(List<Path> assignments, CorpusPart slice, Path out) throws IOException {
@@ -90,18 +103,34 @@ public record DistributedEvaluation(SyntheticCorpus corpus) {
   /** Scores a share's folder, once it holds the files from every machine. */
   public static PartitionSums score(Path folder, CorpusPart share) throws IOException {
     LongSet seen = new LongOpenHashSet();
-    LongConsumer onlyOnce =
-        number -> {
+    LineConsumer onlyOnce =
+        (number, entity) -> {
           if (!seen.add(number)) {
             throw new BadInputException("mention number " + number + " " + FileEvaluation.REPEATED);
           }
         };
     List<SliceSums> recall = read(folder, share.count(), BY_TRUTH, onlyOnce).recall();
-    ClusteringEvaluation predicted = read(folder, share.count(), BY_PREDICTION, number -> {});
+    ClusteringEvaluation predicted =
+        read(folder, share.count(), BY_PREDICTION, (number, entity) -> {});
+    FalseMerge crowd = predicted.largestCrowd();
+    List<Long> numbers = new ArrayList<>();
+    if (crowd.trueEntities() > FalseMerge.MAX_TRUE_ENTITIES) {
+      read(
+          folder,
+          share.count(),
+          BY_PREDICTION,
+          (number, entity) -> {
+            if (ClusteringEvaluation.keyOf(entity) == crowd.entity() && numbers.size() < MAX_KEPT) {
+              numbers.add(number);
+            }
+          });
+    }
     return new PartitionSums(
         share,
         new SliceSums.PrecisionAndRecallSums(predicted.precision(), recall),
-        predicted.worstMerge());
+        predicted.worstMerge(),
+        crowd,
+        numbers);
   }
 
   /** The worst false merge in any of the shares. */
@@ -109,8 +138,24 @@ public record DistributedEvaluation(SyntheticCorpus corpus) {
     return shares.stream().map(PartitionSums::worstMerge).max(FalseMerge.LEAST_FIRST).orElseThrow();
   }
 
-  private static ClusteringEvaluation read(
-      Path folder, int slices, String kind, LongConsumer numbers) throws IOException {
+  /** The share that has the entity with the most true entities. */
+  public static PartitionSums withLargestCrowd(List<PartitionSums> shares) {
+    return Collections.max(
+        shares,
+        Comparator.comparing(PartitionSums::largestCrowd, FalseMerge.FEWEST_ENTITIES_FIRST));
+  }
+
+  /** The share's {@link PartitionSums#crowdMentions}, generated again. */
+  public List<LabeledMention> crowdOf(PartitionSums share) {
+    return share.crowdMentions.stream().map(corpus::mention).toList();
+  }
+
+  private interface LineConsumer {
+    void accept(long number, long predictedEntity);
+  }
+
+  private static ClusteringEvaluation read(Path folder, int slices, String kind, LineConsumer lines)
+      throws IOException {
     ClusteringEvaluation evaluation = new ClusteringEvaluation();
     for (int slice = 0; slice < slices; slice++) {
       Path file = file(folder, slice, kind);
@@ -119,8 +164,11 @@ public record DistributedEvaluation(SyntheticCorpus corpus) {
       }
       try (var in = new DataInputStream(new FastBufferedInputStream(Files.newInputStream(file)))) {
         for (long left = Files.size(file) / LINE_BYTES; left > 0; left--) {
-          numbers.accept(in.readLong());
-          evaluation.add(in.readLong(), in.readLong(), in.readByte());
+          long number = in.readLong();
+          long truth = in.readLong();
+          long predicted = in.readLong();
+          lines.accept(number, predicted);
+          evaluation.add(truth, predicted, in.readByte());
         }
       }
     }

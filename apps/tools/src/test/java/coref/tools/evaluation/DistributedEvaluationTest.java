@@ -68,6 +68,19 @@ class DistributedEvaluationTest {
   }
 
   @Test
+  void keepsTheMentionsOfTheLargestCrowd() throws IOException {
+    List<String> crowd = new ArrayList<>();
+    for (int line = 0; line < lines.size(); line += 50) {
+      crowd.add(lines.get(line).split("\t", 2)[0]);
+      lines.set(line, crowd.get(crowd.size() - 1) + "\tcrowd");
+    }
+
+    assertThat(shared.crowdOf(DistributedEvaluation.withLargestCrowd(shares())))
+        .extracting(labeled -> labeled.mention().id())
+        .containsExactlyInAnyOrderElementsOf(crowd);
+  }
+
+  @Test
   void aMissingMentionIsRefusedEvenIfAnotherTakesItsPlace() {
     lines.remove(0);
     assertThatThrownBy(() -> shared.add(shares())).hasMessageContaining("5299 mentions");
