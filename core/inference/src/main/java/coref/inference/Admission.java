@@ -115,9 +115,7 @@ final class Admission {
           pass -> pass.spec.releasesExpansions() && pass.resumes,
           stage(
               ReleaseExpansionsStage.class,
-              pass ->
-                  new ReleaseExpansionsStage(
-                      pass.previous.generation(), pass.read > 0, pass.epoch())));
+              pass -> new ReleaseExpansionsStage(pass.previous.generation())));
 
   /** It has to come just before the first sampling. */
   static final Plan<PassState> SEND_REVISIONS =

@@ -131,7 +131,8 @@ final class PassState {
     if (expansionsSoFar() >= StoppingRule.MAX_EXPANSIONS) {
       return Marks.TRANSFERS;
     }
-    if (!attaches()) {
+    // The epoch that takes the queue leaves none, or a steady feed would never be settled.
+    if (!attaches() || spec.releasesExpansions()) {
       return Marks.ANY;
     }
     return workers.sharding().shards() < MANY_SHARDS ? Marks.QUEUING_LARGE : Marks.QUEUING_ALL;

@@ -63,6 +63,7 @@ final class QueuedExpansionsTest {
     appendFilings(2000, 2600);
     Manifest day = turn(Duration.ofHours(1));
     assertThat(day.resolution().settled()).isTrue();
+    assertThat(day.resolution().hasNoWorkLeft()).isFalse();
     queued = day.resolution().queuedExpansions();
     assertThat(queued).isGreaterThan(2000);
   }
@@ -76,14 +77,14 @@ final class QueuedExpansionsTest {
   @Test
   void inTheFirstLull() throws Exception {
     long day = latest().epoch();
-    assertThat(turn(Duration.ofSeconds(4)).epoch()).isEqualTo(day);
+    assertThat(turn(Duration.ofMillis(400)).epoch()).isEqualTo(day);
 
-    Manifest next = turn(Duration.ofSeconds(1));
+    Manifest next = turn(Duration.ofMillis(100));
     assertThat(next.epoch()).isEqualTo(day + 1);
     assertThat(hasExpanded(next)).isTrue();
     assertThat(next.resolution().queuedExpansions()).isZero();
     // The epoch that settled it would not yield.
-    assertThat(next.resolution().settled()).isTrue();
+    assertThat(next.resolution().hasNoWorkLeft()).isTrue();
   }
 
   @Test
@@ -129,12 +130,12 @@ final class QueuedExpansionsTest {
   }
 
   @Test
-  void withinTwoMinutesUnderAFeedThatNeverPauses() throws Exception {
-    for (int half = 1; half <= 4; half++) {
+  void withinHalfAMinuteAndWhollyUnderAFeedThatNeverPauses() throws Exception {
+    for (int turn = 1; turn <= 3; turn++) {
       appendStrangers(1);
-      assertThat(hasExpanded(turn(Duration.ofSeconds(30)))).isEqualTo(half == 4);
+      assertThat(hasExpanded(turn(Duration.ofSeconds(10)))).isEqualTo(turn == 3);
     }
-    assertThat(queued - latest().resolution().queuedExpansions()).isBetween(600L, 1150L);
+    assertThat(latest().resolution().hasNoWorkLeft()).isTrue();
   }
 
   @Test

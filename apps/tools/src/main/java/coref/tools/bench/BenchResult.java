@@ -11,7 +11,6 @@ import java.util.Map;
  * @param base loading what the service lacked before the first timed day
  * @param preparation the part of the base's time in which this client had yet to send anything
  * @param total the timed days together
- * @param queued the epochs that then did the large expansions which the days had queued
  * @param queries the latencies during the timed days: of all questions, and of each kind
  * @param searchLoss after the last day; of several clients, the first measures it
  * @param passed the checks that held, in words
@@ -23,7 +22,6 @@ public record BenchResult(
     BasePreparation preparation,
     List<CatchUpResult> days,
     CatchUpResult total,
-    EpochBreakdown queued,
     Map<String, Percentiles> queries,
     List<QueryCosts.Cost> queryCosts,
     EpochBreakdown epochs,

@@ -25,7 +25,6 @@ public final class BenchResultPrinter {
     if (result.total() != null) {
       print(result.total());
       printCosts(result);
-      printQueued(result);
       print("queries during the days", result.queries());
       print(result.epochs(), result.total(), result.cores());
     }
@@ -83,14 +82,6 @@ public final class BenchResultPrinter {
             ? ""
             : String.format(Locale.ROOT, ", and %,.0f µs of CPU", micros * total.cpuSeconds()),
         (double) result.epochs().allStages().runs() / result.days().size());
-  }
-
-  private void printQueued(BenchResult result) {
-    line(
-        "The large expansions that the days left queued then took %,.1f s, with %,.1f s in tasks. The days had %,.1f s in tasks.",
-        result.queued().millis() / 1e3,
-        result.queued().allStages().taskMillis() / 1e3,
-        result.epochs().allStages().taskMillis() / 1e3);
   }
 
   private void print(QueryCosts.Cost cost) {

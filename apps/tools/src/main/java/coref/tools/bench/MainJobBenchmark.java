@@ -10,7 +10,6 @@ import coref.client.ParallelTasks;
 import coref.client.backup.ExportClient;
 import coref.common.BadInputException;
 import coref.inference.batch.LocalFile;
-import coref.inference.context.CounterNames;
 import coref.store.export.ExportVerifier;
 import coref.store.export.InvalidExportException;
 import coref.store.export.SnapshotClaim;
@@ -126,7 +125,6 @@ public final class MainJobBenchmark {
   private CatchUpResult base;
   private BenchResult.BasePreparation preparation;
   private Map<String, Percentiles> queries;
-  private EpochBreakdown queued;
   private BenchResult.FreshnessResult paced;
   private List<QueryCosts.Cost> costs;
   private List<QualityCheck.SliceScores> quality;
@@ -193,7 +191,6 @@ public final class MainJobBenchmark {
       }
       queries = queryLoad.stop();
       progress.measured(result());
-      queued = days.isEmpty() ? null : awaitQueuedExpansions();
       if (settings.pace > 0) {
         paced = measureFreshness(queryLoad);
         progress.measured(result());
@@ -218,7 +215,6 @@ public final class MainJobBenchmark {
         preparation,
         List.copyOf(days),
         days.isEmpty() ? null : CatchUpResult.sum("all days", days),
-        queued,
         queries,
         costs,
         days.isEmpty() ? null : EpochBreakdown.of(reports),
@@ -396,32 +392,6 @@ public final class MainJobBenchmark {
       }
     }
     return catchUp;
-  }
-
-  /** The checks are still made on the snapshot that stopped the clock. */
-  private EpochBreakdown awaitQueuedExpansions() throws IOException, InterruptedException {
-    List<JsonNode> expansions = new ArrayList<>();
-    long deadline = System.nanoTime() + TIMEOUT.toNanos();
-    JsonNode last = snapshot;
-    while (last.path("queued_expansions").asLong() > 0 || !last.required("settled").asBoolean()) {
-      if (System.nanoTime() - deadline > 0) {
-        throw new IOException("the queued expansions have not run. See `coref status`.");
-      }
-      long next = last.required("epoch").asLong() + 1;
-      if (client.latestAfter(next - 1).required("epoch").asLong() < next) {
-        continue;
-      }
-      JsonNode earlier = last;
-      last = client.get("/v1/snapshots/" + next);
-      if (last.required("mentions").asLong() != figure("mentions")) {
-        break; // Another client has gone on.
-      }
-      if (!earlier.required("settled").asBoolean()
-          || last.required("report").required("totals").has(CounterNames.QUEUES_TAKEN)) {
-        expansions.add(last.required("report"));
-      }
-    }
-    return EpochBreakdown.of(expansions);
   }
 
   private CatchUpResult time(String name, long mentions, long total, ParallelTasks.Task ingest)

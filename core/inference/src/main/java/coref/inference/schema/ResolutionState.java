@@ -245,7 +245,15 @@ public record ResolutionState(
     }
   }
 
-  /** Whether the search had no work left. If it had, another epoch follows, mentions or not. */
+  /** What clients are told as "settled": the search has no work left, not even in a queue. */
+  public boolean hasNoWorkLeft() {
+    return settled() && queuedExpansions == 0;
+  }
+
+  /**
+   * Whether the search had no work left but queued expansions. If it had, another epoch follows at
+   * once, mentions or not.
+   */
   public boolean settled() {
     return restless == 0 && refit == null && quarantine.pending == 0;
   }

@@ -5,7 +5,6 @@ import coref.dataflow.Exchange;
 import coref.dataflow.Shard;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
-import coref.dataflow.codec.Hashes;
 import coref.inference.context.InferenceSettings;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.EntityIds;
@@ -70,11 +69,12 @@ public final class SubEntityExpander {
   private static final int MIN_DOUBTFUL_SIZE = 128;
 
   /**
-   * The row of a mark. That of a queued one is a positive byte: into how many parts of {@link
-   * #MAX_MENTIONS_AT_ONCE} its expansion divides. That of a mention to be transferred is the id of
-   * its target.
+   * The row of a mark. That of a queued one is a positive byte. That of a mention to be transferred
+   * is the id of its target.
    */
   private static final byte[] EXPAND = {0};
+
+  private static final byte[] QUEUED = {1};
 
   /** A mention's row in {@link InferenceTables#MENTIONS_TO_EXPAND}. */
   public static final Channel<byte[]> MENTION_MARKS = Channel.ofBytes("mention_marks");
@@ -179,7 +179,8 @@ public final class SubEntityExpander {
     return successors > 1 && isFull(collapsed) ? collapsed : List.of();
   }
 
-  private static boolean isFull(List<MoveUnit> units) {
+  /** Whether the units have no room for another sub-entity, and can be expanded at once. */
+  public static boolean isFull(List<MoveUnit> units) {
     return SubEntityCollapser.isFull(units) && size(units) <= MAX_MENTIONS;
   }
 
@@ -189,17 +190,12 @@ public final class SubEntityExpander {
 
   /** Whether they have too many collapsed mentions to be expanded while new ones wait. */
   public static boolean isLarge(List<MoveUnit> units) {
-    return parts(units) > 1;
-  }
-
-  private static int parts(List<MoveUnit> units) {
-    long collapsed = size(units.stream().filter(MoveUnit::isCollapsed).toList());
-    return 1 + (int) (Math.min(MAX_MENTIONS, collapsed) - 1) / MAX_MENTIONS_AT_ONCE;
+    return size(units.stream().filter(MoveUnit::isCollapsed).toList()) > MAX_MENTIONS_AT_ONCE;
   }
 
   /** Marks the collapsed mentions, of the most divided sub-entities first, and returns how many. */
   public static long mark(List<MoveUnit> units, boolean queued, Exchange exchange) {
-    byte[] mark = queued ? new byte[] {(byte) parts(units)} : EXPAND;
+    byte[] mark = queued ? QUEUED : EXPAND;
     Comparator<MoveUnit> mostDividedFirst =
         Comparator.comparingDouble(
             unit -> -(double) unit.summary().conflictingMentions() / unit.size());
@@ -268,19 +264,14 @@ public final class SubEntityExpander {
   /**
    * Turns queued marks into ordinary ones, and returns how many stay queued. An entity may have
    * been queued on several days, and its home takes little more than one expansion at a time.
-   *
-   * @param hurried whether new mentions wait for the epoch. A large expansion then gives only a
-   *     random part, as large as a small expansion
    */
-  public static long release(ShardLookup lookup, Shard shard, boolean hurried, long epoch) {
+  public static long release(ShardLookup lookup, Shard shard) {
     long share = MAX_MENTIONS / shard.sharding().shards() + 1;
     long most = share + (long) (4 * Math.sqrt((double) share));
     Long2LongOpenHashMap released = new Long2LongOpenHashMap();
     long left = 0;
     for (long handle : handlesWith(SubEntityExpander::isQueued, shard)) {
-      int parts = hurried ? shard.get(InferenceTables.MENTIONS_TO_EXPAND, handle)[0] : 1;
-      if (Hashes.of(handle, epoch) % parts == 0
-          && released.addTo(lookup.assignment(handle).entity(), 1) < most) {
+      if (released.addTo(lookup.assignment(handle).entity(), 1) < most) {
         shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, EXPAND);
       } else {
         left++;

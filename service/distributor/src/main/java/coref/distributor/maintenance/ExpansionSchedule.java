@@ -8,15 +8,16 @@ import java.util.function.LongSupplier;
 /**
  * Decides which epoch takes up the {@linkplain coref.inference.updates.SubEntityExpander queue of
  * large expansions}: one of its own in the first lull, which yields to any other work, or else one
- * with mentions, once the queue has waited too long. See journal/queued-expansions.md.
+ * with mentions, once the queue has waited too long. No snapshot is called settled until then. See
+ * journal/queued-expansions.md.
  */
 public final class ExpansionSchedule {
   /** What else the epoch has to do, and so how long the queue yields to it. */
   public enum Waiting {
     /** Counted from the last epoch, since more work is likely to follow that soon. */
-    NOTHING(Duration.ofSeconds(5)),
+    NOTHING(Duration.ofMillis(500)),
     /** Counted from the last burst too, whose late requests are no feed. */
-    FEED(Duration.ofMinutes(2)),
+    FEED(Duration.ofSeconds(30)),
     /** A day, or more. Days that follow each other share one expansion of each entity. */
     BURST(Duration.ofMinutes(10));
 

@@ -9,16 +9,12 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.updates.SubEntityExpander;
 
-/**
- * Takes expansions out of their queue, for this pass's {@link SendRevisionsStage}.
- *
- * @param hurried see {@link SubEntityExpander#release}
- */
-public record ReleaseExpansionsStage(int generation, boolean hurried, long epoch) implements Stage {
+/** Takes expansions out of their queue, for this pass's {@link SendRevisionsStage}. */
+public record ReleaseExpansionsStage(int generation) implements Stage {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
-    counters.add(CounterNames.QUEUED, SubEntityExpander.release(lookup, shard, hurried, epoch));
+    counters.add(CounterNames.QUEUED, SubEntityExpander.release(lookup, shard));
     counters.add(CounterNames.QUEUES_TAKEN, 1);
   }
 }

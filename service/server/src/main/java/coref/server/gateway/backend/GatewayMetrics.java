@@ -91,7 +91,7 @@ public final class GatewayMetrics {
     gauge(
         "settled",
         "1 if that epoch is settled, and the next is not failing",
-        () -> resolution.get().settled() && !health.get().failing() ? 1 : 0);
+        () -> resolution.get().hasNoWorkLeft() && !health.get().failing() ? 1 : 0);
     GaugeWithCallback.builder()
         .name("coref_epoch_failures")
         .help("Failed attempts at the next epoch, with the cause of the last")

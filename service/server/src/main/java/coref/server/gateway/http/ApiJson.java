@@ -88,7 +88,7 @@ public final class ApiJson {
     json.writeNumberField("score", resolution.score());
     json.writeStringField(
         "model", resolution.model() == null ? null : resolution.model().version());
-    json.writeBooleanField("settled", resolution.settled());
+    json.writeBooleanField("settled", resolution.hasNoWorkLeft());
     json.writeStringField("published_at", Instant.ofEpochMilli(snapshot.publishedAt()).toString());
     json.writeNumberField("conflicts", resolution.conflicts());
     json.writeNumberField("decisions", resolution.decisions());

@@ -144,7 +144,7 @@ public final class BarrierEndpoint implements AutoCloseable {
     if (snapshot.epoch() < barrier.certain) {
       return "waiting";
     }
-    return snapshot.resolution().settled() ? "settled" : "held";
+    return snapshot.resolution().hasNoWorkLeft() ? "settled" : "held";
   }
 
   @Override
