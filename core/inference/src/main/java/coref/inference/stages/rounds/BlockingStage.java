@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
  *
  * <p>A probe makes a bounded number of pairs however large the block is: with all of a small block,
  * with the largest and a few others of a crowded one, and in a hot one only with very large
- * entities.
+ * entities, or else with the first if that has the same signature. So a very large entity can begin
+ * to form from any number of equal ones.
  *
  * @param pairing whether a round may follow
  */
@@ -151,7 +152,8 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
         return FIRST_PLACES[block.listed()];
       }
       if (block.holders() > HOT_BLOCK_SIZE) {
-        return FIRST_PLACES[block.veryLarge()];
+        boolean isLikeFirst = block.signature(0) == prober.signature();
+        return FIRST_PLACES[Math.max(block.veryLarge(), isLikeFirst ? 1 : 0)];
       }
       int largest = Math.min(BlockingIndexRow.LARGEST_TO_PAIR, block.listed());
       int[] others = Arrays.copyOf(FIRST_PLACES[largest], largest + OTHERS_TO_PAIR);
