@@ -18,13 +18,21 @@ import java.util.stream.LongStream;
 /**
  * The names and identifiers that far more entities have than the fit knew, such as a source's
  * placeholders, each with an estimate of how many. Such an identifier is ignored, and such a name
- * weighs no more than its count allows. Immutable.
+ * weighs no more than its count allows. It also lists the {@link CommonContacts}, by their
+ * mentions. Immutable.
  */
 public final class CommonValues {
   public static final CommonValues NONE = new CommonValues(new Long2LongOpenHashMap());
 
   /** Keeps the model bounded. A full list drops the values that the fewest entities have. */
   private static final int MAX_VALUES = 100_000;
+
+  /**
+   * A value's bearers are told apart by their names, and namesakes by their birth dates or
+   * identifiers. Those who give none would hide those who do, so the latter are counted apart,
+   * under the hash with this bit flipped. The table of holders reads only lower bits.
+   */
+  static final long CODED = 1L << 40;
 
   private final Long2LongMap entityCounts;
 
@@ -46,7 +54,10 @@ public final class CommonValues {
     return hash(person ? 2 : 3, Hashes.of(identifier));
   }
 
-  /** Gives the hashes of a mention's name and identifier, and of the stem if only that is kept. */
+  /**
+   * Gives the hashes of a mention's name, identifier and contacts, and of the stem if only that is
+   * kept.
+   */
   static void forEachValue(Features all, Features kept, boolean person, LongConsumer consumer) {
     consumer.accept(nameOf(all, person));
     if (all.identifier() != null) {
@@ -55,9 +66,10 @@ public final class CommonValues {
     if (!kept.name().words().equals(all.name().words())) {
       consumer.accept(nameOf(kept, person));
     }
+    CommonContacts.forEachValue(kept.fields(), person, consumer);
   }
 
-  private static long hash(int kind, long text) {
+  static long hash(int kind, long text) {
     return Hashes.of(kind, text) & Long.MAX_VALUE;
   }
 
@@ -108,6 +120,11 @@ public final class CommonValues {
     return entityCounts.get(value);
   }
 
+  /** The sum of the value's two counts: see {@link #CODED}. */
+  long countBoth(long value) {
+    return count(value) + count(value ^ CODED);
+  }
+
   /** Whether these features are weighed differently under the other list. */
   boolean differsFor(Features features, boolean person, CommonValues other) {
     long name = nameOf(features, person);
@@ -136,7 +153,7 @@ public final class CommonValues {
   boolean ignoresIdentifier(Features features, boolean person) {
     return features.identifier() != null
         && !entityCounts.isEmpty()
-        && entityCounts.containsKey(identifierOf(features, person));
+        && countBoth(identifierOf(features, person)) > 0;
   }
 
   /**

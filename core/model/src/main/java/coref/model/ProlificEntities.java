@@ -178,7 +178,7 @@ public final class ProlificEntities {
       return all;
     }
     long identifier = identifierKey(all, weights.person());
-    boolean byIdentifier = listed.contains(identifier) && common.count(identifier) == 0;
+    boolean byIdentifier = listed.contains(identifier) && common.countBoth(identifier) == 0;
     long key = byIdentifier ? identifier : nameKey(all, weights.person());
     if (!listed.contains(key) || common.count(key) > 0) {
       return all;

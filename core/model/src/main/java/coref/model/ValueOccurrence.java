@@ -3,12 +3,16 @@ package coref.model;
 import coref.dataflow.codec.Hashes;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.WeightedValue;
+import coref.model.factors.IdfLimit;
+import coref.model.factors.TokenWeighting;
 import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.IdentifierParser;
 import coref.model.features.MentionReading;
+import coref.model.features.ParsedName;
 import coref.model.features.ReadingRules;
+import coref.model.features.TokenizedField;
 import coref.model.mentions.Mention;
 import coref.model.reading.ContactPoint;
 import coref.model.text.WordNormalizer;
@@ -16,17 +20,23 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One mention's use of a name or an identifier. Occurrences show how many entities have a value
- * without needing a partition, and so also where the search has wrongly merged them all.
+ * One mention's use of a name, an identifier or a contact. Occurrences show how many entities have
+ * a value without needing a partition, and so also where the search has wrongly merged them all.
  *
  * @param value as {@link CommonValues} lists it
  * @param entityHint differs between entities, and seldom within one: for an identifier the sound of
  *     the family name or first word, and for a name the birth date, the identifier or else its
- *     {@link ContactPoint}
+ *     {@link ContactPoint}. For a contact it is the birth date, the identifier or else the name
  * @param expectedEntities how many entities the model takes to have the name, at least 1; 0 for an
  *     identifier
  */
 public record ValueOccurrence(long value, long entityHint, long expectedEntities) {
+  /**
+   * A contact counts as one entity's for each so many of its expected mentions. That is more than
+   * an entity has, so a contact is found to be underrated far sooner than a name is.
+   */
+  private static final int CONTACT_MENTIONS = 24;
+
   /** The use of its identifier, if it has one, whether or not a model lists that as common. */
   public static List<ValueOccurrence> ofIdentifier(Mention mention, FeatureReader reader) {
     MentionReading reading = new MentionReading(mention);
@@ -43,11 +53,84 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
       return List.of();
     }
     long surnameBlock = Hashes.of(0, WordNormalizer.phoneticCode(features.name().surname(person)));
-    return List.of(
-        new ValueOccurrence(CommonValues.identifierOf(features, person), surnameBlock, 0));
+    long value = CommonValues.identifierOf(features, person);
+    ValueOccurrence byName = new ValueOccurrence(value, surnameBlock, 0);
+    return features.birthDate() == null
+        ? List.of(byName)
+        : List.of(
+            byName,
+            new ValueOccurrence(value ^ CommonValues.CODED, Hashes.of(features.birthDate()), 0));
   }
 
-  /** With a null model, which expects nothing of any name, only that of the identifier. */
+  /**
+   * The uses of its addresses, phones and e-mail addresses. A null model expects nothing of any.
+   */
+  public static List<ValueOccurrence> ofContacts(Mention mention, Model model) {
+    MentionReading reading = new MentionReading(mention);
+    List<TokenizedField> contacts = Features.contacts(reading);
+    if (contacts.isEmpty()) {
+      return List.of();
+    }
+    FeatureReader reader = model == null ? FeatureReader.USUAL : model.reader();
+    int source = reader.sources().of(reading);
+    Features features = Features.withoutFields(reading, reader.rules(mention.type(), source));
+    boolean person = mention.type() == Mention.Type.PERSON;
+    Weights weights = model == null ? null : model.weights(mention.type(), source);
+    String code =
+        model == null ? features.birthDate() : code(features, model.commonValues(), weights);
+    long bearer = code == null ? soundOf(features.name(), person) : Hashes.of(code);
+    IdfLimit limit =
+        model == null ? IdfLimit.NONE : CommonContacts.of(contacts, model.commonValues(), weights);
+    List<ValueOccurrence> uses = new ArrayList<>();
+    for (TokenizedField field : contacts) {
+      for (int t = 0; t < field.tokens().length; t++) {
+        if (field.isContact(t)) {
+          long token = field.tokens()[t];
+          double mentions =
+              model == null
+                  ? 1
+                  : StrictMath.exp(
+                      weights.logMentions()
+                          - Math.min(
+                              TokenWeighting.idf(field, token, weights), limit.of(field, t)));
+          long expected = (long) Math.ceil(mentions / CONTACT_MENTIONS);
+          uses.add(
+              new ValueOccurrence(
+                  CommonContacts.valueOf(token, person, code != null), bearer, expected));
+        }
+      }
+    }
+    return uses;
+  }
+
+  /** A person's family name, or a company's first two words, since a brand may have many. */
+  private static long soundOf(ParsedName name, boolean person) {
+    long first = Hashes.of(0, WordNormalizer.phoneticCode(name.surname(person)));
+    return person || name.words().size() == 1
+        ? first
+        : Hashes.of(first, WordNormalizer.phoneticCode(name.words().get(1)));
+  }
+
+  /** The birth date or the identifier that tells the mention's party from others, or null. */
+  private static String code(Features features, CommonValues common, Weights weights) {
+    return features.birthDate() == null
+            && weights.identifiersAreStable()
+            && !common.ignoresIdentifier(features, weights.person())
+        ? features.identifier()
+        : features.birthDate();
+  }
+
+  /** The uses of all its values that are watched. The model may be null. */
+  public static List<ValueOccurrence> all(Mention mention, Model model) {
+    List<ValueOccurrence> uses = new ArrayList<>(of(mention, model));
+    uses.addAll(ofContacts(mention, model));
+    return uses;
+  }
+
+  /**
+   * The uses of its name and identifier. With a null model, which expects nothing of any name, only
+   * that of the identifier.
+   */
   public static List<ValueOccurrence> of(Mention mention, Model model) {
     if (model == null) {
       return ofIdentifier(mention, FeatureReader.USUAL);
@@ -65,10 +148,7 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
       uses.addAll(ofIdentifier(features, person));
     }
     Weights weights = model.weights(mention.type(), source);
-    String code =
-        features.birthDate() == null && identified && weights.identifiersAreStable()
-            ? features.identifier()
-            : features.birthDate();
+    String code = code(features, common, weights);
     long hint =
         code != null
             ? Hashes.of(code)

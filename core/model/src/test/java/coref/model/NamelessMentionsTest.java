@@ -32,6 +32,10 @@ final class NamelessMentionsTest {
       mentions.add(person("John Smith", "address", address));
       mentions.add(person(register.word() + " Smith", "address", address));
     }
+    for (int i = 0; i < 250; i++) {
+      String address = (1 + i) + " " + register.word() + " Road";
+      mentions.add(company(i < 3 ? "Quorbucks Ltd" : "Quorbucks", "address", address));
+    }
     return Model.fromBytes(TestRegister.fit(mentions).toBytes());
   }
 
@@ -43,6 +47,7 @@ final class NamelessMentionsTest {
     "COMPANY, Not On Record, true",
     "COMPANY, Zenith Stores Ltd, false",
     "COMPANY, Brenzo Bahn, false",
+    "COMPANY, Quorbucks, false",
     "COMPANY, Dunkelbrot, false",
     "PERSON, Ivo Kranzler, false",
     "PERSON, Boris Quill, false",

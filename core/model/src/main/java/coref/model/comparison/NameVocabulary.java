@@ -58,6 +58,11 @@ public record NameVocabulary(boolean person, IdfTable table) {
     return table.has(word(word));
   }
 
+  /** See {@link IdfKeys#CROWDS}. */
+  boolean allowsForCrowds() {
+    return table.has(IdfKeys.CROWDS);
+  }
+
   /** In nats. */
   double idf(String word) {
     return table.get(word(word), table.get(OTHER_WORDS, 0));

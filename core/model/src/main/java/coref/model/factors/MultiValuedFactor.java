@@ -15,7 +15,7 @@ import coref.model.comparison.WeightedValue;
  *       weights of its values give that back.
  *   <li><b>Spread.</b> An entity with many values shares some with anyone by chance, and would
  *       absorb all its namesakes. So it pays for its distinct values, more for each as they grow in
- *       number.
+ *       number, and gives back its {@link ChanceRepeats}.
  * </ul>
  */
 public final class MultiValuedFactor {
@@ -34,8 +34,7 @@ public final class MultiValuedFactor {
   // All that the score depends on. Weights are scores; a token's weight is its mentions' mean.
   private long mentions;
 
-  /** Of each mention's {@link Weights#ambiguity}. */
-  private long ambiguity;
+  private ChanceRepeats chance = ChanceRepeats.NONE;
 
   /** The weights of all mentions of all values. */
   private long total;
@@ -44,27 +43,43 @@ public final class MultiValuedFactor {
   private long common;
 
   private long rare;
+
+  /** The part of {@link #total} that is of common values. */
+  private long commonTotal;
+
+  /** Of each value's {@link #repeatLog}, the common and the rare. */
+  private long commonLogs;
+
+  private long rareLogs;
   private long unshared;
   private long score;
 
   /** The factor of no mentions. */
   public MultiValuedFactor() {}
 
-  MultiValuedFactor(TokenBag bag, long mentions, long ambiguity) {
+  MultiValuedFactor(TokenBag bag, long mentions, ChanceRepeats chance) {
     this.bag = bag;
     this.mentions = mentions;
-    this.ambiguity = ambiguity;
+    this.chance = chance;
     for (int i = 0; i < bag.fields() && mentions > 1; i++) {
       unshared += TokenBag.sum(bag.statsAt(i)) * WeightedValue.UNIT - mean(bag.statsAt(i));
     }
     for (int i = bag.fields(); i < bag.size(); i++) {
       long sum = TokenBag.sum(bag.statsAt(i)) * WeightedValue.UNIT;
       long mean = mentions == 1 ? sum : mean(bag.statsAt(i));
+      long log = mentions == 1 ? 0 : repeatLog(bag.statsAt(i), mean);
       total += sum;
+      commonTotal += TokenEncoding.ifCommon(bag.tokenAt(i), sum);
+      commonLogs += TokenEncoding.ifCommon(bag.tokenAt(i), log);
+      rareLogs += log - TokenEncoding.ifCommon(bag.tokenAt(i), log);
       common += TokenEncoding.ifCommon(bag.tokenAt(i), mean);
       rare += mean - TokenEncoding.ifCommon(bag.tokenAt(i), mean);
     }
-    score = shared() + spread(mentions, ambiguity, total, common, rare);
+    score =
+        shared()
+            + spread(mentions, chance.ambiguity(), total, common, rare)
+            - chance.ofCommon(mentions, commonTotal - common, commonLogs)
+            - chance.ofRare(mentions, total - commonTotal - rare, rareLogs);
   }
 
   /** The terms for shared and unshared values. */
@@ -116,7 +131,10 @@ public final class MultiValuedFactor {
     }
     bag = other.bag.copy();
     mentions = other.mentions;
-    ambiguity = other.ambiguity;
+    chance = other.chance;
+    commonTotal = other.commonTotal;
+    commonLogs = other.commonLogs;
+    rareLogs = other.rareLogs;
     total = other.total;
     common = other.common;
     rare = other.rare;
@@ -129,6 +147,8 @@ public final class MultiValuedFactor {
     long sharedFields = 0;
     long sharedValues = 0;
     long sharedCommon = 0;
+    long sharedLogs = 0;
+    long sharedCommonLogs = 0;
     TokenBag theirs = other.bag.compact();
     int[] positions = bag.locate(theirs);
     for (int i = 0; i < positions.length; i++) {
@@ -136,32 +156,54 @@ public final class MultiValuedFactor {
       long stats = theirs.statsAt(i);
       long rest = bag.statsOf(token, positions[i]) - (sign > 0 ? 0 : stats);
       if (rest != 0) {
-        long overlap = mean(rest) + mean(stats) - mean(rest + stats);
+        long ofRest = mean(rest);
+        long ofOther = mean(stats);
+        long ofBoth = mean(rest + stats);
+        long overlap = ofRest + ofOther - ofBoth;
         if (TokenEncoding.isField(token)) {
           sharedFields += overlap;
         } else {
           sharedValues += overlap;
           sharedCommon += TokenEncoding.ifCommon(token, overlap);
+          long logs =
+              repeatLog(rest + stats, ofBoth) - repeatLog(rest, ofRest) - repeatLog(stats, ofOther);
+          sharedLogs += logs;
+          sharedCommonLogs += TokenEncoding.ifCommon(token, logs);
         }
       }
     }
     long newMentions = mentions + sign * other.mentions;
-    long newAmbiguity = ambiguity + sign * other.ambiguity;
+    ChanceRepeats newChance = chance.with(other.chance, sign);
+    long newCommonTotal = commonTotal + sign * other.commonTotal;
+    long newCommonLogs = commonLogs + sign * (other.commonLogs + sharedCommonLogs);
+    long newRareLogs = rareLogs + sign * (other.rareLogs + sharedLogs - sharedCommonLogs);
     long newTotal = total + sign * other.total;
     long newCommon = common + sign * (other.common - sharedCommon);
     long newRare = rare + sign * (other.rare - sharedValues + sharedCommon);
     long newUnshared = unshared + sign * (other.unshared + sharedFields);
     if (keep) {
       mentions = newMentions;
-      ambiguity = newAmbiguity;
+      chance = newChance;
+      commonTotal = newCommonTotal;
+      commonLogs = newCommonLogs;
+      rareLogs = newRareLogs;
       total = newTotal;
       common = newCommon;
       rare = newRare;
       unshared = newUnshared;
       bag.add(theirs, positions, sign);
     }
-    long spread = spread(newMentions, newAmbiguity, newTotal, newCommon, newRare);
+    long spread =
+        spread(newMentions, newChance.ambiguity(), newTotal, newCommon, newRare)
+            - newChance.ofCommon(newMentions, newCommonTotal - newCommon, newCommonLogs)
+            - newChance.ofRare(newMentions, newTotal - newCommonTotal - newRare, newRareLogs);
     return newTotal - newCommon - newRare - newUnshared + spread;
+  }
+
+  /** What a value's repeats earn, times the log of its mentions. */
+  private static long repeatLog(long stats, long mean) {
+    long repeats = TokenBag.sum(stats) * WeightedValue.UNIT - mean;
+    return (long) ((double) repeats * ChanceRepeats.log(TokenBag.count(stats)));
   }
 
   /** Dividing doubles is faster than dividing longs, and gives the same on every JVM. */
@@ -207,7 +249,7 @@ public final class MultiValuedFactor {
     } else {
       bag.writeTo(out, mentions == 1, whole.bag);
     }
-    out.varint(ambiguity);
+    chance.writeTo(out);
   }
 
   /** Turns the packed subsets of one factor into those of a superset. */
@@ -220,12 +262,12 @@ public final class MultiValuedFactor {
 
     public void copySubset(ByteReader in, long mentions, ByteWriter out) {
       tokens.copySubset(in, mentions == 1, out);
-      out.varint(in.varint());
+      ChanceRepeats.read(in).writeTo(out);
     }
   }
 
   public static MultiValuedFactor read(ByteReader in, long mentions, MultiValuedFactor whole) {
     TokenBag bag = whole == null ? TokenBag.read(in) : TokenBag.read(in, mentions == 1, whole.bag);
-    return new MultiValuedFactor(bag, mentions, in.varint());
+    return new MultiValuedFactor(bag, mentions, ChanceRepeats.read(in));
   }
 }

@@ -57,6 +57,9 @@ public record ParsedName(
   private static final Pattern CAPITALS_FIRST =
       Pattern.compile("(?:[^a-z .]{2,} ){0,3}[^a-z .]{3,} (?=[^a-z ][a-z])");
 
+  /** The first of the two words that "Abdelaziz" is read as. */
+  public static final String ABD_WORD = "abd";
+
   /** The article after "abd" ends in l, or doubles the next letter. Abdullah stays one word. */
   private static final Pattern ABD =
       Pattern.compile("abd[aeiou]{1,2}(?:l(?!l?ah?$|lh$)|([rsz])(?=\\1|$))([a-z]{3,})?");
@@ -209,7 +212,7 @@ public record ParsedName(
       words.add(word);
       return;
     }
-    words.add("abd");
+    words.add(ABD_WORD);
     if (abd.group(2) != null) {
       words.add(abd.group(2));
     }

@@ -33,6 +33,7 @@ final class NameVocabularyEstimator {
     IdfTable table = new IdfTable();
     listWords(entities, table);
     table.put(NameVocabulary.OTHER_WORDS, weights.uniqueIdf());
+    table.put(IdfKeys.CROWDS, 1);
     if (areDescriptions(entities)) {
       weights.idfTable().put(IdfKeys.DESCRIPTIONS, 1);
     }

@@ -26,6 +26,9 @@ final class PlaceholderNameEstimator {
   /** For a company without any of the {@link RoleWords}, which is far more often a chain. */
   private static final int MIN_CONTACTS_OF_A_BRAND = 200;
 
+  /** Nobody writes "Ltd" after a role, so a few such filings show a chain, however large. */
+  private static final int MIN_LEGAL_FORMS = 2;
+
   /** The share of its mentions that may have one contact, or a code, or a legal form. */
   private static final double MAX_TIED_SHARE = 0.2;
 
@@ -70,8 +73,11 @@ final class PlaceholderNameEstimator {
     Set<Long> placeholders = new HashSet<>();
     names.forEach(
         (hash, name) -> {
-          int needed =
-              person || RoleWords.anyIn(name.words) ? MIN_CONTACTS : MIN_CONTACTS_OF_A_BRAND;
+          boolean mayBeBrand = !person && !RoleWords.anyIn(name.words);
+          if (mayBeBrand && name.uses.stream().filter(Use::qualified).count() >= MIN_LEGAL_FORMS) {
+            return;
+          }
+          int needed = mayBeBrand ? MIN_CONTACTS_OF_A_BRAND : MIN_CONTACTS;
           int contacts = name.uses.size() < needed ? 0 : scatteredContacts(name, identifierKeys);
           if (contacts >= needed
               && contacts

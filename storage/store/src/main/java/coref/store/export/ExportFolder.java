@@ -223,7 +223,7 @@ public record ExportFolder(Path folder) {
       throw new FormatVersions.FormatTooNewException(
           "of models " + Model.formatOf(bytes), "" + Model.format());
     }
-    return Model.formatOf(bytes) == Model.format();
+    return Model.canScoreUnder(Model.formatOf(bytes));
   }
 
   /** The model, if it is the one that the snapshot names. Null for a snapshot that has none. */
@@ -232,7 +232,7 @@ public record ExportFolder(Path folder) {
       return null;
     }
     byte[] bytes = required("model");
-    if (Model.formatOf(bytes) != Model.format()
+    if (!Model.canScoreUnder(Model.formatOf(bytes))
         && Files.exists(folder.resolve(SNAPSHOT))
         && !canBeScored()) {
       throw new InvalidExportException(

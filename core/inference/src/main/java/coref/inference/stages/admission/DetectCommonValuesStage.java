@@ -35,10 +35,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Finds the names and identifiers that far more entities have than the model believes, such as a
- * placeholder or an agent's number, before they cause false merges. {@link ReadMentionsStage} sends
- * a sample of their occurrences to each value's shard, where this stage adds them to those of
- * earlier epochs. It needs no shuffle of its own.
+ * Finds the names, identifiers and contacts that far more entities have than the model believes,
+ * such as a placeholder or an agent's number, before they cause false merges. {@link
+ * ReadMentionsStage} sends a sample of their occurrences to each value's shard, where this stage
+ * adds them to those of earlier epochs. It needs no shuffle of its own.
  *
  * <p>Amending the model has each shard read its {@link coref.inference.blocking.ValueHolders}, and
  * in a very large corpus some value passes any fixed count every day. So a value is reported only
@@ -57,7 +57,7 @@ public record DetectCommonValuesStage(
   /** A value, and how many entities have it. */
   public static final Report<long[]> COMMON = Report.ofLongs("common_values");
 
-  /** One mention in this many is sampled. A value is found at about 64 mentions. */
+  /** One mention in this many is sampled. An identifier is found at about 32 mentions. */
   private static final int SAMPLING_INTERVAL = 4;
 
   /**
@@ -104,7 +104,7 @@ public record DetectCommonValuesStage(
   private record History(ValueSketch sample, OptionalLong lowest, boolean identifier) {
     static History fromRow(byte[] row) {
       ValueSketch sample = new ValueSketch();
-      int end = row == null ? 0 : Math.min(row.length, ValueSketch.MAX_BYTES);
+      int end = row == null ? 0 : ValueSketch.lengthIn(row);
       if (row != null) {
         sample.addAll(Arrays.copyOf(row, end));
       }
@@ -129,7 +129,7 @@ public record DetectCommonValuesStage(
   public record ModelToCheck(ModelStore models, String address) implements Serializable {
     public OccurrenceSender sender() {
       Model model = address == null ? null : models.load(address);
-      return new OccurrenceSender(mention -> ValueOccurrence.of(mention, model));
+      return new OccurrenceSender(mention -> ValueOccurrence.all(mention, model));
     }
   }
 
@@ -265,7 +265,7 @@ public record DetectCommonValuesStage(
     shard.scan(
         InferenceTables.VALUE_SKETCHES,
         (value, row) -> {
-          History history = row.length > ValueSketch.MAX_BYTES ? History.fromRow(row) : null;
+          History history = row.length > ValueSketch.lengthIn(row) ? History.fromRow(row) : null;
           if (history != null && wanted.test(value, history)) {
             common.add(new long[] {value, (long) uses(history.sample)});
           }

@@ -73,7 +73,7 @@ public final class RecountCommonValues {
     private static List<ValueOccurrence> listed(Mention mention, Model model) {
       return Stream.concat(
               ValueOccurrence.ofIdentifier(mention, model.reader()).stream(),
-              ValueOccurrence.of(mention, model).stream())
+              ValueOccurrence.all(mention, model).stream())
           .filter(use -> model.commonValues().count(use.value()) > 0)
           .toList();
     }

@@ -64,7 +64,7 @@ public final class RefillValueSketches {
     }
 
     private List<ValueOccurrence> wanted(Mention mention, Model model, Shard shard) {
-      return ValueOccurrence.of(mention, model).stream()
+      return ValueOccurrence.all(mention, model).stream()
           .filter(use -> shard.sharding().shardOf(use.value()) >= first)
           .filter(use -> shard.sharding().shardOf(use.value()) < end)
           .toList();

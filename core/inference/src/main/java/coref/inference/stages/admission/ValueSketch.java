@@ -20,12 +20,17 @@ final class ValueSketch {
    */
   private static final int MIN_DISTINCT = 12;
 
+  /** A sample that is not full yet needs only so many, if at most one of them comes twice. */
+  private static final int MIN_IF_ALL_DISTINCT = SIZE / 2;
+
   private static final int RANK_BITS = 32;
   private static final int ENTITY_HINT_BITS = 16;
   private static final int ENTRY_BYTES = (RANK_BITS + ENTITY_HINT_BITS) / Byte.SIZE;
 
-  /** The size of a full sketch. */
-  static final int MAX_BYTES = SIZE * ENTRY_BYTES;
+  /** How many of a row's first bytes are a sketch, if less than one entry's bytes follow it. */
+  static int lengthIn(byte[] row) {
+    return Math.min(SIZE, row.length / ENTRY_BYTES) * ENTRY_BYTES;
+  }
 
   /** Ascending. Each is a mention's rank above its bearer. */
   private final LongArrayList entries = new LongArrayList(1);
@@ -67,12 +72,13 @@ final class ValueSketch {
 
   /** Whether there are many mentions, and no few bearers account for them. */
   boolean isShared() {
-    return entries.size() == SIZE && bearers() >= MIN_DISTINCT;
+    return entries.size() >= MIN_IF_ALL_DISTINCT
+        && bearers() >= Math.max(MIN_IF_ALL_DISTINCT, Math.min(MIN_DISTINCT, entries.size() - 1));
   }
 
   /** A lower bar, for a value that was found to be shared, so that it does not come and go. */
   boolean isStillShared() {
-    return bearers() >= SIZE / 2;
+    return bearers() >= MIN_IF_ALL_DISTINCT;
   }
 
   private long bearers() {

@@ -210,6 +210,10 @@ public final class DerivedTableRebuild {
           size.mentions(), built.get(SummarizeForRebuildStage.SUMMARIZED));
     }
     passes.run(workers -> workers.run(new ClearGenerationStage(previous.generation())));
+    if (model == null && previous.model() != null && built.get(RescoreEntitiesStage.CROWDS) > 0) {
+      // The old model has made false merges, which only a refit's review takes apart.
+      refit = new RefitProgress(RefitPhase.OWED, null, null, 0);
+    }
     return resolution(context, fitted, refit, counts, built, retryRequests);
   }
 
@@ -241,9 +245,7 @@ public final class DerivedTableRebuild {
                     ModelFitter.fit(
                         ModelFitter.collectSample(
                             workers, size.mentions(), new Counters(), settings.fitBytes()))));
-    if (previous.model() == null) {
-      sketch(address, shards);
-    }
+    sketch(address, shards);
     return passes.run(
         workers -> {
           Model listing =
@@ -254,7 +256,7 @@ public final class DerivedTableRebuild {
         });
   }
 
-  /** An export has no sketches. */
+  /** An export has no sketches, and an earlier version has watched fewer kinds of values. */
   private void sketch(String model, long shards) {
     for (Slice next = firstSlice(shards); next != null; next = next.next()) {
       Slice slice = next;

@@ -8,11 +8,14 @@ import coref.dataflow.Stage;
 import coref.inference.context.RoundContext;
 import coref.inference.entities.StoredEntity;
 import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.SubEntityCollapser;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
 import coref.inference.superentities.SuperEntityWorker;
 import coref.inference.updates.EntityUpdates;
+import coref.inference.updates.SubEntityExpander;
 import coref.inference.updates.SummaryRevision;
+import coref.model.Summary;
 import java.util.List;
 
 /**
@@ -22,6 +25,9 @@ import java.util.List;
 public record RescoreEntitiesStage(RoundContext context) implements Stage {
   /** How many of the entities had no row yet. */
   public static final String CREATED = "created";
+
+  /** How many of the entities the model takes for {@linkplain #isCrowd crowds of strangers}. */
+  public static final String CROWDS = "crowds";
 
   @Override
   public Channels channels() {
@@ -47,7 +53,23 @@ public record RescoreEntitiesStage(RoundContext context) implements Stage {
               units.isEmpty() ? List.of() : List.of(UnpackedEntity.of(units, worker.model()));
           worker.storeUnchanged(
               new SuperEntity(id, List.of(entity), start, true, SuperEntityWorker.NO_KEYS));
+          if (!SubEntityCollapser.areBelowLimit(units) && isCrowd(worker.load(id))) {
+            counters.add(CROWDS, 1);
+          }
         });
     worker.report(counters);
+  }
+
+  /** Whether it has no room for all its parties, and many of its mentions would be better apart. */
+  private static boolean isCrowd(StoredEntity entity) {
+    if (!SubEntityExpander.isFull(entity.units())) {
+      return false;
+    }
+    Summary whole = entity.summary();
+    return entity.units().stream()
+            .filter(unit -> unit.summary().score() < 0 || whole.gainOfSubset(unit.summary()) < 0)
+            .mapToLong(MoveUnit::size)
+            .sum()
+        > SubEntityCollapser.MAX_UNITS;
   }
 }

@@ -10,12 +10,15 @@ import coref.dataflow.Stage;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
 import coref.model.mentions.Mention;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One shared identifier, in a corpus whose other mentions are only counted. */
 final class DetectCommonValuesStageTest {
@@ -58,6 +61,38 @@ final class DetectCommonValuesStageTest {
   }
 
   @Test
+  void noneOfTwoHundredIdentifiersWithNinetySixHoldersIsMissed() {
+    List<Mention> strangers = new ArrayList<>();
+    for (int i = 0; i < 200 * 96; i++) {
+      strangers.add(stranger("Maria " + word(), Map.of("identifier", "QX7741" + (100 + i % 200))));
+    }
+    assertThat(reported(strangers, strangers.size())).hasSize(200);
+  }
+
+  @Test
+  void anIdentifierOfNamesakesIsReportedByTheirBirthDates() {
+    List<Mention> namesakes = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      String born = i % 4 == 0 ? LocalDate.of(1950, 2, 2).plusDays(13L * i).toString() : "unknown";
+      namesakes.add(stranger("Wei Wang", Map.of("identifier", "QX7741203", "birth_date", born)));
+    }
+    assertThat(reported(namesakes, 10_000)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"address,20 Wenlock Road", "phone,020 7946 0001", "email,desk@agent.example"})
+  void aContactOfManyPartiesIsReportedAndThatOfOneIsNot(String key, String value) {
+    List<Mention> own = new ArrayList<>();
+    List<Mention> clients = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      own.add(stranger("Maria " + (i % 10 == 0 ? word() : "Okafor"), Map.of(key, value)));
+      clients.add(stranger("Maria " + word(), Map.of(key, value.replace('0', '3') + "1")));
+    }
+    assertThat(reported(own, 10_000)).isEmpty();
+    assertThat(reported(clients, 10_000)).hasSize(1);
+  }
+
+  @Test
   void aTrickleIsReportedAcrossSmallEpochs() {
     assertThat(isReported(200, 30 * DAY)).isFalse();
     assertThat(isReported(20, 1000)).isFalse();
@@ -72,12 +107,20 @@ final class DetectCommonValuesStageTest {
   private boolean isReported(int holders, long mentions) {
     List<Mention> strangers = new ArrayList<>();
     for (int i = 0; i < holders; i++) {
-      StringBuilder name = new StringBuilder("Maria ");
-      random.ints(9, 'a', 'z' + 1).forEach(name::appendCodePoint);
-      Map<String, String> attrs = Map.of("identifier", "QX7741203");
-      strangers.add(
-          new Mention("m" + sent++, null, Mention.Type.PERSON, name.toString(), attrs, null));
+      strangers.add(stranger("Maria " + word(), Map.of("identifier", "QX7741203")));
     }
+    return !reported(strangers, mentions).isEmpty();
+  }
+
+  private String word() {
+    return new String(random.ints(9, 'a', 'z' + 1).toArray(), 0, 9);
+  }
+
+  private Mention stranger(String name, Map<String, String> attrs) {
+    return new Mention("m" + sent++, null, Mention.Type.PERSON, name, attrs, null);
+  }
+
+  private Map<Long, Long> reported(List<Mention> strangers, long mentions) {
     workers.run(
         new ReadMentionsStage(
             source(strangers),
@@ -87,6 +130,6 @@ final class DetectCommonValuesStageTest {
         workers.run(
             IGNORE_BODIES.then(new DetectCommonValuesStage(model, corpus, corpus + mentions, 1)));
     corpus += mentions;
-    return !DetectCommonValuesStage.reported(counters).isEmpty();
+    return DetectCommonValuesStage.reported(counters);
   }
 }
