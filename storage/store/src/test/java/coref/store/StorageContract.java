@@ -378,6 +378,7 @@ public abstract class StorageContract {
     long second = storage.pointer().tickets().nextTicket();
     reopen();
     assertThat(first).isPositive();
+    assertThat(storage.pointer().tickets().lastTicket()).isEqualTo(second);
     assertThat(second).isStrictlyBetween(first, storage.pointer().tickets().nextTicket());
   }
 }

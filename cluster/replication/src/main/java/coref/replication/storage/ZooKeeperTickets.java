@@ -3,7 +3,9 @@ package coref.replication.storage;
 import static coref.coordination.zookeeper.ZooKeeperClients.callRepeatable;
 import static coref.replication.storage.EpochPointerState.TICKETS;
 import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import coref.coordination.zookeeper.HedgedSessions;
 import coref.coordination.zookeeper.ZooKeeperClients;
 import coref.store.snapshot.TicketCounter;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
@@ -36,6 +39,24 @@ record ZooKeeperTickets(PointerZnodes znodes, EpochPointerReader latest) impleme
     latest.read();
     ZooKeeper session = znodes.session();
     return callRepeatable(() -> session.setData(TICKETS, EMPTY, -1)).getVersion();
+  }
+
+  /** A read that follows a transaction of its session sees all that was committed before. */
+  @Override
+  public long lastTicket() throws IOException {
+    return latest
+        .sessions()
+        .call(
+            session ->
+                HedgedSessions.commit(session, Op.check(TICKETS, -1))
+                    .thenCompose(
+                        code ->
+                            code == Code.OK
+                                ? HedgedSessions.readAll(session, List.of(TICKETS))
+                                : failedFuture(KeeperException.create(code))))
+        .get(TICKETS)
+        .getStat()
+        .getVersion();
   }
 
   @Override

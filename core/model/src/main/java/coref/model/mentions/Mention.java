@@ -23,6 +23,8 @@ import java.util.Map;
  * @param revisioned whether that load's table has revisions, so that its number orders nothing
  * @param ticket the number of the last command that sent this id outside a load, or 0. It ranks no
  *     body, and only orders the id against withdrawals. In no JSON either
+ * @param afterTicket for a correction that was sent without a load or ticket: the last ticket that
+ *     had been drawn when its revision first came. Otherwise 0. In no JSON either
  */
 public record Mention(
     String id,
@@ -36,7 +38,8 @@ public record Mention(
     long load,
     boolean guarded,
     boolean revisioned,
-    long ticket) {
+    long ticket,
+    long afterTicket) {
 
   /** The field of {@link #extra} that holds the date of the filing. It is no evidence. */
   public static final String DATE = "date";
@@ -73,7 +76,7 @@ public record Mention(
       String context,
       long revision,
       Map<String, String> extra) {
-    this(id, doc, type, name, attrs, context, revision, extra, 0, false, false, 0);
+    this(id, doc, type, name, attrs, context, revision, extra, 0, false, false, 0, 0);
   }
 
   /** A first revision with no unknown fields. */
@@ -109,7 +112,36 @@ public record Mention(
 
   public Mention withTicket(long number) {
     return new Mention(
-        id, doc, type, name, attrs, context, revision, extra, load, guarded, revisioned, number);
+        id,
+        doc,
+        type,
+        name,
+        attrs,
+        context,
+        revision,
+        extra,
+        load,
+        guarded,
+        revisioned,
+        number,
+        afterTicket);
+  }
+
+  public Mention withAfterTicket(long number) {
+    return new Mention(
+        id,
+        doc,
+        type,
+        name,
+        attrs,
+        context,
+        revision,
+        extra,
+        load,
+        guarded,
+        revisioned,
+        ticket,
+        number);
   }
 
   /** Without one of its further fields. */
@@ -124,7 +156,19 @@ public record Mention(
 
   public Mention withExtra(Map<String, String> others) {
     return new Mention(
-        id, doc, type, name, attrs, context, revision, others, load, guarded, revisioned, ticket);
+        id,
+        doc,
+        type,
+        name,
+        attrs,
+        context,
+        revision,
+        others,
+        load,
+        guarded,
+        revisioned,
+        ticket,
+        afterTicket);
   }
 
   /** As a row of a load that replaces whatever its ids named; or with 0, of no load. */
@@ -137,7 +181,11 @@ public record Mention(
   }
 
   public Mention inLoad(long number, boolean isGuarded, boolean isRevisioned) {
-    return number == load && isGuarded == guarded && isRevisioned == revisioned && ticket == 0
+    return number == load
+            && isGuarded == guarded
+            && isRevisioned == revisioned
+            && ticket == 0
+            && afterTicket == 0
         ? this
         : new Mention(
             id,
@@ -151,6 +199,7 @@ public record Mention(
             number,
             isGuarded,
             isRevisioned,
+            0,
             0);
   }
 
@@ -167,7 +216,8 @@ public record Mention(
         load,
         guarded,
         revisioned,
-        ticket);
+        ticket,
+        afterTicket);
   }
 
   /** What its id has before a colon, as a {@link Source} puts it there. Or else "". */
@@ -218,7 +268,8 @@ public record Mention(
         (doc == null ? 0 : 2)
             | (context == null ? 0 : 4)
             | (load == 0 ? 0 : 8)
-            | (ticket == 0 ? 0 : 64);
+            | (ticket == 0 ? 0 : 64)
+            | (afterTicket == 0 ? 0 : 128);
     out.string(id).varint(type.ordinal() | optional | (guarded ? 16 : 0) | (revisioned ? 32 : 0));
     out.signed(revision).string(name);
     if (doc != null) {
@@ -234,6 +285,9 @@ public record Mention(
     }
     if (ticket != 0) {
       out.varint(ticket);
+    }
+    if (afterTicket != 0) {
+      out.varint(afterTicket);
     }
   }
 
@@ -260,7 +314,8 @@ public record Mention(
         load,
         (flags & 16) != 0,
         (flags & 32) != 0,
-        (flags & 64) == 0 ? 0 : in.varint());
+        (flags & 64) == 0 ? 0 : in.varint(),
+        (flags & 128) == 0 ? 0 : in.varint());
   }
 
   /** The type in the binary form, without decoding the rest. */

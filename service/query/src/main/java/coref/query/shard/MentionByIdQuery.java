@@ -66,8 +66,16 @@ public record MentionByIdQuery(String id, boolean whole)
   /** The highest revision of a mention, even if that is withdrawn. */
   public record HighestRevision(String id)
       implements ShardQuery.ByMentionId<HighestRevision.Answer> {
-    /** {@code revision} is {@link Withdrawal#NO_REVISION} for an unknown or erased id. */
-    public record Answer(long revision, boolean isErased) {
+    /**
+     * @param revision {@link Withdrawal#NO_REVISION} for an unknown or erased id
+     * @param afterTicket as in {@link Mention}
+     */
+    public record Answer(long revision, boolean isErased, long afterTicket) {
+      /** If the highest revision came later, any lower one serves: none of them is resolved. */
+      public long revisionAt(long ticket) {
+        return afterTicket < ticket ? revision : revision - 1;
+      }
+
       public boolean isStoredOrWithdrawn() {
         return revision != Withdrawal.NO_REVISION;
       }
@@ -98,11 +106,12 @@ public record MentionByIdQuery(String id, boolean whole)
                       .max()
                       .orElse(Withdrawal.NO_REVISION));
       out.varint(best == null && shard.isErased(handle) ? 1 : 0);
+      out.varint(best == null ? 0 : best.afterTicket());
     }
 
     @Override
     public Answer readAnswer(ByteReader in) {
-      return new Answer(in.signed(), in.count() == 1);
+      return new Answer(in.signed(), in.count() == 1, in.varint());
     }
   }
 }

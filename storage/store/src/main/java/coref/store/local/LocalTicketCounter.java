@@ -19,4 +19,9 @@ final class LocalTicketCounter implements TicketCounter {
     MirroredFile.writeCounter(file, tickets + 1);
     return ++tickets;
   }
+
+  @Override
+  public synchronized long lastTicket() {
+    return tickets;
+  }
 }

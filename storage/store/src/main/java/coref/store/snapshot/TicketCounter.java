@@ -10,6 +10,12 @@ public interface TicketCounter {
    */
   long nextTicket() throws IOException;
 
+  /**
+   * At least as high as any ticket returned before this call began, and lower than any that is
+   * drawn after it has ended. It is 0 before the first.
+   */
+  long lastTicket() throws IOException;
+
   /** As {@link #nextTicket}, but no loss of disks that the service outlasts has it given again. */
   default long nextConfirmedTicket() throws IOException {
     return nextTicket();

@@ -19,6 +19,9 @@ final class IdAdmission {
   private Presence presence;
   private boolean isRevised;
 
+  /** The lowest {@link Mention#afterTicket} of the highest revision, which a retry cannot raise. */
+  private long afterTicket;
+
   /**
    * @param best the id's best body so far, whether it is served or withheld; or null
    */
@@ -26,6 +29,7 @@ final class IdAdmission {
     this.losers = losers;
     this.best = best;
     this.presence = withdrawal.presenceWith(best == null ? null : best.mention());
+    this.afterTicket = best == null ? 0 : best.mention().afterTicket();
   }
 
   /**
@@ -65,12 +69,20 @@ final class IdAdmission {
       losers.keepReplaced(best);
     }
     BodyRanking ranking = new BodyRanking(losers, replaces ? null : best, bodies);
+    if (best == null || best.revision() < ranking.winner().revision()) {
+      afterTicket = Long.MAX_VALUE;
+    }
     best = ranking.winner();
     if (replaces) {
       losers.dropConflict(best);
     }
     isRevised |= replaces || ranking.isRevised();
-    bodies.forEach(body -> presence = presence.afterSend(Presence.numberOf(body.mention())));
+    for (RankedBody body : bodies) {
+      presence = presence.afterSend(Presence.numberOf(body.mention()));
+      if (body.revision() == best.revision()) {
+        afterTicket = Math.min(afterTicket, body.mention().afterTicket());
+      }
+    }
   }
 
   private boolean replacesWithheld(RankedBody sent) {
@@ -88,7 +100,7 @@ final class IdAdmission {
 
   /** As it is to be stored. Null if the id has no body. */
   Mention best() {
-    return best == null ? null : presence.stamp(best.mention());
+    return best == null ? null : presence.stamp(best.mention()).withAfterTicket(afterTicket);
   }
 
   List<Cover> covers() {

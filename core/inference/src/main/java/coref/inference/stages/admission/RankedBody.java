@@ -114,7 +114,8 @@ final class RankedBody {
   }
 
   byte[] rowWithoutLoad() {
-    return load() == 0 && mention.ticket() == 0 && !isSubstitute() ? row : rowOf(mention.inLoad(0));
+    Mention bare = mention.inLoad(0);
+    return bare.equals(mention) ? row : rowOf(bare);
   }
 
   /**

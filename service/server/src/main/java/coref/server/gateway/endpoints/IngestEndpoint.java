@@ -272,7 +272,11 @@ public final class IngestEndpoint implements AutoCloseable {
     if (System.nanoTime() - due > 0) {
       throw overloaded();
     }
-    return asked.parse(upload.read(), epochs.lastSeen(), upload.expansion());
+    return asked.parse(
+        upload.read(),
+        epochs.lastSeen(),
+        deployment.storage().pointer().tickets(),
+        upload.expansion());
   }
 
   /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */

@@ -1,5 +1,6 @@
 package coref.server.gateway.endpoints;
 
+import com.google.common.base.Suppliers;
 import coref.common.BadInputException;
 import coref.inference.schema.BodyFingerprint;
 import coref.model.mentions.FilingBoundaries;
@@ -13,6 +14,7 @@ import coref.server.gateway.ingest.ReceiptEndpoint;
 import coref.server.gateway.ingest.ReplacementFence;
 import coref.server.gateway.ingest.RequestSource;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.TicketCounter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** What the parameters of one request of mentions ask for. */
 final class IngestRequest {
@@ -68,7 +71,8 @@ final class IngestRequest {
     return Optional.ofNullable(replacement);
   }
 
-  ValidatedMentions parse(InputStream body, Manifest newest, LongConsumer memory)
+  ValidatedMentions parse(
+      InputStream body, Manifest newest, TicketCounter tickets, LongConsumer memory)
       throws IOException {
     if (load > 0 && load <= newest.provenance().ticketOffset()) {
       // Its rows would lose to restored ones, however old those are.
@@ -78,8 +82,10 @@ final class IngestRequest {
     }
     long maxRevision = Revisions.max(newest.epoch(), newest.provenance().restoredRevision());
     LongList fingerprints = new LongArrayList();
+    Supplier<Long> lastTicket = Suppliers.memoize(() -> lastTicket(tickets, newest));
     ValidatedMentions mentions =
-        ValidatedMentions.parse(body, maxRevision, given -> prepare(given, fingerprints), memory);
+        ValidatedMentions.parse(
+            body, maxRevision, given -> numbered(prepare(given, fingerprints), lastTicket), memory);
     if (counted > AwaitedEntities.MAX_MENTIONS) {
       throw new BadInputException(
           "\"wait\" takes up to %d mentions; send fewer, or use /v1/barrier. Nothing was stored."
@@ -103,9 +109,30 @@ final class IngestRequest {
     if (waits && !PartyId.isEmptyList(mention) && ++counted <= AwaitedEntities.MAX_MENTIONS) {
       awaited.computeIfAbsent(mention.id(), id -> new HashSet<>()).add(BodyFingerprint.of(mention));
     }
-    return ticket > 0
-        ? mention.withTicket(ticket)
-        : mention.inLoad(load, load > 0 && !sharedIds, hasRevisions);
+    return mention;
+  }
+
+  /**
+   * Gives it its place among the withdrawals. Asking for the last ticket takes a cluster a quorum
+   * round, so a feed of new mentions is spared that.
+   */
+  private Mention numbered(Mention mention, Supplier<Long> lastTicket) {
+    if (ticket > 0) {
+      return mention.withTicket(ticket);
+    }
+    if (load > 0) {
+      return mention.inLoad(load, !sharedIds, hasRevisions);
+    }
+    return mention.revision() == 0 ? mention : mention.withAfterTicket(lastTicket.get());
+  }
+
+  private static long lastTicket(TicketCounter tickets, Manifest newest) {
+    try {
+      return tickets.lastTicket() + newest.provenance().ticketOffset();
+    } catch (IOException e) {
+      throw ProblemException.unavailable(
+          "This node cannot reach a majority of the voters; send this again, here or to another node. Nothing was stored.");
+    }
   }
 
   /** The parsed body's mentions, if the answer is to wait for their entities. */

@@ -30,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Turns a request to withdraw ids into revisions without a body. The log's streams have no common
- * order, so a line without a revision gets the highest that its id has been acknowledged with.
+ * order, so a line without a revision gets the highest that its id had when the ticket was drawn.
  */
 final class WithdrawalRequests implements AutoCloseable {
   /** The revisions without a body, and the answer once they are stored. */
@@ -99,7 +99,7 @@ final class WithdrawalRequests implements AutoCloseable {
         .filter(WithdrawalRequests::lacksRevision)
         .forEach(line -> highest.put(line.id(), Withdrawal.NO_REVISION));
     if (!highest.isEmpty()) {
-      raiseToAcknowledged(highest, snapshot);
+      raiseToAcknowledged(highest, ticket, snapshot);
     }
     lines.replaceAll(
         line ->
@@ -120,11 +120,11 @@ final class WithdrawalRequests implements AutoCloseable {
     return line.ticket() != Mention.LAST_TICKET && line.revision() == Withdrawal.NO_REVISION;
   }
 
-  private void raiseToAcknowledged(Map<String, Long> highest, Manifest snapshot)
+  private void raiseToAcknowledged(Map<String, Long> highest, long ticket, Manifest snapshot)
       throws IOException {
     long giveUpAt = System.nanoTime() + MAX_SEARCH.toNanos();
     if (!WaitingMentions.raiseRevisions(
-        highest, deployment.storage().log(), snapshot.cut(), giveUpAt)) {
+        highest, ticket, deployment.storage().log(), snapshot.cut(), giveUpAt)) {
       throw ProblemException.unavailable(
           "Too many mentions wait for a snapshot to look for these ids among them. Send this again later, or give each line a \"revision\". Nothing was stored.");
     }
@@ -132,7 +132,7 @@ final class WithdrawalRequests implements AutoCloseable {
     Manifest newest = latest();
     var shards = new SnapshotReader(newest, deployment.shards(newest, /* bulk= */ true)).shards();
     StoredIds.read(highest.keySet(), shards)
-        .forEach((id, stored) -> highest.merge(id, stored.revision(), Math::max));
+        .forEach((id, stored) -> highest.merge(id, stored.revisionAt(ticket), Math::max));
   }
 
   private Manifest latest() {

@@ -66,11 +66,12 @@ public final class WaitingMentions {
   }
 
   /**
-   * Raises each id's revision to the highest that waits for it. It may fail or miss one as {@link
-   * #search} may. Returns false if the time is up.
+   * Raises each id's revision to the highest that waits for it, leaving out corrections that came
+   * after this ticket was drawn. It may fail or miss one as {@link #search} may. Returns false if
+   * the time is up.
    */
   public static boolean raiseRevisions(
-      Map<String, Long> highest, IngestLog log, Cut published, long giveUpAtNanos)
+      Map<String, Long> highest, long ticket, IngestLog log, Cut published, long giveUpAtNanos)
       throws IOException {
     // A party that still has to be numbered may get any id of its filing.
     Map<String, Long> ofFilings = new HashMap<>();
@@ -82,7 +83,7 @@ public final class WaitingMentions {
                     .ifPresent(party -> ofFilings.put(party.filing(), Long.MIN_VALUE)));
     Consumer<Mention> raise =
         mention -> {
-          if (!mention.isWithdrawal() && !mention.isTombstone()) {
+          if (!mention.isWithdrawal() && !mention.isTombstone() && mention.afterTicket() < ticket) {
             PartyId.ofUnnumbered(mention)
                 .ifPresent(
                     party ->
