@@ -36,9 +36,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A target of 0.2.0, from before there were catalogs, and one of 0.3.0. The fixtures are in
- * src/test/resources/backups, with the script that made them. The first backup of each has 60
- * mentions, and the second 79.
+ * A target of 0.2.0, from before there were catalogs, and those of 0.3.0 and 0.4.0. The fixtures
+ * are in src/test/resources/backups, with the script that made them. The first backup of each has
+ * 60 mentions, and the second 79, or with a withdrawal 78.
  */
 @Timeout(600)
 @Tag("slow")
@@ -126,6 +126,28 @@ class BackupUpgradeTest {
       assertThat(now.client.get("/v1/users").findValuesAsText("name")).containsExactly("ana");
       assertThat(then.restore(later.resolve("backup"), time).path("mentions").asLong())
           .isEqualTo(69);
+    }
+  }
+
+  @Test
+  void aBackupOfRelease040IsRestoredWholeAndItsLogIsJudgedAsThen() throws Exception {
+    Path later = folder.resolve("later");
+    ExportContents old =
+        UpgradeTest.unpack(Path.of("src/test/resources/backups/format-2-of-0.4.0.zip"), later);
+    String time = Files.readString(later.resolve("answers/time")).strip();
+
+    try (BackupFixture then = emptyService();
+        BackupFixture now = emptyService()) {
+      now.restore(later.resolve("backup"), null);
+      assertHasTheLinesOf(old, now.export());
+
+      assertThat(then.restore(later.resolve("backup"), time).path("mentions").asLong())
+          .isEqualTo(68);
+      ExportContents replayed = then.export();
+      for (ExportFile kind :
+          List.of(ExportFile.CONFLICTS, ExportFile.SUPERSEDED, ExportFile.WITHDRAWALS)) {
+        assertThat(replayed.lines(kind)).as(kind.label()).hasSize(1).isEqualTo(old.lines(kind));
+      }
     }
   }
 

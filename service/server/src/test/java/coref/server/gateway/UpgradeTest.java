@@ -48,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every build has to take the folders and exports that earlier ones wrote. The fixtures are in
@@ -144,8 +145,10 @@ class UpgradeTest {
     GatewayFixture.await(() -> gateway.get("/v1/mentions/late").status() == 200);
 
     JsonNode users = answer("users");
+    boolean knowsExport =
+        Integer.parseInt(fixture.getFileName().toString().split("[-.]", -1)[1]) >= 10;
     for (JsonNode rights : users.findValues("rights")) {
-      if (rights.path(0).asText().equals("read")) {
+      if (!knowsExport && rights.path(0).asText().equals("read")) {
         ((ArrayNode) rights).insert(1, "export"); // Reading included it.
       }
     }
@@ -174,6 +177,31 @@ class UpgradeTest {
     GatewayFixture.await(() -> gateway.waiting() == 0);
     assertThat(gateway.client().get("/v1/search?name=Ursula").findValuesAsText("name"))
         .doesNotContain("Ursula", "Ursula Unpurged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWithdrawalsOfRelease040StayInForceUntilALaterCommand(boolean ofExport) throws Exception {
+    ExportContents old = unpack(FIXTURES.resolve("format-10.17.37.zip"));
+    gateway = new GatewayFixture(folder.resolve(ofExport ? "new" : "data"), GatewayLimits.DEFAULT);
+    if (ofExport) {
+      restore(old);
+    }
+    String others =
+        GatewayFixture.mention("withdrawn", "Zeb Other")
+            + GatewayFixture.mention("outdated", "Zeb");
+
+    gateway.resolve(others);
+    assertThat(Stream.of("withdrawn", "outdated", "returned"))
+        .map(id -> gateway.get("/v1/mentions/" + id).status())
+        .containsExactly(404, 404, 200);
+
+    long ticket = gateway.client().post("/v1/loads", "").path("load").asLong();
+    gateway.client().post("/v1/mentions?ticket=" + ticket, others);
+    GatewayFixture.await(() -> gateway.waiting() == 0);
+    assertThat(gateway.client().get("/v1/mentions/withdrawn").at("/mention/name").asText())
+        .isEqualTo("Zeb Other");
+    assertThat(gateway.get("/v1/mentions/outdated").status()).isEqualTo(404);
   }
 
   private JsonNode restore(ExportContents old) throws Exception {
