@@ -108,6 +108,8 @@ public final class InputOptions implements Serializable {
       description = "Leaves out, and reports, rows that make no mention, such as nameless ones.")
   boolean lenient;
 
+  private boolean keepsRejects;
+
   @Option(
       names = "--encoding",
       paramLabel = "[FILE:]NAME",
@@ -258,13 +260,13 @@ public final class InputOptions implements Serializable {
     return !sharedIds && files.stream().filter(f -> formatOf(f).isPresent()).count() > 1;
   }
 
-  /** As --skip-bad-rows. Call it after {@link #check}, or NDJSON would be read as a table. */
+  /** As --skip-bad-rows, except that it makes no file of NDJSON a table. */
   public void leaveOutBadRows() {
-    lenient = true;
+    keepsRejects = true;
   }
 
   public boolean leavesOutBadRows() {
-    return lenient;
+    return lenient || keepsRejects;
   }
 
   /** Makes the deletions of a delta file good rows, for a command that carries them out. */
@@ -397,7 +399,7 @@ public final class InputOptions implements Serializable {
     TableMentionReader table =
         TableMentionReader.open(
             table(file, header -> mapping.of(file, header, numbered, prefixed || source != null)),
-            lenient,
+            leavesOutBadRows(),
             notes);
     if (passesDeletions) {
       table.onDeletion(id -> {});

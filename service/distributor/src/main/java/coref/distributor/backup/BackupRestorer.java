@@ -79,7 +79,8 @@ public record BackupRestorer(
     }
     LaterRecord later =
         new LaterRecord(environment, workers, plan.address(), epoch, empty, downloads);
-    Cut log = new JudgedLog(later, settings, backup, plan).after(saved);
+    JudgedLog judged = new JudgedLog(later, settings, backup, plan);
+    Cut log = judged.after(saved);
     ResolutionState resolution = withOwnModels(saved.resolution(), backup, epoch);
     BackupPoint point = backup.point(plan.base());
     boolean hasRequests = plan.base().takenAt() <= plan.time();
@@ -109,7 +110,8 @@ public record BackupRestorer(
         new Provenance.Replay(
             log,
             new Cut(new TreeMap<>(ReplayedLog.store(orders, environment, epoch))),
-            plan.log().isEmpty() && !saved.needsUpgrade());
+            plan.log().isEmpty() && !saved.needsUpgrade(),
+            judged.pastNumberingUpTo(saved));
 
     Provenance old = saved.provenance();
     Provenance.RestoreInfo restore =

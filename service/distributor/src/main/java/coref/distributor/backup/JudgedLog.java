@@ -1,5 +1,6 @@
 package coref.distributor.backup;
 
+import java.util.function.IntPredicate;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -57,7 +58,7 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
         || saved.provenance().format().judgesRowsAsToday()) {
       return log;
     }
-    long lastOld = lastEpochOfOtherRule();
+    long lastOld = lastEpochBefore(FormatVersions::judgesRowsAsToday);
     PointName next =
         backup.catalog().wholePoints().stream()
             .filter(it -> it.epoch() >= plan.reached().epoch())
@@ -93,12 +94,19 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
     return new Cut(streams);
   }
 
-  /** The one before the upgrade, or else the last that is replayed. */
-  private long lastEpochOfOtherRule() throws IOException {
+  /** The last replayed epoch whose filings version 0.4.0 may have numbered, or 0. */
+  long pastNumberingUpTo(Manifest saved) throws IOException {
+    return FormatVersions.numbersPartiesAsToday(saved.provenance().format().model())
+        ? 0
+        : lastEpochBefore(FormatVersions::numbersPartiesAsToday);
+  }
+
+  /** The one before the upgrade to such a model format, or else the last that is replayed. */
+  private long lastEpochBefore(IntPredicate isUpgraded) throws IOException {
     for (PointName name : backup.catalog().points()) {
       if (name.epoch() > plan.base().epoch()) {
         for (BackupPoint.PublishedCut cut : backup.point(name).epochs()) {
-          if (FormatVersions.judgesRowsAsToday(cut.model())) {
+          if (isUpgraded.test(cut.model())) {
             return cut.epoch() - 1;
           }
         }
@@ -113,7 +121,7 @@ record JudgedLog(LaterRecord later, InferenceSettings settings, Backup backup, R
   private boolean hasGuardedRows(Cut log, long upTo) throws IOException {
     try (EpochWorkers running = later.workers().begin(later.empty(), 0)) {
       return running
-              .run(new CountStage(new ReplayedMentions(log, Mention::guarded), upTo))
+              .run(new CountStage(new ReplayedMentions(log, Mention::guarded, 0), upTo))
               .get(GUARDED)
           > 0;
     }

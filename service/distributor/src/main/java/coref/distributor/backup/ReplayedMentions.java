@@ -1,5 +1,8 @@
 package coref.distributor.backup;
 
+import coref.store.snapshot.Provenance;
+import coref.model.mentions.PartyId;
+import coref.inference.stages.admission.Verdict;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.mentions.Mention;
@@ -16,12 +19,18 @@ import java.util.function.Predicate;
 /**
  * The wanted mentions of a {@link ReplayedLog}, each with the epoch that first took it, so that the
  * bodies of an id are admitted in the same order again.
+ *
+ * @param pastNumberingUpTo the last mark whose filings version 0.4.0 has numbered, or 0
  */
-public record ReplayedMentions(Cut streams, Wanted wanted) implements MentionInput {
+public record ReplayedMentions(Cut streams, Wanted wanted, long pastNumberingUpTo) implements MentionInput {
   public interface Wanted extends Predicate<Mention>, Serializable {}
 
   public ReplayedMentions(Cut streams) {
-    this(streams, mention -> true);
+    this(streams, mention -> true, 0);
+  }
+
+  public ReplayedMentions(Provenance.Replay replay) {
+    this(replay.mentions(), mention -> true, replay.pastNumberingUpTo());
   }
 
   @Override
@@ -40,7 +49,9 @@ public record ReplayedMentions(Cut streams, Wanted wanted) implements MentionInp
             streams.of(all.get(at)).entries(),
             (mention, epoch) -> {
               if (wanted.test(mention)) {
-                mentions.accept(mention, epoch);
+                boolean isPast =
+                    epoch > 0 && epoch <= pastNumberingUpTo && PartyId.ofUnnumbered(mention).isPresent();
+                mentions.accept(mention, isPast ? Verdict.CORRECTION.stamp(epoch) : epoch);
               }
             });
       }

@@ -121,6 +121,7 @@ final class OlderRecords {
   private long oldestTaken;
   private long oldestSeen;
   private long lastEpochOfOtherRule;
+  private long lastEpochOfPastNumbering;
 
   OlderRecords(Manifest published, DataLoss loss, IntactCheck check) {
     this.published = published;
@@ -128,6 +129,7 @@ final class OlderRecords {
     this.oldestTaken = published.epoch();
     this.lastEpochOfOtherRule =
         published.provenance().format().judgesRowsAsToday() ? 0 : published.epoch();
+    this.lastEpochOfPastNumbering = numbersPartiesAsToday(published) ? 0 : published.epoch();
     loss.only(DataLoss.Kind.RECORD::equals)
         .ledgers()
         .forEach(it -> searches.put(it.id(), new Search(it)));
@@ -177,6 +179,9 @@ final class OlderRecords {
   private void take(Manifest older) throws IOException {
     if (lastEpochOfOtherRule == 0 && !older.provenance().format().judgesRowsAsToday()) {
       lastEpochOfOtherRule = (oldestSeen == 0 ? published.epoch() : oldestSeen) - 1;
+    }
+    if (lastEpochOfPastNumbering == 0 && !numbersPartiesAsToday(older)) {
+      lastEpochOfPastNumbering = (oldestSeen == 0 ? published.epoch() : oldestSeen) - 1;
     }
     oldestSeen = older.epoch();
     for (Search search : unfinished()) {
@@ -241,6 +246,15 @@ final class OlderRecords {
    */
   long lastEpochOfOtherRule() {
     return lastEpochOfOtherRule;
+  }
+
+  /** The same for the numbers of filings' parties. */
+  long lastEpochOfPastNumbering() {
+    return lastEpochOfPastNumbering;
+  }
+
+  private static boolean numbersPartiesAsToday(Manifest snapshot) {
+    return FormatVersions.numbersPartiesAsToday(snapshot.provenance().format().model());
   }
 
   /** What was found has all that the snapshot of this epoch had in the holes. */

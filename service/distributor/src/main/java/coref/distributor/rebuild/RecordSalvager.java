@@ -3,6 +3,7 @@ package coref.distributor.rebuild;
 import static java.util.stream.Collectors.toSet;
 
 import coref.common.WallClock;
+import coref.distributor.backup.ArrivalOrder;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
 import coref.dataflow.Table;
@@ -146,7 +147,7 @@ final class RecordSalvager {
               logged.gaplessUpTo(),
               older.lastEpochOfOtherRule(),
               published.changeLog().since());
-      listParts.add(admit(logged.streams(), published.sharding(), admission, passes));
+      listParts.add(admit(logged.streams(), older, published.sharding(), admission, passes));
     }
     var sides = RebindFromSnapshotsStage.sidesOf(orders.decisions(), older.snapshots());
     if (!sides.isEmpty()) {
@@ -257,7 +258,7 @@ final class RecordSalvager {
    * erasures, so a tombstone is replayed only for the numbering of a filing's parties.
    */
   private Counters admit(
-      Cut saved, Sharding sharding, ResumeAdmissionStage admission, RebuildPassExecutor passes) {
+      Cut saved, OlderRecords older, Sharding sharding, ResumeAdmissionStage admission, RebuildPassExecutor passes) {
     Set<Integer> damaged = Set.copyOf(admission.rewritten().records().keySet());
     ReplayedMentions mentions =
         new ReplayedMentions(
@@ -267,7 +268,8 @@ final class RecordSalvager {
                     ? PartyId.parse(it.id()).isPresent()
                     : PartyId.ofUnnumbered(it).isPresent()
                         || NumberNotes.neededBy(it).isPresent()
-                        || damaged.contains(sharding.shardOf(MentionInput.keyOf(it))));
+                        || damaged.contains(sharding.shardOf(MentionInput.keyOf(it))),
+            ArrivalOrder.endOf(older.lastEpochOfPastNumbering()));
     int shares = settings.passes(saved.mentionsSince(Cut.EMPTY), sharding.shards());
     Counters listParts = new Counters();
     for (int share = 0; share < shares; share++) {

@@ -134,7 +134,7 @@ final class Restorer {
     if (!FormatVersions.namesSourcesOfFilings(modelFormat)) {
       passes.run(workers -> workers.run(new MarkAmbiguousFilingsStage()));
     }
-    if (!FormatVersions.notesGapsOfFilings(modelFormat)) {
+    if (!FormatVersions.numbersPartiesAsToday(modelFormat)) {
       passes.run(NoteFilingGaps::run);
     }
     ResolutionState restored;

@@ -162,7 +162,7 @@ public final class SnapshotRebuilder {
     if (!FormatVersions.namesSourcesOfFilings(format.model())) {
       passes.run(workers -> workers.run(new MarkAmbiguousFilingsStage()));
     }
-    if (!FormatVersions.notesGapsOfFilings(format.model())) {
+    if (!FormatVersions.numbersPartiesAsToday(format.model())) {
       passes.run(NoteFilingGaps::run);
     }
     // A salvage reads an older segment less well: it may lack landmarks, and it has no salt.

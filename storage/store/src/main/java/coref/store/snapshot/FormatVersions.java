@@ -78,8 +78,11 @@ public record FormatVersions(
     return record >= 10;
   }
 
-  /** Whether long gaps among the numbers of a filing's parties were noted block by block. */
-  public static boolean notesGapsOfFilings(int model) {
+  /**
+   * Whether gaps among the numbers of a filing's parties are noted block by block, and no party is
+   * guessed to be an erased one.
+   */
+  public static boolean numbersPartiesAsToday(int model) {
     return model > 37;
   }
 

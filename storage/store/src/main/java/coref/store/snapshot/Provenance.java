@@ -131,9 +131,19 @@ public record Provenance(
    * @param mentions they are resolved first, so that no decision is read before its mentions
    * @param orders the decisions, and all erasures and revocations
    * @param isExact whether the epoch has to keep its base's ids and score, unless an order is new
+   * @param pastNumberingUpTo the last epoch of the mentions whose filings version 0.4.0 has
+   *     numbered, or 0
    */
-  public record Replay(Cut mentions, Cut orders, boolean isExact) {
+  public record Replay(
+      Cut mentions,
+      Cut orders,
+      boolean isExact,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long pastNumberingUpTo) {
     static final Replay NONE = new Replay(Cut.EMPTY, Cut.EMPTY, false);
+
+    public Replay(Cut mentions, Cut orders, boolean isExact) {
+      this(mentions, orders, isExact, 0);
+    }
   }
 
   /**

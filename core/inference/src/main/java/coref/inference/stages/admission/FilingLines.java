@@ -1,7 +1,5 @@
 package coref.inference.stages.admission;
 
-import static java.util.stream.Collectors.toSet;
-
 import coref.model.mentions.FilingBoundaries;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
@@ -12,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -24,7 +24,7 @@ final class FilingLines {
   private static final Comparator<SentParty> BY_VERSION =
       Comparator.comparingLong(SentParty::epoch)
           .thenComparing(it -> it.body().isTombstone())
-          .thenComparingLong(it -> it.body().revision())
+          .thenComparingLong(SentParty::turn)
           .thenComparing(SentParty::isPlain)
           // The longest first, so that a shorter one of its revision is seen to leave somebody out.
           .thenComparingInt(it -> it.isPlain() ? 0 : -PartyId.markOf(it.body()));
@@ -44,8 +44,11 @@ final class FilingLines {
       List<SentParty> plain,
       ObjLongConsumer<Mention> out) {
     Map<SentParty, List<SentParty>> byVersion = new TreeMap<>(BY_VERSION);
-    Stream.concat(parties.stream(), outsideLines(plain, parties))
+    Stream.concat(parties.stream(), afterTheirLines(plain, parties))
         .forEach(party -> byVersion.computeIfAbsent(party, absent -> new ArrayList<>()).add(party));
+    parties.stream()
+        .filter(party -> party.body().isTombstone())
+        .forEach(erased -> roster.expectErasure(erased.id().number()));
     byVersion.forEach(
         (first, version) -> {
           if (first.body().isTombstone()) {
@@ -55,23 +58,36 @@ final class FilingLines {
             version.forEach(one -> roster.put(one.id().number(), one.body()));
           } else {
             for (List<SentParty> line : linesOf(version)) {
-              roster.add(byPlace(line), mention -> out.accept(mention, first.epoch()));
+              roster.add(
+                  byPlace(line), first.isPast(), mention -> out.accept(mention, first.epoch()));
             }
           }
         });
   }
 
-  /** A plain mention that may have come in one of the lines is no earlier state of the filing. */
-  private static Stream<SentParty> outsideLines(List<SentParty> plain, List<SentParty> parties) {
+  /**
+   * A plain mention that may have come in one of the lines is no earlier state of the filing, even
+   * if it has a lower revision. Version 0.4.0 showed it to no line of its epoch.
+   */
+  private static Stream<SentParty> afterTheirLines(List<SentParty> plain, List<SentParty> parties) {
     if (plain.isEmpty()) {
       return Stream.empty();
     }
-    Set<Long> mixedEpochs =
-        parties.stream()
-            .filter(it -> !it.body().isTombstone() && PartyId.isBesideNumberedParty(it.body()))
-            .map(SentParty::epoch)
-            .collect(toSet());
-    return plain.stream().filter(it -> !mixedEpochs.contains(it.epoch()));
+    Map<Long, NavigableSet<Long>> turnsByEpoch = new HashMap<>();
+    for (SentParty party : parties) {
+      if (!party.body().isTombstone() && PartyId.isBesideNumberedParty(party.body())) {
+        turnsByEpoch
+            .computeIfAbsent(party.epoch(), absent -> new TreeSet<>())
+            .add(party.isPast() ? Long.MAX_VALUE : party.turn());
+      }
+    }
+    return plain.stream()
+        .map(
+            one ->
+                Optional.ofNullable(turnsByEpoch.get(one.epoch()))
+                    .map(turns -> turns.ceiling(one.turn()))
+                    .map(one::inTurn)
+                    .orElse(one));
   }
 
   /** The lines that have come whole, each once, and then what the pieces of others come to. */

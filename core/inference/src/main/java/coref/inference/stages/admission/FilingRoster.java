@@ -1,5 +1,7 @@
 package coref.inference.stages.admission;
 
+import static java.util.stream.Collectors.toSet;
+
 import coref.inference.schema.BodyFingerprint;
 import coref.inference.schema.ConflictCause;
 import coref.inference.schema.ErasedId;
@@ -45,6 +47,7 @@ final class FilingRoster {
 
   private final String filing;
   private final PartySlots slots = new PartySlots();
+  private final Set<Integer> erasedLater = new HashSet<>();
 
   /** The highest revision that was noted under {@link PartyId#EMPTY_LIST}. */
   private long noted = Withdrawal.NO_REVISION;
@@ -67,14 +70,15 @@ final class FilingRoster {
    * Gives the parties under their ids, and the withdrawals.
    *
    * @param line parties of one revision, by their places. It may be only a piece of a line
+   * @param isPast whether it is replayed, and version 0.4.0 has numbered it
    */
-  void add(NavigableMap<Integer, Mention> line, Consumer<Mention> out) {
+  void add(NavigableMap<Integer, Mention> line, boolean isPast, Consumer<Mention> out) {
     Mention first = line.firstEntry().getValue();
     if (PartyId.isEmptyList(first)) {
       slots.listedBefore(first.revision()).forEach(it -> omit(it, first.revision(), null, out));
       note(first.revision(), out);
     } else {
-      new Line(line, out).admit();
+      new Line(line, isPast, out).admit();
     }
   }
 
@@ -85,6 +89,7 @@ final class FilingRoster {
     private final Mention first;
     private final long revision;
     private final boolean isWhole;
+    private final boolean isPast;
     private final long latest;
     private final boolean isOutdated;
 
@@ -101,7 +106,8 @@ final class FilingRoster {
     /** It may then be another source's filing under the same id. */
     private final boolean hasOnlyStrangers;
 
-    Line(NavigableMap<Integer, Mention> line, Consumer<Mention> out) {
+    Line(NavigableMap<Integer, Mention> line, boolean isPast, Consumer<Mention> out) {
+      this.isPast = isPast;
       this.parties = new TreeMap<>(line);
       this.out = out;
       first = line.firstEntry().getValue();
@@ -111,14 +117,16 @@ final class FilingRoster {
       latest = mark > 0 ? Math.max(slots.latestRevision(), noted) : Withdrawal.NO_REVISION;
       isOutdated = revision < latest;
       isCurrent = isWhole && mark > 0 && !isOutdated;
-      matching = new PartyMatching(filing, line, isWhole, slots);
+      matching = new PartyMatching(filing, line, isWhole, slots, absentFrom(revision), isPast);
       numbers = matching.numbers();
       taken = new HashSet<>(numbers.values());
       hasOnlyStrangers = numbers.isEmpty() && isWhole && (first.load() == 0 || first.guarded());
     }
 
     void admit() {
-      withholdDoubtful();
+      if (!isPast || isOutdated) {
+        withholdDoubtful();
+      }
       keepPlaces();
       boolean isOtherLine = isCurrent && differsUnnoticed();
       giveUnusedNumbers();
@@ -168,8 +176,8 @@ final class FilingRoster {
       List<Integer> withoutNumber = new ArrayList<>();
       for (int place : parties.keySet()) {
         if (!numbers.containsKey(place)) {
-          int number = highest < PartyId.MAX_NUMBER ? ++highest : firstGap();
-          if (number > PartyId.MAX_NUMBER) {
+          int number = highest < PartyId.MAX_NUMBER || isPast ? ++highest : firstGap();
+          if (number > PartyId.MAX_NUMBER && !isPast) {
             withoutNumber.add(place);
           } else {
             numbers.put(place, number);
@@ -271,8 +279,27 @@ final class FilingRoster {
         || PartySlots.contentOf(party) != PartySlots.contentOf(stored);
   }
 
+  /**
+   * Notes an erasure that a replay has after some of its lines. A salvage replays them on rows that
+   * may have it already.
+   */
+  void expectErasure(int number) {
+    PartySlot slot = slots.get(number);
+    if (slot != null && slot.fingerprint() != null) {
+      erasedLater.add(number);
+    }
+  }
+
+  /** A party that was erased later is not in a line of a higher revision than its last body. */
+  private Set<Integer> absentFrom(long revision) {
+    return erasedLater.stream()
+        .filter(number -> slots.get(number).erased().revision() < revision)
+        .collect(toSet());
+  }
+
   /** Notes an erasure that admission will apply before the next line. */
   void erase(int number) {
+    erasedLater.remove(number);
     PartySlot slot = slots.get(number);
     if (slot == null || slot.erased() == null) {
       ErasedId erased =

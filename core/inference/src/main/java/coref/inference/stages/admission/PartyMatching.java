@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Finds the parties of one line of a filing among the numbers that the filing has in use. The
@@ -38,13 +39,20 @@ final class PartyMatching {
   private final NavigableMap<Integer, Integer> numbers = new TreeMap<>();
   private final Set<Integer> taken = new HashSet<>();
   private final Set<Integer> erasedByNameAlone = new HashSet<>();
-  private int erasedMatched;
+  private final boolean lacksErasedParty;
 
   /**
    * @param line the parties by their places
+   * @param absent the numbers of erased parties that the line is known not to have
+   * @param isPast whether version 0.4.0 has numbered the line
    */
   PartyMatching(
-      String filing, NavigableMap<Integer, Mention> line, boolean isWhole, PartySlots slots) {
+      String filing,
+      NavigableMap<Integer, Mention> line,
+      boolean isWhole,
+      PartySlots slots,
+      Set<Integer> absent,
+      boolean isPast) {
     this.filing = filing;
     this.slots = slots;
     this.isWhole = isWhole;
@@ -81,9 +89,17 @@ final class PartyMatching {
           (party, slot) ->
               mayCorrect(party, slot) && PartyComparison.isRespelled(party, slot.body()));
     }
-    if (isWhole && erasedMatched > 0) {
+    if (isPast) {
+      new PastErasureGuesses(filing, slots, line).addTo(numbers);
+    } else if (isWhole) {
       line.forEach(this::unpairIfStoredNamesakeIsMissing);
     }
+    long accountedFor =
+        Stream.concat(numbers.values().stream(), absent.stream())
+            .filter(slots.erased()::contains)
+            .distinct()
+            .count();
+    lacksErasedParty = accountedFor < slots.erased().size();
   }
 
   /** For the place of each party that was found, its number. */
@@ -93,11 +109,11 @@ final class PartyMatching {
 
   /** Whether a party that was not found may be an erased one: under another name, or once more. */
   boolean mayBeErased(Mention party) {
-    if (slots.erased() == 0) {
+    if (slots.erased().isEmpty()) {
       return false;
     }
     PartyFingerprint fingerprint = PartyFingerprint.of(filing, party);
-    return erasedMatched < slots.erased()
+    return lacksErasedParty
         || slots.find(Index.FINGERPRINT, fingerprint.bits()).hasNext()
         || erasedByNameAlone.contains(fingerprint.nameBits());
   }
@@ -111,7 +127,6 @@ final class PartyMatching {
             .first(slot -> slot.isListed() && !PartyComparison.areStrangers(party, slot.body()))
             .isPresent()) {
       numbers.remove(place);
-      erasedMatched--;
     }
   }
 
@@ -174,7 +189,6 @@ final class PartyMatching {
     numbers.put(place, slot.number());
     taken.add(slot.number());
     Mention party = unmatched.remove(place);
-    erasedMatched += slot.erased() == null ? 0 : 1;
     if (slot.fingerprint() != null
         && !slot.fingerprint().equals(PartyFingerprint.of(filing, party))) {
       erasedByNameAlone.add(slot.fingerprint().nameBits());

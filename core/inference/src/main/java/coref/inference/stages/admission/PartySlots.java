@@ -7,13 +7,16 @@ import coref.model.mentions.FilingJson;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.model.mentions.PartyId;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -58,7 +61,7 @@ final class PartySlots {
 
   private final NavigableMap<Integer, Indexed> byNumber = new TreeMap<>();
   private final Map<Index, NavigableSet<Entry>> indexes = new EnumMap<>(Index.class);
-  private int erased;
+  private final Set<Integer> erased = new HashSet<>();
   private long highestErasedRevision = Withdrawal.NO_REVISION;
 
   /** Null if the number is not in use. */
@@ -81,11 +84,12 @@ final class PartySlots {
     }
     if (before != null) {
       forEachKey(before, (index, key) -> entries(index).remove(new Entry(key, slot.number())));
-      erased -= before.slot.erased() == null ? 0 : 1;
     }
     forEachKey(after, (index, key) -> entries(index).add(new Entry(key, slot.number())));
     byNumber.put(slot.number(), after);
-    erased += slot.erased() == null ? 0 : 1;
+    if (slot.erased() != null) {
+      erased.add(slot.number());
+    }
     if (slot.fingerprint() != null) {
       highestErasedRevision = Math.max(highestErasedRevision, slot.erased().revision());
     }
@@ -174,8 +178,9 @@ final class PartySlots {
     return listed.isEmpty() ? highestErasedRevision : listed.first().key;
   }
 
-  int erased() {
-    return erased;
+  /** The numbers of the erased parties. */
+  Set<Integer> erased() {
+    return Collections.unmodifiableSet(erased);
   }
 
   /** 0 if none is in use. */

@@ -114,7 +114,7 @@ public record ReadMentionsStage(
             exchange.send(
                 SentBody.PARTIES,
                 ShardLookup.keyOf(toNumbering.get().filing()),
-                new SentBody(Verdict.epochIn(epoch), body.toBytes()));
+                new SentBody(Verdict.epochIn(epoch), body.toBytes(), Verdict.in(epoch)));
           }
           if (party.isEmpty()) {
             SentBody.send(key, epoch, body, exchange);

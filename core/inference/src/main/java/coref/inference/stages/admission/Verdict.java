@@ -2,7 +2,8 @@ package coref.inference.stages.admission;
 
 /**
  * Whether a table's row was taken for another party when it was first admitted. A replay needs that
- * if an earlier version judged the row, since the rule may have changed.
+ * if an earlier version judged the row, since the rule may have changed. For an unnumbered party,
+ * any but {@link #OPEN} says that version 0.4.0 has numbered it.
  */
 public enum Verdict {
   /** Today's rule decides. */

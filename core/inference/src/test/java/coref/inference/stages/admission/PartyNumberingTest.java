@@ -324,7 +324,7 @@ final class PartyNumberingTest {
           line(
               revision, "Ann Lee", "Bob Day@Town " + revision + "/" + (1700 + revision) + "-01-01");
       List<Mention> sent = new ArrayList<>();
-      roster.add(new TreeMap<>(Map.of(1, parties.get(0), 2, parties.get(1))), sent::add);
+      roster.add(new TreeMap<>(Map.of(1, parties.get(0), 2, parties.get(1))), false, sent::add);
       assertThat(sent).hasSizeLessThanOrEqualTo(4);
     }
   }
@@ -379,7 +379,38 @@ final class PartyNumberingTest {
     assertThat(served()).hasSize(3).isEqualTo(first);
   }
 
-  private record Replay(List<List<Mention>> epochs) implements MentionInput {
+  @Test
+  void aReplayOfVersion040ServesWhomThatServed() {
+    List<List<Mention>> epochs =
+        List.of(
+            line(0, "Ann Lee", "Jon Smithers", "Bob Day"),
+            List.of(Mention.tombstone("f#2")),
+            line(1, "Gus Orr", "Ann Lee", "John Smithers", "Bob Day"));
+    admit(new Replay(epochs, Verdict.CORRECTION));
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 3, "Bob Day", 4, "Gus Orr"));
+    assertThat(conflicts).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void aSalvageWithholdsOnlyWhomAnEarlierErasureHasPutInDoubt(int erasedAfter, boolean isServed) {
+    List<List<Mention>> epochs =
+        new ArrayList<>(List.of(line(0, "Ann Lee", "Bob Day"), line(1, "Ann Lee", "Cy Fox")));
+    epochs.add(erasedAfter, List.of(Mention.tombstone("f#2")));
+    epochs.forEach(this::admit);
+    long lost = ShardLookup.keyOf("f#3");
+    workers.run((shard, exchange, sums) -> shard.delete(InferenceTables.MENTIONS, lost));
+    admit(new Replay(epochs));
+
+    assertThat(served().containsValue("Cy Fox")).isEqualTo(isServed);
+  }
+
+  private record Replay(List<List<Mention>> epochs, Verdict ofParties) implements MentionInput {
+    Replay(List<List<Mention>> epochs) {
+      this(epochs, Verdict.OPEN);
+    }
+
     @Override
     public void read(int part, int parts, Consumer<Mention> consumer) {
       readWithEpochs(part, parts, (mention, epoch) -> consumer.accept(mention), event -> {});
@@ -390,7 +421,7 @@ final class PartyNumberingTest {
         int part, int parts, ObjLongConsumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
       for (int at = part; at < epochs.size(); at += parts) {
         for (Mention mention : epochs.get(at)) {
-          mentions.accept(mention, at + 1);
+          mentions.accept(mention, mention.isTombstone() ? at + 1 : ofParties.stamp(at + 1));
         }
       }
     }
@@ -456,6 +487,20 @@ final class PartyNumberingTest {
     assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 2, "Bob Day"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLaterLineOfThePassFindsAPartyThatAnEarlierOneGaveItsOwnId(boolean isReplayed) {
+    List<List<Mention>> lines =
+        List.of(
+            line(0, "Ann Lee", "Bob Day\",\"id\":\"f#70"), line(1, "Cy Fox", "Ann Lee", "Bob Day"));
+    admit(
+        isReplayed
+            ? new Replay(lines)
+            : TestPopulation.source(lines.stream().flatMap(List::stream).toList()));
+
+    assertThat(served()).isEqualTo(Map.of(1, "Ann Lee", 70, "Bob Day", 71, "Cy Fox"));
+  }
+
   @Test
   void aReplayNumbersAsTheEpochsAroundPlainMentionsDid() {
     List<List<Mention>> epochs =
@@ -486,7 +531,10 @@ final class PartyNumberingTest {
         int number = List.of(1, 2, 3, 9, 10, 40, 700).get(random.nextInt(7));
         String[] some = names.subList(0, 1 + random.nextInt(4)).toArray(String[]::new);
         List<Mention> line = line(random.nextInt(4), some);
-        if (random.nextBoolean()) {
+        if (random.nextInt(5) == 0) {
+          some[0] += "\",\"id\":\"f#" + (number + 4);
+          epochs.add(line(random.nextInt(4), some));
+        } else if (random.nextBoolean()) {
           epochs.add(line);
         } else if (served().containsKey(number) && random.nextBoolean()) {
           epochs.add(List.of(Mention.tombstone("f#" + number)));
