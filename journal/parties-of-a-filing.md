@@ -16,11 +16,36 @@ Only the last was built.
 | a table of each filing's parties | an upgrade would have to fill it for every id that only looks like one, and exports and salvages would have to carry it |
 | **ask the ids `DOC#1`, `DOC#2`, ... in the pass** (`PartyNumbering`) | chosen |
 
-Parties with ids of their own leave gaps, and the asking ends at six unused numbers. So a filing with a longer gap gets [a note of its highest number](the-last-known-wrong-answers.md).
-
 Stored filings need no migration, and the first line of a filing gets the ids that it always got. A pass with such filings has three more stages, and eight more look-ups for each filing than it has parties. Other passes have none. The cost was not measured.
 
 The numbers depend on which revision arrives first. The names that are served do not.
+
+## A line stays whole
+
+A line travels as one mention for each party, and [four places cut it](bugs/filings/piece-withdraws-parties.md).
+
+| option | why not |
+| --- | --- |
+| a piece withdraws once all of its revision's parties are there | pieces of two lines of one revision add up too, and a party that is named twice is not counted |
+| a piece never withdraws, and nothing else | a party that is left out stays, with exit 0 |
+| a kind of log entry with the line as it was written | the clients put sources in front of ids, profile and sort mentions, and every reader of the log would have to expand a line by the parser of its day |
+| **a piece never withdraws, and nobody cuts a line** | chosen. The log's format stays |
+
+A line of 1 MiB may grow to 16, and a bookie takes entries of 5. So large entries are compressed with a window that finds the repeated fields.
+
+A base is sorted by name, which parts every filing. Revision 0 corrects nothing, so such lines are still sorted. Others follow whole. They come last, since a correction that met only a part of its first line would take that for another source's filing.
+
+## Finding the numbers
+
+The asking ends at six unused numbers, and parties with ids of their own leave longer gaps. Version 0.4.0 noted a filing's highest number, and [asked for all below it](bugs/filings/high-numbers-stall-the-epochs.md).
+
+| option | why not |
+| --- | --- |
+| a row that lists the filing's numbers | plain mentions would need a round to the filing's shard and back, and exports and salvages a new table |
+| a note for every number, and no asking ahead | a note that a salvage loses would hide parties, whose numbers would be given again |
+| **a tree of notes, 50 wide and three deep** (`NumberNotes`) | chosen. A note keeps the highest number that it is sent, so it needs no read, and is a withdrawal, which all tools carry |
+
+A pass still reads each number that a filing has used, once, since any former party may return under its name. An index of names would avoid that, but would keep a hash of each erased one.
 
 ## Erased parties
 
@@ -33,13 +58,20 @@ The first version kept only those 16 bits. It served an erased party again after
 | the place alone | it loses the director who succeeds an erased one |
 | a hash of each word, or of the sound | it loses a relative, or John after Joan |
 | try each respelling against the 16 bits | some 800 spellings make 1% of new names pass |
-| **that, with the name's length, between the same neighbours, and judged as a living party's respelling is** | chosen. By calculation, one or two in a thousand pass. About a tenth as many names fit the fingerprint |
+| that, with the name's length, between the same neighbours | version 0.4.0. [It dropped 6 of 6,000 successors, and served an erased party who had moved](bugs/filings/erased-party-is-guessed.md) |
+| **withhold the party, and tell the sender** | chosen. The service cannot tell the two apart, but it need not guess |
+
+So a party that matches nobody is stored only if the line accounts for every erased party. The conflict (`WithheldParties`) has the places, and nothing of the text. A conflict needs a winner, and the filing may have no body left. So it lies under a withdrawn id of its own, beside a stand-in, and needs no new code in exports or restores. A receipt has one more fingerprint for each line, to find it.
+
+An exact name is still taken for the erased party without a report. Otherwise a feed that keeps her would fail whenever her context changes. But if two parties fit one erasure, or the name also fits a stored party that the line lacks, that is doubt too.
 
 Eight bits of the attributes and context tell the erased party from a namesake. The revision tells an older line, whose unknown parties are not stored while an erased one is unaccounted for: they would only have been withdrawn.
 
 Since an erasure bears on the numbers of later lines, a replay gives its tombstones to the numbering too. Without that, one of 400 random filings had other ids after a restore to a time. A salvage does the same, or it could swap the ids of two later parties (`salvage-renumbers-a-filing`).
 
-Earlier erasures have no hash. A new party between the same neighbours is taken for the erased one, whose fingerprint is then noted, but not from a lower revision: those versions numbered each revision anew, so the number may have been another party's. That can drop a true newcomer in that very place, as the earlier versions did.
+Erasures before 0.4.0 have no hash. Such a party is known only by its place in a repeat of the stored line, and its fingerprint is then noted.
+
+The first version of the new rule lost served parties in two replays. A salvage replays old lines on rows that already have a later erasure, so it withheld a party that had come before that. It now knows which erasures are still to come. And a replay of epochs that 0.4.0 has numbered withheld whom that had served. So its guesses are kept for those epochs alone (`PastErasureGuesses`), and can go when its backups have.
 
 ## A revision with no party to number
 

@@ -47,7 +47,7 @@ The price is a 300 where somebody who knows the neighbours could answer, so the 
 
 **A large chain** without a legal form, a number or a common contact is the same bytes as [a role](names-that-stand-for-nobody.md) whose word is not listed. From 200 addresses on it stays apart. Below that the same two inputs are read as a chain, since chains of 14 to 150 branches are far more usual. No threshold serves both.
 
-**An erased party under quite another name, and a newcomer that is taken for an erased one.** What an erasure keeps has to [fit many people](parties-of-a-filing.md#erased-parties). If it mistakes a share p of strangers for the erased party, then a list of N people leaves pN candidates for who that was. So fewer dropped newcomers mean a closer identification. We worked out 16 more bits of the birth date or the identifier: they would catch a renamed party that keeps one, but single the person out among ten million. With the 8 bits of facts that there are, one newcomer in 256 would be dropped. With a bare name, a renamed party and its successor are the same bytes. A sender who gives the parties ids has neither fault.
+**An erased party under quite another name, and a newcomer that is taken for an erased one.** What an erasure keeps has to [fit many people](parties-of-a-filing.md#erased-parties). If it mistakes a share p of strangers for the erased party, then a list of N people leaves pN candidates for who that was. So fewer dropped newcomers mean a closer identification. We worked out 16 more bits of the birth date or the identifier: they would catch a renamed party that keeps one, but single the person out among ten million. With the 8 bits of facts that there are, one newcomer in 256 would be dropped. With a bare name, a renamed party and its successor are the same bytes. A sender who gives the parties ids has neither fault. That proof holds, but it was wrong to conclude that there is no fix: [the service now withholds such a party, and says so](parties-of-a-filing.md#erased-parties).
 
 **Filings that 0.2.0 mixed and 0.3.0 upgraded** are [the same bytes](bugs/upgrades/old-filings-of-two-sources-stay-one.md) as those sent to 0.3.0 with `--shared-docs`, or with a colon in their ids. The manifest does not say which version founded a service. Here the cautious reading was not taken: it would cut the true links of everybody who followed the manual of 0.3.0, to help those who skipped a step of its upgrade. A second look found two traces of 0.2.0, and neither will do. Its segments last only until they are merged. And 0.3.0 notes a tuning in the manifest when it upgrades a service, but also when it tunes or restores one.
 
