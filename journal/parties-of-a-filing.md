@@ -45,6 +45,15 @@ The asking ends at six unused numbers, and parties with ids of their own leave l
 | a note for every number, and no asking ahead | a note that a salvage loses would hide parties, whose numbers would be given again |
 | **a tree of notes, 50 wide and three deep** (`NumberNotes`) | chosen. A note keeps the highest number that it is sent, so it needs no read, and is a withdrawal, which all tools carry |
 
+CPU seconds of `coref serve --threads 2` were about the same as with 0.4.0 for ordinary filings (one run each, on a busy machine):
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| 60,000 filings of three parties, of revision 1 | 41.7 | 41.4 |
+| 20,000 corrections that each replace a party | 19.4 | 20.5 |
+| the 60,000 with `--base`, now unsorted. A base of many epochs loses more, which was not measured | 35.9 | 38.1 |
+| a line of two parties in a filing with 10,000 former ones | 0.4 | 0.5 |
+
 A pass still reads each number that a filing has used, once, since any former party may return under its name. An index of names would avoid that, but would keep a hash of each erased one.
 
 ## Erased parties

@@ -81,7 +81,7 @@ public final class Receipts implements Closeable {
       conflicts += CorefClient.confirm(answer, "conflicts").asLong();
       example = example == null ? answer.path("example").textValue() : example;
     }
-    if (example != null && example.contains(WithheldParties.INFIX)) {
+    if (example != null && WithheldParties.isId(example)) {
       return Optional.of(
           ("%d mentions or lines of filings are in conflict, such as \"%s\"; /v1/conflicts lists"
                   + " them. A new party is not stored if its filing has an erased one that the line"

@@ -175,8 +175,7 @@ final class AttemptInput {
     }
     MentionInput share =
         replaying
-            ? new ReplayedMentions(base.provenance().replay())
-                .split(scope.index(), scope.every())
+            ? new ReplayedMentions(base.provenance().replay()).split(scope.index(), scope.every())
             : ownPlan.mentionsOf(scope);
     return scope.keys().equals(KeyRange.ALL) ? share : share.within(scope.keys());
   }

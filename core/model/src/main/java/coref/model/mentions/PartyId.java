@@ -36,7 +36,7 @@ public record PartyId(String filing, int number) {
 
   /** The endings of the ids that admission gives. Version 0.4.0 gave numbers of any length. */
   private static final Pattern GIVEN_ENDING =
-      Pattern.compile("(#\\d{1,9}|##\\d{0,4}#|" + WithheldParties.INFIX + "-?\\d{1,19})$");
+      Pattern.compile("(#\\d{1,9}|##\\d{0,4}#)$|" + WithheldParties.ID.pattern());
 
   private static final Pattern MARKS = Pattern.compile("\\p{M}+");
   private static final Pattern SEPARATORS = Pattern.compile("[^\\p{L}\\p{N}]+");

@@ -3,6 +3,7 @@ package coref.model.mentions;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * The conflict that tells a sender which parties of a {@linkplain FilingJson line} are not stored.
@@ -14,7 +15,9 @@ public final class WithheldParties {
   public static final String DETAILS = "_withheld";
 
   /** Stands between the filing and its revision in the conflict's id. */
-  public static final String INFIX = "#withheld-in-";
+  private static final String INFIX = "#withheld-in-";
+
+  static final Pattern ID = Pattern.compile(INFIX + "-?\\d{1,19}$");
 
   /** Why they are not stored. */
   public enum Reason {
@@ -29,6 +32,11 @@ public final class WithheldParties {
   }
 
   private WithheldParties() {}
+
+  /** Whether it is the id of such a conflict, which must never be served. */
+  public static boolean isId(String id) {
+    return ID.matcher(id).find();
+  }
 
   /** The conflict that a line may get, without its {@link #DETAILS}. Any of its parties will do. */
   public static Mention conflictOf(Mention unnumbered) {

@@ -1,6 +1,5 @@
 package coref.distributor.backup;
 
-import java.util.function.IntPredicate;
 import coref.dataflow.Channels;
 import coref.dataflow.Counters;
 import coref.dataflow.Exchange;
@@ -39,6 +38,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Gives the rows of a backup's log their {@link PastVerdicts}, if an earlier version may have told

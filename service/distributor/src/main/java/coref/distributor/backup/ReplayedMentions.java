@@ -1,13 +1,13 @@
 package coref.distributor.backup;
 
-import coref.store.snapshot.Provenance;
-import coref.model.mentions.PartyId;
-import coref.inference.stages.admission.Verdict;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.admission.Verdict;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.mentions.Mention;
+import coref.model.mentions.PartyId;
 import coref.store.backup.ReplayedLog;
 import coref.store.log.Cut;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -22,7 +22,8 @@ import java.util.function.Predicate;
  *
  * @param pastNumberingUpTo the last mark whose filings version 0.4.0 has numbered, or 0
  */
-public record ReplayedMentions(Cut streams, Wanted wanted, long pastNumberingUpTo) implements MentionInput {
+public record ReplayedMentions(Cut streams, Wanted wanted, long pastNumberingUpTo)
+    implements MentionInput {
   public interface Wanted extends Predicate<Mention>, Serializable {}
 
   public ReplayedMentions(Cut streams) {
@@ -50,7 +51,9 @@ public record ReplayedMentions(Cut streams, Wanted wanted, long pastNumberingUpT
             (mention, epoch) -> {
               if (wanted.test(mention)) {
                 boolean isPast =
-                    epoch > 0 && epoch <= pastNumberingUpTo && PartyId.ofUnnumbered(mention).isPresent();
+                    epoch > 0
+                        && epoch <= pastNumberingUpTo
+                        && PartyId.ofUnnumbered(mention).isPresent();
                 mentions.accept(mention, isPast ? Verdict.CORRECTION.stamp(epoch) : epoch);
               }
             });

@@ -3,10 +3,10 @@ package coref.distributor.rebuild;
 import static java.util.stream.Collectors.toSet;
 
 import coref.common.WallClock;
-import coref.distributor.backup.ArrivalOrder;
 import coref.dataflow.Counters;
 import coref.dataflow.Sharding;
 import coref.dataflow.Table;
+import coref.distributor.backup.ArrivalOrder;
 import coref.distributor.backup.BackupRepair;
 import coref.distributor.backup.OwnBackups;
 import coref.distributor.backup.PublishedLog;
@@ -258,7 +258,11 @@ final class RecordSalvager {
    * erasures, so a tombstone is replayed only for the numbering of a filing's parties.
    */
   private Counters admit(
-      Cut saved, OlderRecords older, Sharding sharding, ResumeAdmissionStage admission, RebuildPassExecutor passes) {
+      Cut saved,
+      OlderRecords older,
+      Sharding sharding,
+      ResumeAdmissionStage admission,
+      RebuildPassExecutor passes) {
     Set<Integer> damaged = Set.copyOf(admission.rewritten().records().keySet());
     ReplayedMentions mentions =
         new ReplayedMentions(

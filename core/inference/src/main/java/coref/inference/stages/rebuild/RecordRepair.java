@@ -32,6 +32,7 @@ import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.ids.IdHistoryRecount;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.mentions.Mention;
+import coref.model.mentions.WithheldParties;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -201,7 +202,9 @@ public record RecordRepair(
             });
         keys.forEach(key -> shard.delete(table, key));
       }
-      orphans.keySet().removeIf(id -> lookup.isErased(lookup.handleOf(id)));
+      orphans
+          .keySet()
+          .removeIf(id -> lookup.isErased(lookup.handleOf(id)) || WithheldParties.isId(id));
       LossList lost = new LossList();
       orphans.forEach(
           (id, bodies) -> {
