@@ -19,6 +19,8 @@ The ticket ranks nothing, and no export has it. It is stored with the body, sinc
 
 A first design deleted the withdrawal's row when the mention returned. But a late retry gets the revision of that later moment, and would have withdrawn the new one. The row now stays, and of one ticket the lowest revision counts.
 
+[Presence](presence.md) has since replaced the rule for when a mention returns.
+
 ## What stays
 
 Deleting the other bodies, as an erasure does, would have made the superseded revisions depend on the order. So the best body waits in the withdrawal's row, and admission ranks as if it were stored.
