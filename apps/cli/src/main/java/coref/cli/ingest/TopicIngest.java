@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
  * which changes nothing.
  *
  * <p>Each window has a ticket, and withdraws the ids whose last record in it is a tombstone. So the
- * last record of a key decides whether its mention is there, wherever a run begins.
+ * last record of a key decides whether its mention is there, wherever a run begins. A window has
+ * only records that are older than its ticket, so each outranks what other senders did before it.
  */
 final class TopicIngest {
   static final String SCHEME = "kafka://";

@@ -1,5 +1,7 @@
 package coref.feeds.kafka;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import coref.common.BadInputException;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,6 +36,9 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 public final class TopicReader implements AutoCloseable {
   private static final Pattern ADDRESS = Pattern.compile("kafka://([^/@]+)/([\\w.-]+)/?");
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+
+  /** Each window costs the service a ticket and a barrier, however few records it has. */
+  private static final Duration MIN_WINDOW_INTERVAL = Duration.ofMillis(250);
 
   /**
    * How often the partitions without new records get a newer mark, and an idle topic is checked.
@@ -70,7 +75,7 @@ public final class TopicReader implements AutoCloseable {
   /**
    * Runs before the first record between two commits, at a time when this member owns the
    * partitions of all those records. So it runs later than it did for their earlier records, at any
-   * member.
+   * member. All records of the window were in the topic before it runs.
    */
   public interface WindowStart {
     void run() throws IOException, InterruptedException;
@@ -100,6 +105,11 @@ public final class TopicReader implements AutoCloseable {
 
   /** Whether a record has been given since the last {@link #commit()}. */
   private boolean isInWindow;
+
+  /** Where each partition was known to end before the window's {@link WindowStart} ran. */
+  private final Map<TopicPartition, Long> windowEnds = new HashMap<>();
+
+  private long nextWindowAt = opened;
 
   /** Whether an offset needs a new mark, and it is not known yet which are this member's. */
   private boolean awaitsAssignment;
@@ -217,9 +227,12 @@ public final class TopicReader implements AutoCloseable {
     }
   }
 
-  /** Gives the next records, and returns whether there were any. If not, it is time to commit. */
+  /** Gives the next records, and returns whether more may follow. If not, it is time to commit. */
   public boolean poll(WindowStart start, RecordConsumer records)
       throws IOException, InterruptedException {
+    if (!isInWindow) {
+      NANOSECONDS.sleep(nextWindowAt - System.nanoTime());
+    }
     ConsumerRecords<byte[], byte[]> polled;
     try {
       polled = consumer.poll(POLL_TIMEOUT);
@@ -240,22 +253,47 @@ public final class TopicReader implements AutoCloseable {
       polled.partitions().forEach(it -> consumer.seek(it, polled.records(it).get(0).offset()));
       return false;
     }
+    Map<TopicPartition, OffsetAndMetadata> reached = new HashMap<>(polled.nextOffsets());
     for (TopicPartition partition : polled.partitions()) {
       String name = address + "/" + partition.partition();
       PartitionProgress progress = assigned.get(partition);
       for (ConsumerRecord<byte[], byte[]> one : polled.records(partition)) {
+        if (one.offset() >= windowEnds.getOrDefault(partition, 0L)) {
+          consumer.seek(partition, one.offset());
+          reached.put(partition, new OffsetAndMetadata(one.offset(), one.leaderEpoch(), ""));
+          break;
+        }
         records.accept(
             name, one.offset(), one.key(), one.value(), progress.deliveryOf(one.offset()));
       }
     }
-    polled
-        .nextOffsets()
-        .forEach(
-            (partition, next) ->
-                assigned.computeIfPresent(
-                    partition,
-                    (same, was) -> next.offset() > was.committedBefore() ? was.at(next) : was));
-    return !polled.isEmpty();
+    reached.forEach(
+        (partition, next) ->
+            assigned.computeIfPresent(
+                partition,
+                (same, was) -> next.offset() > was.committedBefore() ? was.at(next) : was));
+    return !polled.isEmpty() && pauseAtWindowEnds();
+  }
+
+  /** Returns whether any partition has more for this window. */
+  private boolean pauseAtWindowEnds() {
+    consumer.pause(assigned.keySet().stream().filter(it -> !isBeforeWindowEnd(it)).toList());
+    return !consumer.paused().containsAll(assigned.keySet());
+  }
+
+  private boolean isBeforeWindowEnd(TopicPartition partition) {
+    return knownPosition(partition)
+        .filter(at -> at < windowEnds.getOrDefault(partition, 0L))
+        .isPresent();
+  }
+
+  /** Empty while it is being validated, so that a partition without a leader holds up no other. */
+  private Optional<Long> knownPosition(TopicPartition partition) {
+    try {
+      return Optional.of(consumer.position(partition, Duration.ZERO));
+    } catch (TimeoutException e) {
+      return Optional.empty();
+    }
   }
 
   /**
@@ -264,6 +302,14 @@ public final class TopicReader implements AutoCloseable {
    */
   private boolean beginWindow(WindowStart start, ConsumerRecords<byte[], byte[]> polled)
       throws IOException, InterruptedException {
+    // The last fetch has told the lag, so this asks no broker.
+    windowEnds.clear();
+    for (TopicPartition partition : assigned.keySet()) {
+      knownPosition(partition)
+          .ifPresent(
+              at -> windowEnds.put(partition, at + consumer.currentLag(partition).orElse(0)));
+    }
+    nextWindowAt = System.nanoTime() + MIN_WINDOW_INTERVAL.toNanos();
     start.run();
     TopicPartition any = polled.partitions().iterator().next();
     commits.forget(any);
@@ -274,6 +320,7 @@ public final class TopicReader implements AutoCloseable {
   /** Marks all that was polled as done. Call it only once all of that is durable elsewhere. */
   public void commit() {
     isInWindow = false;
+    consumer.resume(consumer.paused());
     boolean marksAreDue = System.nanoTime() - markedAt > MARK_INTERVAL.toNanos();
     markedAt = marksAreDue ? System.nanoTime() : markedAt;
     commit(assigned.keySet(), options.confirms(), marksAreDue);
