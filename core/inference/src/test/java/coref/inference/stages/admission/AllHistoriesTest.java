@@ -204,6 +204,10 @@ final class AllHistoriesTest {
         require(last.body().equals(atOnce.served()), "also in the withdrawal's epoch", history);
       }
     }
+    if (count == 3 && !after.isErased()) {
+      OneIdShard salvaged = OneIdShard.salvaged(history.stream().map(Op::logged).toList());
+      require(Objects.equals(salvaged.served(), after.served()), "a salvage agrees", history);
+    }
     Set<Mention> afterRetries =
         IntStream.range(0, count)
             .filter(at -> !history.get(at).isSend())

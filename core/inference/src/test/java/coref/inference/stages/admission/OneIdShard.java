@@ -7,15 +7,19 @@ import coref.dataflow.Shard;
 import coref.dataflow.Sharding;
 import coref.dataflow.Table;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
+import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** The rows of one id between two epochs. */
 final class OneIdShard implements Shard {
@@ -85,6 +89,30 @@ final class OneIdShard implements Shard {
     next.clear(InferenceTables.ERASING);
     next.clear(InferenceTables.CHANGES);
     return next;
+  }
+
+  /** What a salvage makes of these epochs, each of one command, if it has only the log. */
+  static OneIdShard salvaged(List<Mention> epochs) {
+    OneIdShard shard = new OneIdShard();
+    new ResumedAdmission(
+            shard,
+            handle -> Optional.empty(),
+            arrival -> false,
+            /* gaplessUpTo= */ Long.MAX_VALUE,
+            new PastVerdicts(shard, 0, 0, arrival -> arrival, /* isSalvaged= */ false),
+            new LossList(),
+            /* survivorsAreListed= */ false)
+        .admit(
+            KEY,
+            IntStream.range(0, epochs.size())
+                .mapToObj(at -> new SentBody(at + 1, RankedBody.rowOf(epochs.get(at))))
+                .toList());
+    Mention best = shard.lookup().mention(KEY);
+    Withdrawal withdrawal = Withdrawal.at(shard, KEY);
+    if (withdrawal != null && withdrawal.presenceWith(best).isOut(best.revision())) {
+      shard.clear(InferenceTables.MENTIONS);
+    }
+    return shard.decoded();
   }
 
   private OneIdShard decoded() {

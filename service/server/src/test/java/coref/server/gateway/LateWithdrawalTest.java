@@ -1,0 +1,56 @@
+package coref.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A withdrawal's ticket stands for the moment at which it was drawn. */
+final class LateWithdrawalTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itTakesTheRevisionsFromBeforeItsTicketAndNoLaterOne(boolean isPublished) throws Exception {
+    try (GatewayFixture gateway = GatewayFixture.withEpochsHeld(folder)) {
+      send(gateway, revision("before", 1) + revision("retried", 1) + revision("corrected", 1));
+      long ticket = gateway.client().post("/v1/loads", "").path("load").asLong();
+      send(gateway, revision("retried", 1) + revision("corrected", 2) + revision("new", 1));
+      if (isPublished) {
+        publish(gateway);
+      }
+
+      gateway
+          .client()
+          .post(
+              "/v1/withdrawals?ticket=" + ticket,
+              "{\"id\":\"before\"}\n{\"id\":\"retried\"}\n{\"id\":\"corrected\"}\n{\"id\":\"new\"}");
+      publish(gateway);
+
+      assertThat(Stream.of("before", "retried", "corrected", "new"))
+          .map(id -> gateway.get("/v1/mentions/" + id).status())
+          .containsExactly(404, 404, 200, 200);
+
+      gateway.client().post("/v1/withdrawals", "{\"id\":\"corrected\"}");
+      publish(gateway);
+      assertThat(gateway.get("/v1/mentions/corrected").status()).isEqualTo(404);
+    }
+  }
+
+  private static void send(GatewayFixture gateway, String lines) throws Exception {
+    assertThat(gateway.post(lines).status()).isEqualTo(200);
+  }
+
+  private static void publish(GatewayFixture gateway) throws Exception {
+    gateway.epochsHeld = false;
+    GatewayFixture.await(() -> gateway.waiting() == 0);
+  }
+
+  private static String revision(String id, int revision) {
+    return "{\"id\":\"%s\",\"type\":\"person\",\"name\":\"Ann Lee\",\"revision\":%d}\n"
+        .formatted(id, revision);
+  }
+}
