@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coref.cli.options.NodeOptions;
 import coref.common.BadInputException;
 import coref.config.NodeConfig;
+import coref.config.NodeIdentity;
 import coref.node.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -31,6 +32,14 @@ final class LocalClusterFolderTest {
   void plan() throws IOException {
     home = folder.resolve("cluster");
     new LocalCluster(home).plan(new NodeOptions().plan(3, Optional.empty()));
+  }
+
+  @Test
+  void noClusterIsFoundedWithASecretThatCouldBeGuessed() throws IOException {
+    Files.writeString(home.resolve("secret"), "correct horse battery");
+    LocalCluster cluster = new LocalCluster(home);
+    assertThatThrownBy(cluster::found).hasMessageContaining("could be guessed");
+    assertThat(cluster.nodes()).noneMatch(NodeIdentity::isFounder);
   }
 
   @Test

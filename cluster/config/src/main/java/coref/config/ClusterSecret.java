@@ -42,6 +42,16 @@ public final class ClusterSecret {
         && text.chars().distinct().count() >= MIN_DISTINCT;
   }
 
+  /**
+   * For a new cluster. Whoever holds a shared token can test a guess at the secret with one HMAC.
+   */
+  public void requireRandom() {
+    if (!looksRandom()) {
+      throw new BadInputException(
+          "The secret could be guessed: expected at least 32 random characters of hex or Base64. Make one with `openssl rand -hex 32`, and start every node with it. No cluster was founded.");
+    }
+  }
+
   private static SecretKeySpec stretch(String text) {
     try {
       PBEKeySpec spec =

@@ -228,6 +228,7 @@ public final class LocalCluster {
 
   /** Makes the seeds' folders those of a new cluster. None of the nodes may be running. */
   public void found() throws IOException {
+    nodes().get(0).secret().requireRandom();
     String id = Founding.newClusterId();
     for (NodeConfig node : nodes()) {
       // An earlier attempt may have come as far as an election.

@@ -44,6 +44,11 @@ public interface AccessStore {
       return (RESTORE + salt + "\n" + entries).getBytes(UTF_8);
     }
 
+    /** For a write to a table that changes nothing in it. */
+    public static byte[] withoutEntries() {
+      return ofRestore(0, "");
+    }
+
     /** A part of an uploaded trail, as the attempt with this salt has stored it. */
     public record Piece(long salt, long upload, long index) {
       public byte[] with(String entries) {

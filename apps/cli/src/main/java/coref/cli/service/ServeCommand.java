@@ -1,13 +1,10 @@
 package coref.cli.service;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
 import coref.common.BadInputException;
 import coref.common.DeadlockCheck;
 import coref.common.EpochOptions;
-import coref.config.ClusterSecret;
 import coref.config.NodeAddress;
 import coref.dataflow.Sharding;
 import coref.server.gateway.http.GatewayLimits;
@@ -122,18 +119,18 @@ public final class ServeCommand implements Callable<Integer> {
       }
     }
     Optional<String> given = ClientOptions.tokenIfSet();
-    Path tokenFile = dir.resolve("token");
-    String adminToken = given.isPresent() ? given.get() : tokenIn(tokenFile);
+    AdminToken admin = AdminToken.choose(given, dir);
     Thread.setDefaultUncaughtExceptionHandler(ServeCommand::onThreadDeath);
     DeadlockCheck.start(ServeCommand::onDeadlock);
-    try (LocalService service = new LocalService(dir, listener, adminToken, settings)) {
+    try (LocalService service = new LocalService(dir, listener, admin.text(), settings)) {
+      admin.retireOther();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> close(service)));
       PrintWriter err = spec.commandLine().getErr();
       err.printf("This keeps one fsynced copy of your data, in %s; a cluster keeps three.%n", dir);
       err.println(
           given.isPresent()
               ? "The admin token is the one in COREF_TOKEN."
-              : "For the admin token: export COREF_TOKEN=$(cat " + tokenFile + ")");
+              : "For the admin token: export COREF_TOKEN=$(cat " + admin.file() + ")");
       err.println("For the pages, open the address below in a browser.");
       spec.commandLine().getOut().println("Serving at " + service.url());
       service.await();
@@ -175,11 +172,6 @@ public final class ServeCommand implements Callable<Integer> {
         EpochOptions.parseIdleDelay(idleSearch),
         Duration.ofSeconds(erasureDeadline),
         EpochOptions.parseAutoSplit(autoSplit));
-  }
-
-  private static String tokenIn(Path file) throws IOException {
-    ClusterSecret.readOrCreate(file);
-    return Files.readString(file, UTF_8).strip();
   }
 
   private static void close(LocalService service) {

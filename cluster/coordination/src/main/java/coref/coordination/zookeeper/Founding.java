@@ -38,6 +38,7 @@ public final class Founding {
       throws IOException, InterruptedException {
     VoterEnsemble founders = VoterEnsemble.initial(via.seeds());
     String id = awaitNewFounders(via, founders, limit);
+    via.secret().requireRandom();
     long deadline = System.nanoTime() + limit.toNanos();
     for (NodeAddress founder : founders.voters()) {
       id = propose(StatusClient.of(via), founder, id, deadline);

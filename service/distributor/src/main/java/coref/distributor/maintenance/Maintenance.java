@@ -36,7 +36,11 @@ public final class Maintenance implements AutoCloseable {
             new SalvageTask(storage, monitor, salvager),
             new RebuildTask(rebuilder),
             new PurgeTask(
-                purger, PurgeSchedule.onThisMachine(erasureDeadline), collector, segments),
+                purger,
+                PurgeSchedule.onThisMachine(erasureDeadline),
+                collector,
+                segments,
+                storage.access()),
             split);
     monitor.start();
   }

@@ -2,12 +2,15 @@ package coref.distributor.maintenance;
 
 import coref.distributor.disk.GarbageCollector;
 import coref.distributor.rebuild.Purger;
+import coref.store.AccessStore;
+import coref.store.AuditEntries;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -19,6 +22,7 @@ final class PurgeTask implements MaintenanceTask {
   private final PurgeSchedule schedule;
   private final GarbageCollector collector;
   private final SegmentCache segments;
+  private final AccessStore trail;
   private boolean due;
 
   /** Why this distributor's last step failed, or null. */
@@ -28,7 +32,9 @@ final class PurgeTask implements MaintenanceTask {
       Supplier<Purger> purger,
       PurgeSchedule schedule,
       GarbageCollector collector,
-      SegmentCache segments) {
+      SegmentCache segments,
+      AccessStore trail) {
+    this.trail = trail;
     this.purger = purger;
     this.schedule = schedule;
     this.collector = collector;
@@ -74,13 +80,24 @@ final class PurgeTask implements MaintenanceTask {
         // Such as an aborted restore's, whose epoch may be far ahead.
         segments.dropCopies(collector.discardAttempts());
       }
-      return epoch.buildOn(purger.get().step(published));
+      Manifest stepped = purger.get().step(published);
+      recordIfUnrequested(published.erasures());
+      return epoch.buildOn(stepped);
     } catch (IOException | RuntimeException | VirtualMachineError e) {
       lastError = EpochAttempts.describe(e);
       if (e instanceof Purger.NoRoomException) {
         collector.makeRoom();
       }
       throw e;
+    }
+  }
+
+  /** A request has an entry of its own. The first step takes effect only after this. */
+  private void recordIfUnrequested(ErasureState before) throws IOException {
+    if (before.purge() == null && !before.purgeRequested()) {
+      trail.appendAudit(
+          AuditEntries.ofService(
+              "purge", Map.of("erasures", before.applied() - before.rewritten())));
     }
   }
 

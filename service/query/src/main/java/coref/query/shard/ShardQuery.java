@@ -52,6 +52,7 @@ interface ShardQuery<A> {
     CHAIN_MEMBERS(ChainLimitQuery.Members::readFrom),
     BINDINGS_OF_MENTION(DecisionsQuery.BindingsOf::readFrom),
     CONFLICTS_OF_BODIES(ConflictsOfBodiesQuery::readFrom),
+    FORMER_IDS(FormerIdsQuery::readFrom),
     MOVE_OF_MENTION(ChangeLogQueries.MoveOfMention::readFrom),
     ENTITY_OF_ID(EntitySizeQueries.EntityOf::readFrom),
     ATTRIBUTE_KEY(PostingsQuery.HasAttributeKey::readFrom),

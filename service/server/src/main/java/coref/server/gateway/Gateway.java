@@ -74,6 +74,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The HTTP API of one node, or of {@code coref serve}. */
 public final class Gateway implements AutoCloseable {
+  private static final String IDS = "/v1/snapshots/{epoch}/ids";
   private static final int MAX_URL_BYTES = 8192;
   private static final long SWEEP_MILLIS = 1000;
 
@@ -122,7 +123,8 @@ public final class Gateway implements AutoCloseable {
     OperationsEndpoints operations =
         new OperationsEndpoints(deployment, epochs, ingest, metrics, healthMetrics, blocking);
     restores = new RestoreEndpoints(deployment, epochs, uploads, ingest, audit);
-    AuditEndpoints auditEndpoints = new AuditEndpoints(access, restores, audit, uploads, blocking);
+    AuditEndpoints auditEndpoints =
+        new AuditEndpoints(access, epochs, queries, restores, audit, uploads, blocking);
     SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, uploads, blocking);
     BackupEndpoints backups = new BackupEndpoints(deployment, uploads, audit, blocking);
     base = new BaseEndpoints(deployment, limits, epochs, uploads, audit);
@@ -222,7 +224,7 @@ public final class Gateway implements AutoCloseable {
             Route.export("/v1/snapshots/{epoch}/loaded", snapshots.lines(ExportFile.LOADED)),
             Route.export("/v1/snapshots/{epoch}/erasures", snapshots.lines(ExportFile.ERASURES)),
             Route.export("/v1/snapshots/{epoch}/decisions", snapshots::decisions),
-            Route.get("/v1/snapshots/{epoch}/ids", INGEST, snapshots::ids),
+            Route.get(IDS, INGEST, loggedUnlessOwnSource(snapshots::ids)),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", ANY, operations::status),
             Route.get("/v1/status/epochs", ANY, operations::epochStatus),
@@ -255,12 +257,18 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/tickets/decisions", DECIDE, decisions::drawTicket),
             Route.post("/v1/tickets/users", ADMIN, tickets::drawForUsers),
             Route.get("/v1/users", ADMIN, userEndpoints::list),
-            Route.put("/v1/users/{name}", ADMIN, userEndpoints::setRights),
+            Route.put(
+                "/v1/users/{name}",
+                ADMIN,
+                request -> userEndpoints.setRights(request, watchlists::deleteOrphans)),
             Route.delete(
                 "/v1/users/{name}", ADMIN, watchlists.deletingAfter(userEndpoints::remove)),
             Route.post("/v1/tokens", ADMIN, userEndpoints::createToken),
             Route.post("/v1/token-confirmations", ADMIN, userEndpoints::confirmTokens),
-            Route.delete("/v1/tokens/{id}", ADMIN, userEndpoints::revokeToken),
+            Route.delete(
+                "/v1/tokens/{id}",
+                ADMIN,
+                watchlists.deletingSharedAfter(userEndpoints::revokeToken)),
             Route.get("/v1/audit", ADMIN, auditEndpoints::list),
             Route.post("/v1/audit", ADMIN, auditEndpoints::importEntries),
             Route.put("/v1/audit/settings", ADMIN, userEndpoints::setAuditSettings),
@@ -270,6 +278,19 @@ public final class Gateway implements AutoCloseable {
             Route.get("/openapi.json", null, operations::openApi),
             Route.get("/", null, pages::start),
             Route.get("/pages/{file}", null, pages::file));
+  }
+
+  /** Listing the ids of another source than the token's is a read. */
+  private Route.Endpoint loggedUnlessOwnSource(Route.Endpoint listing) {
+    return request ->
+        listing
+            .answer(request)
+            .thenCompose(
+                reply ->
+                    request.caller().logSearches()
+                            && !request.parameter("source").equals(request.caller().source())
+                        ? audit.recordRead(request, IDS, reply).thenApply(logged -> reply)
+                        : CompletableFuture.completedFuture(reply));
   }
 
   /** For a request that has no body, and is never refused as wrong. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.store.restore.RestoredAccess;
+import coref.store.watchlists.WatchlistTable;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashSet;
@@ -21,6 +22,7 @@ final class RestoredUsers {
   private final Instant time;
   private final String issuer;
   private final Set<String> named = new HashSet<>();
+  private final Set<String> leftOut = new HashSet<>();
 
   RestoredUsers(AccessArchive.AccessHead head, long time) throws IOException {
     this.table =
@@ -40,6 +42,7 @@ final class RestoredUsers {
         boolean isNew = named.add(user) && details.path("before").isEmpty();
         if (isLater(entry) && isNew) {
           table.withObjectProperty("users").remove(user);
+          leftOut.add(user);
         } else if (isLater(entry) && table.path("users").path(user) instanceof ArrayNode rights) {
           rights.removeIf(right -> !heldBefore(details, right.asText()));
         }
@@ -90,6 +93,12 @@ final class RestoredUsers {
       if (token.hasNonNull("issuer") && !issuer.equals(token.path("issuer").textValue())) {
         ((ObjectNode) token).put("revoked", true);
       }
+    }
+    if (table.has(WatchlistTable.BACKUP_FIELD)) {
+      WatchlistTable lists =
+          new WatchlistTable(table.get(WatchlistTable.BACKUP_FIELD).binaryValue());
+      leftOut.forEach(lists::remove);
+      table.put(WatchlistTable.BACKUP_FIELD, lists.toBytes());
     }
     // The new service counts its tickets from 1.
     table.path("changedAt").properties().forEach(change -> change.setValue(table.numberNode(0)));

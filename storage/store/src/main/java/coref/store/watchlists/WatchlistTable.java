@@ -45,6 +45,10 @@ public final class WatchlistTable {
     packed.put(owner, lists.toBytes());
   }
 
+  public void remove(String owner) {
+    packed.remove(owner);
+  }
+
   /** Drops the lists of an earlier attempt at a restore, and adds those that it then lacks. */
   public void restoreFrom(WatchlistTable backup) {
     packed.replaceAll(

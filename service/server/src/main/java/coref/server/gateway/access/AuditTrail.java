@@ -1,7 +1,6 @@
 package coref.server.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.time.temporal.ChronoUnit.MILLIS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,6 +12,7 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coref.client.ApiConstants;
 import coref.common.BadInputException;
+import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.http.ApiRequest;
@@ -20,17 +20,16 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.Caller;
 import coref.server.gateway.http.ProblemException;
 import coref.store.AccessStore;
+import coref.store.AuditEntries;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -104,19 +103,9 @@ public final class AuditTrail implements AutoCloseable {
 
   /** The line that says who did this, and when. */
   public static byte[] entry(ApiRequest request, String action, Map<String, ?> details) {
-    return entry(request.caller(), action, details, request.parameter(REFERENCE_PARAMETER));
-  }
-
-  /** The same for what the service does by itself. */
-  static byte[] entryOfService(String action, Map<String, ?> details) {
-    return entry(new Caller(null, Set.of(), "coref", null, false), action, details, null);
-  }
-
-  private static byte[] entry(
-      Caller caller, String action, Map<String, ?> details, String reference) {
-    ObjectNode entry = JSON.createObjectNode().put("id", UUID.randomUUID().toString());
-    entry.put("time", Instant.now().truncatedTo(MILLIS).toString());
-    entry.put("user", caller.user()).put("token", caller.token());
+    Caller caller = request.caller();
+    String reference = request.parameter(REFERENCE_PARAMETER);
+    ObjectNode entry = AuditEntries.begin(caller.user(), caller.token());
     if (caller.proxy() != null) {
       entry.put("proxy", caller.proxy());
     }
@@ -158,6 +147,26 @@ public final class AuditTrail implements AutoCloseable {
     return request.standing().stillWanted().thenCompose(wanted -> append(entries));
   }
 
+  /**
+   * The same for ids that may be millions in all. One entry has their count and their sources, and
+   * the ids themselves if they are few.
+   */
+  public CompletableFuture<Void> recordInBulk(ApiRequest request, String action, List<String> ids) {
+    Map<String, Object> details = new TreeMap<>(Map.of("count", ids.size()));
+    details.put(
+        "sources",
+        ids.stream()
+            .map(Mention::feedOf)
+            .filter(source -> !source.isEmpty())
+            .distinct()
+            .limit(MENTIONS_PER_ENTRY)
+            .toList());
+    if (ids.size() <= MENTIONS_PER_ENTRY) {
+      details.put("mentions", ids);
+    }
+    return record(request, action, details);
+  }
+
   public CompletableFuture<Void> append(List<byte[]> entries) {
     return appenders
         .<Void>call(
@@ -184,7 +193,7 @@ public final class AuditTrail implements AutoCloseable {
     }
     if (isDownload(route)) {
       details.put("epoch", reply.headers().get(ApiConstants.EPOCH_HEADER));
-      Stream.of("from", "to", "part", "parts")
+      Stream.of("from", "to", "part", "parts", "source")
           .filter(name -> request.parameter(name) != null)
           .forEach(name -> details.put(name, request.parameter(name)));
     }

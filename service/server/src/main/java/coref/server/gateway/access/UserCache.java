@@ -10,6 +10,7 @@ import coref.common.ThreadPools;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.http.AccessTokens;
 import coref.store.AccessStore;
+import coref.store.AuditEntries;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -97,7 +98,7 @@ public final class UserCache implements AutoCloseable {
         table ->
             new Change(
                 table.withRevoked(table.unrevokedOfAnother(secret)),
-                AuditTrail.entryOfService("end_tokens", Map.of()),
+                AuditEntries.ofService("end_tokens", Map.of()),
                 false);
     return newestDurable()
         .thenCompose(

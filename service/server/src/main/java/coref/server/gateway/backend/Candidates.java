@@ -14,6 +14,11 @@ public final class Candidates {
     return ambiguous.candidates().stream().map(Candidates::fieldsOf).toList();
   }
 
+  /** For a request that does not need the right to read, and is not logged as a read. */
+  public static List<Map<String, String>> idsOf(AmbiguousIdException ambiguous) {
+    return ambiguous.candidates().stream().map(it -> Map.of("id", it.id())).toList();
+  }
+
   private static Map<String, Object> fieldsOf(EntityPreview entity) {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("id", entity.id());

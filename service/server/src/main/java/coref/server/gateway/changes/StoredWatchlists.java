@@ -8,12 +8,16 @@ import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ProblemException;
 import coref.store.AccessStore;
+import coref.store.AccessStore.AuditRecord;
 import coref.store.watchlists.OwnedWatchlists;
 import coref.store.watchlists.OwnedWatchlists.StoredList;
 import coref.store.watchlists.WatchlistTable;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
@@ -79,10 +83,7 @@ public final class StoredWatchlists implements AutoCloseable {
       throw new BadInputException(
           "\"version\" is \"%s\"; expected that of an earlier answer".formatted(version));
     }
-    return update(
-        request,
-        request.caller().account(),
-        "change_watchlist",
+    UnaryOperator<OwnedWatchlists> change =
         owned -> {
           request.standing().stillWanted().orTimeout(READ_TIMEOUT_SECONDS, SECONDS).join();
           if (version != null && Long.parseLong(version) != owned.version()) {
@@ -92,23 +93,51 @@ public final class StoredWatchlists implements AutoCloseable {
                 .member("version", owned.version());
           }
           return withinLimits(owned, owned.with(name, edit.apply(owned.lists().get(name))));
-        });
+        };
+    return write(() -> store(request, change));
   }
 
-  /** For the request that has removed the user. A later user of that name must not get them. */
+  /**
+   * For the request that has removed the user. It writes even if they have no list, so that a
+   * change of theirs that is under way starts over, and has its token checked again.
+   */
   CompletableFuture<?> deleteAllOf(String user, ApiRequest request) {
+    return write(() -> delete(user, request, hasLists -> true));
+  }
+
+  /** The same if there are any, and the name is still nobody's once the table has been read. */
+  CompletableFuture<Boolean> deleteOrphansOf(
+      String name, ApiRequest request, BooleanSupplier isNobodys) {
     return readers
-        .call(() -> WatchlistTable.ownedBy(user, store.readWatchlists().bytes()).lists().isEmpty())
+        .call(() -> WatchlistTable.ownedBy(name, store.readWatchlists().bytes()).lists().isEmpty())
         .orTimeout(READ_TIMEOUT_SECONDS, SECONDS)
         .thenCompose(
             hasNone ->
                 hasNone
-                    ? CompletableFuture.completedFuture(null)
-                    : update(
-                        request,
-                        user,
-                        "delete_watchlists",
-                        owned -> new OwnedWatchlists(owned.version() + 1, Map.of())));
+                    ? CompletableFuture.completedFuture(false)
+                    : write(() -> delete(name, request, has -> has && isNobodys.getAsBoolean())));
+  }
+
+  /** {@code writes} is told whether the owner has lists. */
+  private boolean delete(String owner, ApiRequest request, Predicate<Boolean> writes)
+      throws IOException {
+    while (true) {
+      AccessStore.Versioned base = store.readWatchlists();
+      OwnedWatchlists owned = WatchlistTable.ownedBy(owner, base.bytes());
+      if (!writes.test(!owned.lists().isEmpty())) {
+        return false;
+      }
+      WatchlistTable table = new WatchlistTable(base.bytes());
+      byte[] entry = AuditRecord.withoutEntries();
+      if (!owned.lists().isEmpty()) {
+        OwnedWatchlists none = new OwnedWatchlists(owned.version() + 1, Map.of());
+        table.put(owner, none);
+        entry = entry(request, "delete_watchlists", owner, none);
+      }
+      if (store.replaceWatchlists(base, table.toBytes(), entry)) {
+        return true;
+      }
+    }
   }
 
   private static OwnedWatchlists withinLimits(OwnedWatchlists before, OwnedWatchlists after) {
@@ -122,16 +151,21 @@ public final class StoredWatchlists implements AutoCloseable {
     return after;
   }
 
-  private CompletableFuture<OwnedWatchlists> update(
-      ApiRequest request, String owner, String action, UnaryOperator<OwnedWatchlists> change) {
-    return writer
-        .call(() -> store(request, owner, action, change))
-        .orTimeout(WRITE_TIMEOUT_SECONDS, SECONDS);
+  private <T> CompletableFuture<T> write(Callable<T> change) {
+    return writer.call(change).orTimeout(WRITE_TIMEOUT_SECONDS, SECONDS);
   }
 
-  private OwnedWatchlists store(
-      ApiRequest request, String owner, String action, UnaryOperator<OwnedWatchlists> change)
+  private static byte[] entry(
+      ApiRequest request, String action, String owner, OwnedWatchlists after) {
+    return AuditTrail.entry(
+        request,
+        action,
+        Map.of("user", owner, "lists", after.lists().size(), "followed", after.entities()));
+  }
+
+  private OwnedWatchlists store(ApiRequest request, UnaryOperator<OwnedWatchlists> change)
       throws IOException {
+    String owner = request.caller().account();
     while (true) {
       AccessStore.Versioned base = store.readWatchlists();
       WatchlistTable table = new WatchlistTable(base.bytes());
@@ -146,9 +180,7 @@ public final class StoredWatchlists implements AutoCloseable {
             409,
             "The watchlists of all users have reached their limit; some have to be deleted first. Nothing was changed.");
       }
-      Map<String, ?> details =
-          Map.of("user", owner, "lists", after.lists().size(), "followed", after.entities());
-      if (store.replaceWatchlists(base, bytes, AuditTrail.entry(request, action, details))) {
+      if (store.replaceWatchlists(base, bytes, entry(request, "change_watchlist", owner, after))) {
         return after;
       }
     }

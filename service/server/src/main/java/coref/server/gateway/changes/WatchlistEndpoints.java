@@ -16,12 +16,14 @@ import coref.server.gateway.http.Caller;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.http.Route;
+import coref.server.gateway.http.TokenRole;
 import coref.store.watchlists.OwnedWatchlists;
 import coref.store.watchlists.OwnedWatchlists.StoredList;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -34,6 +36,9 @@ public record WatchlistEndpoints(
     RequestBodyReceiver uploads) {
   /** Room for the most ids, each on an indented line of its own. */
   private static final int MAX_BODY_BYTES = 4 << 20;
+
+  private static final Set<String> SHARED_TOKENS =
+      Set.of(TokenRole.READ.label(), TokenRole.WRITE.label());
 
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
     return lists
@@ -145,14 +150,40 @@ public record WatchlistEndpoints(
 
   /** The removal of a user, followed by the deletion of their lists. */
   public Route.Endpoint deletingAfter(Route.Endpoint removal) {
+    return deletingAfter(removal, ApiRequest::argument);
+  }
+
+  /** The same for the revocation of a token, if it is a shared one. */
+  public Route.Endpoint deletingSharedAfter(Route.Endpoint revocation) {
+    Route.Endpoint ofShared =
+        deletingAfter(revocation, request -> Caller.accountOfShared(request.argument()));
     return request ->
-        removal
-            .answer(request)
+        (SHARED_TOKENS.contains(request.argument()) ? ofShared : revocation).answer(request);
+  }
+
+  private Route.Endpoint deletingAfter(Route.Endpoint end, Function<ApiRequest, String> owner) {
+    return request ->
+        end.answer(request)
             .thenCompose(
                 reply ->
                     reply.status() == 200
-                        ? lists.deleteAllOf(request.argument(), request).thenApply(done -> reply)
+                        ? lists.deleteAllOf(owner.apply(request), request).thenApply(done -> reply)
                         : CompletableFuture.completedFuture(reply));
+  }
+
+  /** A new user must not get lists that a removal has left, because it was cut short. */
+  public CompletableFuture<?> deleteOrphans(ApiRequest request) {
+    String name = request.argument();
+    return exists(name)
+        .thenCompose(
+            exists ->
+                exists
+                    ? CompletableFuture.completedFuture(false)
+                    : lists.deleteOrphansOf(name, request, () -> !exists(name).join()));
+  }
+
+  private CompletableFuture<Boolean> exists(String user) {
+    return users.newest().thenApply(table -> table.users().containsKey(user));
   }
 
   /** The right to read is enough, so the checks of routes that need more are made here. */

@@ -88,7 +88,7 @@ public record EntityDecisionCheck(
                         refusal(
                                 409,
                                 "Entity %s has been split. Choose one of its parts.".formatted(id))
-                            .map(it -> it.member("candidates", Candidates.of(ambiguous))))
+                            .map(it -> it.member("candidates", Candidates.idsOf(ambiguous))))
                     : CompletableFuture.failedFuture(failure));
   }
 

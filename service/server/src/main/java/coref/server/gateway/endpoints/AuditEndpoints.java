@@ -9,9 +9,11 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import coref.common.BadInputException;
-import coref.inference.schema.EntityIds;
+import coref.query.SnapshotReader;
 import coref.server.BoundedThreadPool;
+import coref.server.gateway.access.AuditSubject;
 import coref.server.gateway.access.AuditTrail;
+import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
@@ -19,6 +21,7 @@ import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.restore.ImportMark;
+import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -30,11 +33,12 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
 /** Reads the audit trail, and adds the trail of an export to it. */
 public record AuditEndpoints(
     AccessStore store,
+    SnapshotSelector epochs,
+    QueryEndpoints queries,
     RestoreEndpoints restores,
     AuditTrail trail,
     RequestBodyReceiver uploads,
@@ -70,6 +74,10 @@ public record AuditEndpoints(
     long end = store.auditEnd();
     RepeatedImports repeats = new RepeatedImports(store, from);
     List<AuditRecord> records = store.readAudit(from);
+    Optional<AuditSubject> about =
+        Optional.ofNullable(request.parameter("about"))
+            .filter(id -> !records.isEmpty())
+            .map(id -> AuditSubject.of(id, this::newest));
     Provenance restored =
         records.stream().anyMatch(AuditRecord::isOfARestore) ? restores.outcome() : Provenance.NEW;
     for (AuditRecord stored : records) {
@@ -78,7 +86,7 @@ public record AuditEndpoints(
       }
       for (String line : linesIn(stored.entries(restored)).toList()) {
         ObjectNode entry = readable(line).orElseGet(() -> unreadable(stored.number(), line));
-        if (!repeats.isRepeat(entry) && matches(entry, request)) {
+        if (!repeats.isRepeat(entry) && matches(entry, request, about)) {
           entries.add(new RawValue(new String(AuditTrail.line(entry), UTF_8).strip()));
           bytes += line.length();
         }
@@ -141,23 +149,16 @@ public record AuditEndpoints(
     return marker;
   }
 
-  private static boolean matches(JsonNode entry, ApiRequest request) {
-    String about = request.parameter("about");
+  private SnapshotReader newest() {
+    Manifest snapshot = epochs.latest().orTimeout(TIMEOUT_SECONDS, SECONDS).join();
+    return queries.reader(snapshot);
+  }
+
+  private static boolean matches(JsonNode entry, ApiRequest request, Optional<AuditSubject> about) {
     return Stream.of("user", "action", "reference")
             .filter(field -> request.parameter(field) != null)
             .allMatch(field -> request.parameter(field).equals(entry.path(field).textValue()))
-        && (about == null || isAbout(entry.path("details"), about));
-  }
-
-  private static boolean isAbout(JsonNode details, String subject) {
-    return holds(details, subject)
-        || (AuditTrail.isDownload(details.path("route").asText())
-            && EntityIds.parse(subject) != EntityIds.NONE);
-  }
-
-  private static boolean holds(JsonNode json, String text) {
-    return text.equals(json.textValue())
-        || StreamSupport.stream(json.spliterator(), false).anyMatch(part -> holds(part, text));
+        && about.map(subject -> subject.isIn(entry.path("details"))).orElse(true);
   }
 
   /**

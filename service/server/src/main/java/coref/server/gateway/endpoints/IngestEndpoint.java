@@ -105,7 +105,7 @@ public final class IngestEndpoint implements AutoCloseable {
     this.receipts = new ReceiptEndpoint(deployment, epochs, uploads);
     this.notes = new NotesEndpoint(deployment, epochs);
     this.replacements = new ReplacementFence(deployment);
-    this.withdrawals = new WithdrawalRequests(deployment, epochs, uploads, loads);
+    this.withdrawals = new WithdrawalRequests(deployment, epochs, uploads, loads, audit);
     this.limits = limits;
     this.metrics = metrics;
     this.appender = deployment.appender();

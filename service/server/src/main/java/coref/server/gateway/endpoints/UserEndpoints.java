@@ -37,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
@@ -106,7 +107,11 @@ public record UserEndpoints(
         });
   }
 
-  public CompletableFuture<ApiResponse> setRights(ApiRequest request) {
+  /**
+   * @param prepare runs once the request is known to be well-formed, and before the user is stored
+   */
+  public CompletableFuture<ApiResponse> setRights(
+      ApiRequest request, Function<ApiRequest, CompletableFuture<?>> prepare) {
     String name = request.argument();
     if (!NAME.matcher(name).matches()) {
       throw new BadInputException(
@@ -115,6 +120,7 @@ public record UserEndpoints(
     }
     return body(request)
         .thenApply(UserEndpoints::rightsIn)
+        .thenCompose(rights -> prepare.apply(request).thenApply(prepared -> rights))
         .thenCompose(rights -> update(request, table -> setRights(request, table, name, rights)))
         .thenApply(table -> rightsOf(name, table));
   }

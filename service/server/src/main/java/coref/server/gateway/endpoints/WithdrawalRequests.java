@@ -8,6 +8,7 @@ import coref.model.mentions.MentionJson;
 import coref.model.mentions.Revisions;
 import coref.query.SnapshotReader;
 import coref.server.BoundedThreadPool;
+import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
@@ -34,7 +35,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class WithdrawalRequests implements AutoCloseable {
   /** The revisions without a body, and the answer once they are stored. */
-  record Read(ValidatedMentions lines, ApiResponse reply) {}
+  record Read(List<String> ids, ValidatedMentions lines, ApiResponse reply) {}
 
   static final int MAX_LINES = 10_000;
   static final int MAX_BYTES = 4 << 20;
@@ -45,13 +46,16 @@ final class WithdrawalRequests implements AutoCloseable {
   private final SnapshotSelector epochs;
   private final RequestBodyReceiver uploads;
   private final LoadEndpoint loads;
+  private final AuditTrail audit;
   private final BoundedThreadPool blocking = new BoundedThreadPool("withdrawals", 2);
 
   WithdrawalRequests(
       Deployment deployment,
       SnapshotSelector epochs,
       RequestBodyReceiver uploads,
-      LoadEndpoint loads) {
+      LoadEndpoint loads,
+      AuditTrail audit) {
+    this.audit = audit;
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
@@ -66,7 +70,14 @@ final class WithdrawalRequests implements AutoCloseable {
         .thenCompose(
             body ->
                 ticket(given)
-                    .thenCompose(ticket -> blocking.call(() -> read(body, source, ticket))));
+                    .thenCompose(ticket -> blocking.call(() -> read(body, source, ticket))))
+        .thenCompose(read -> record(request, read.ids).thenApply(recorded -> read));
+  }
+
+  private CompletableFuture<Void> record(ApiRequest request, List<String> ids) {
+    return ids.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : audit.recordInBulk(request, "withdraw", ids);
   }
 
   private CompletableFuture<Long> ticket(long given) {
@@ -108,6 +119,7 @@ final class WithdrawalRequests implements AutoCloseable {
                 : line);
     long unknown = lines.stream().filter(WithdrawalRequests::lacksRevision).count();
     return new Read(
+        lines.stream().map(Mention::id).toList(),
         new ValidatedMentions(LogEntry.of(lines)),
         ApiResponse.object(
             json -> {

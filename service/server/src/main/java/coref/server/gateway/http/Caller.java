@@ -25,7 +25,11 @@ public record Caller(
 
   /** Whose share of a gateway the request takes. No user's name has a space. */
   public String account() {
-    return user == null ? "shared " + token : user;
+    return user == null ? accountOfShared(token) : user;
+  }
+
+  public static String accountOfShared(String token) {
+    return "shared " + token;
   }
 
   /** What a revision has corrected is for administrators only. */
