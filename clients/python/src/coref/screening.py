@@ -2,12 +2,12 @@
 
 import json
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .errors import BadInput, Refused
 from .inputs import Input, Rows, lines_of
 from .reading import Reader, source_filter
-from .records import Entity, Json, parse
+from .records import Entity, Json, Reason, parse
 
 # Few enough that a busy service answers before it is taken for silent.
 _REQUEST_ROWS = 250
@@ -16,28 +16,36 @@ _REQUEST_BYTES = 1 << 19
 
 @dataclass(frozen=True)
 class Match:
-    """`confidence` is the model's probability, at most 0.99. `name_score` is 100 for the very name."""
+    """`confidence` is the model's probability, at most 0.99. `name_score` is 100 for the very name.
+
+    `matched` has the entity's name that is like the row's, and the row's identifiers and contacts that it has.
+    """
 
     entity: Entity
     confidence: float
     name_score: int
     terms: Mapping[str, int]
     estimated: bool
+    matched: list[Reason] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
 class Screened:
-    """A row's id, and its matches, the best first."""
+    """A row's id, and its matches, the best first. If `incomplete` gives a reason, the row is not cleared."""
 
     id: str
     matches: list[Match]
+    incomplete: str | None = None
 
 
 class Screening(Reader):
-    def match(self, rows: Input, *, limit: int = 5, sources: str | Iterable[str] | None = None) -> list[Screened]:
+    def match(
+        self, rows: Input, *, limit: int | None = None, sources: str | Iterable[str] | None = None
+    ) -> list[Screened]:
         """The entities that each row may be about. It takes what `ingest` takes, and stores nothing.
 
         Each mention of a filing is a row. With `sources`, each entity has a mention of one of them.
+        Without a `limit`, a row gets five, or up to 20 with strong evidence.
         """
         query = {"limit": limit, "source": source_filter(sources)}
         screened: list[Screened] = []
@@ -65,7 +73,7 @@ class Screening(Reader):
 
 def _screened(line: Json, epoch: int) -> Screened:
     matches = (match | {"entity": parse(Entity, {"epoch": epoch, **match["entity"]})} for match in line["matches"])
-    return Screened(line["id"], [parse(Match, match) for match in matches])
+    return Screened(line["id"], [parse(Match, match) for match in matches], line.get("incomplete"))
 
 
 def _rows_in(line: bytes) -> int:

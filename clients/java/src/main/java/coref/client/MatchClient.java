@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.StringJoiner;
 
 /** Screens a list of any length, a request at a time, and passes on the answers in its order. */
 public final class MatchClient {
@@ -25,13 +26,22 @@ public final class MatchClient {
   private final List<Mention> rows = new ArrayList<>();
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
 
-  /** Unless {@code sources} is empty, the matches have a mention of one of them. */
-  public MatchClient(CorefClient client, int limit, Set<String> sources, AnswerConsumer answers) {
+  /**
+   * Unless {@code sources} is empty, the matches have a mention of one of them.
+   *
+   * @param limit null for the service's default
+   */
+  public MatchClient(
+      CorefClient client, Integer limit, Set<String> sources, AnswerConsumer answers) {
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    if (limit != null) {
+      query.add("limit=" + limit);
+    }
+    if (!sources.isEmpty()) {
+      query.add("source=" + CorefClient.encode(String.join(",", sources)));
+    }
     this.client = client;
-    this.path =
-        "/v1/matches?limit="
-            + limit
-            + (sources.isEmpty() ? "" : "&source=" + CorefClient.encode(String.join(",", sources)));
+    this.path = "/v1/matches" + query;
     this.answers = answers;
   }
 

@@ -3,17 +3,14 @@ package coref.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.mentions.Mention;
-import coref.model.text.Romanization;
 import coref.query.PostingMerge.Match;
 import coref.query.PostingMerge.Source;
 import coref.query.SearchCursor.Rank;
 import coref.query.SnapshotReader.SearchHit;
 import coref.query.index.AttributeTerms;
 import coref.query.index.EntityPreview;
-import coref.query.index.NameIndexKey;
 import coref.query.index.NamePostingList;
 import coref.query.index.ValueIndex;
-import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
 import coref.query.names.TypeBit;
 import coref.query.postings.ListPlace;
@@ -22,16 +19,10 @@ import coref.query.postings.TermFilter;
 import coref.query.shard.EntityPreviewQuery;
 import coref.query.shard.PostingsQuery;
 import coref.query.shard.ShardClient;
-import coref.query.shard.SimilarNamesQuery;
-import coref.query.shard.SimilarNamesQuery.NameMatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,7 +63,7 @@ final class EntitySearch {
   private final boolean bySize;
 
   /** The name as each type reads it, which is nearly always the same. */
-  private final Map<List<String>, Set<Mention.Type>> readings = new LinkedHashMap<>();
+  private final Map<List<String>, Set<Mention.Type>> readings;
 
   private final EntityPreviews previews;
 
@@ -81,11 +72,10 @@ final class EntitySearch {
 
   private final PostingMerge merge;
 
-  /** Null if the similar names are to be sought in the index. */
-  private List<NameMatch> givenNames;
-
   /** Null until they have been sought. */
   private List<Source> similarNames;
+
+  private boolean someWentUnseen;
 
   private EntitySearch(
       ShardClient client, SearchRequest query, SearchCursor cursor, boolean bySize) {
@@ -94,12 +84,7 @@ final class EntitySearch {
     this.cursor = cursor;
     this.after = cursor == null ? null : cursor.after();
     this.bySize = bySize;
-    for (Mention.Type type : query.hasName() ? query.types() : Set.<Mention.Type>of()) {
-      for (SearchName name :
-          SearchName.readings(new NameSpelling(type, NameSpelling.shorten(query.name())))) {
-        readings.computeIfAbsent(name.words(), key -> EnumSet.noneOf(Mention.Type.class)).add(type);
-      }
-    }
+    this.readings = query.hasName() ? SimilarNames.readings(query.name(), query.types()) : Map.of();
     TermFilter terms = query.filter();
     this.filtered = query.hasName() ? !terms.isEmpty() : !listsOnlyHolders(terms);
     this.previews = new EntityPreviews(client, terms);
@@ -127,15 +112,6 @@ final class EntitySearch {
   /** The entities with the most matching mentions, as candidates to be scored. */
   static CompletableFuture<List<SearchHit>> candidates(ShardClient client, SearchRequest query) {
     return new EntitySearch(client, query, null, /* bySize= */ false).hits();
-  }
-
-  /** The same among given names. However many bearers of a near one lack a term, it goes on. */
-  static CompletableFuture<List<SearchHit>> candidatesAmong(
-      ShardClient client, SearchRequest query, List<NameMatch> names) {
-    EntitySearch search = new EntitySearch(client, query, null, /* bySize= */ false);
-    search.givenNames = names;
-    search.merge.checkAllFrom(SearchName.NEAR);
-    return search.hits();
   }
 
   /** A page by score, and then by size. {@code cursor} is null for the first. */
@@ -242,33 +218,15 @@ final class EntitySearch {
   }
 
   private CompletableFuture<Void> addSimilarNames() {
-    if (givenNames != null) {
-      similarNames = givenNames.stream().map(it -> new Source(it.list(), it.score())).toList();
-      addBatches();
-      return completedFuture(null);
-    }
-    List<SimilarNamesQuery> questions = new ArrayList<>();
-    readings.forEach(
-        (words, types) -> {
-          SearchName name = new SearchName(words);
-          for (NameIndexKey indexKey : anchorsOf(name, types.iterator().next())) {
-            if (indexKey.mayHaveSimilar(name)) {
-              questions.add(new SimilarNamesQuery(indexKey, name, types));
-            }
-          }
-        });
-    Set<Long> seen = new HashSet<>(); // A name may score differently under two anchors.
-    return client
-        .queryAll(questions)
+    boolean inSources = !query.sources().isEmpty();
+    return SimilarNames.ask(
+            client, SimilarNames.questions(client, query.name(), query.types(), inSources, 0))
         .thenAccept(
-            answers -> {
+            found -> {
+              someWentUnseen = !found.complete();
               similarNames =
-                  answers.stream()
-                      .flatMap(List::stream)
+                  found.matches().stream()
                       .filter(match -> match.score() < SearchName.EXACT)
-                      .sorted(NameMatch.BEST_FIRST)
-                      .filter(match -> seen.add(match.list()))
-                      .limit(SimilarNamesQuery.MAX_NAMES)
                       .map(match -> new Source(match.list(), match.score()))
                       .toList();
               addBatches();
@@ -288,22 +246,6 @@ final class EntitySearch {
     }
   }
 
-  /** Müller may be filed under "mueller", and Mueller under "muller". */
-  private Set<NameIndexKey> anchorsOf(SearchName name, Mention.Type type) {
-    String text = NameSpelling.shorten(query.name());
-    Set<NameIndexKey> anchors = new LinkedHashSet<>();
-    for (SearchName spelling :
-        List.of(
-            name,
-            new SearchName(name.words().stream().map(Romanization::withoutUmlauts).toList()),
-            text.chars().allMatch(c -> c < 0x80)
-                ? name
-                : SearchName.of(Romanization.withUmlautsSpelled(text), type))) {
-      anchors.addAll(NameIndexKey.keysToSearch(spelling, client.sharding()));
-    }
-    return anchors;
-  }
-
   private CompletableFuture<Total> count() {
     if (cursor != null) {
       return completedFuture(new Total(cursor.total(), cursor.totalIsExact()));
@@ -319,13 +261,7 @@ final class EntitySearch {
     return (similarNames == null ? merge.find(most) : CompletableFuture.<Void>completedFuture(null))
         .thenCompose(done -> find(merge.found().size() + 1))
         .thenCompose(done -> isCheapToCount() ? merge.find(most) : completedFuture(null))
-        .thenApply(
-            done ->
-                new Total(
-                    leastTotal(),
-                    isComplete()
-                        && (similarNames == null
-                            || similarNames.size() < SimilarNamesQuery.MAX_NAMES)));
+        .thenApply(done -> new Total(leastTotal(), isComplete() && !someWentUnseen));
   }
 
   private boolean isCheapToCount() {

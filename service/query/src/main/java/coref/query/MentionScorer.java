@@ -53,7 +53,11 @@ public final class MentionScorer {
   public record EntityScore(
       EntityPreview entity, Map<String, Long> terms, boolean estimated, long identifyingGain) {
     public long gain() {
-      return terms.values().stream().mapToLong(term -> term).sum();
+      long gain = 0;
+      for (long term : terms.values()) {
+        gain += term;
+      }
+      return gain;
     }
   }
 
@@ -102,12 +106,17 @@ public final class MentionScorer {
   public CompletableFuture<Explanation> explain(ResolvedMention resolved) {
     long[] constraints =
         resolved.constraints().stream().mapToLong(constraint -> constraint).toArray();
+    long own = EntityIds.parse(resolved.entity());
     return CompletableFuture.supplyAsync(
             () -> model.summarize(resolved.effectiveMention()).withConstraints(constraints),
             executor)
         .thenCompose(
             lone ->
-                entityScores(lone, resolved.mention(), List.of(), resolved.entity())
+                nearest(keysOf(lone), CANDIDATES)
+                    .thenApply(
+                        ids -> Stream.concat(Stream.of(own), ids.stream()).distinct().toList())
+                    .thenCompose(
+                        ids -> entityScores(lone, resolved.mention(), ids, resolved.entity()))
                     .thenCompose(fits -> withOverruled(fits, resolved))
                     .thenComposeAsync(fits -> explanation(resolved, lone, fits), executor));
   }
@@ -143,37 +152,78 @@ public final class MentionScorer {
     return new EntityScore(fit.entity(), terms, fit.estimated(), fit.identifyingGain());
   }
 
-  /**
-   * How a mention that is in no entity would fit these entities and its nearest, the best first.
-   */
-  public CompletableFuture<List<EntityScore>> entityScores(Mention mention, List<String> entities) {
-    return CompletableFuture.supplyAsync(() -> model.summarizeQuery(mention), executor)
-        .thenCompose(lone -> entityScores(lone, mention, entities, null));
+  /** A mention that is in no entity, as the model reads it. */
+  public CompletableFuture<Row> read(Mention mention) {
+    return CompletableFuture.supplyAsync(
+        () -> new Row(mention, model.summarizeQuery(mention)), executor);
+  }
+
+  /** Scores one mention that is in no entity. */
+  public final class Row {
+    private final Mention mention;
+    private final Summary lone;
+
+    private Row(Mention mention, Summary lone) {
+      this.mention = mention;
+      this.lone = lone;
+    }
+
+    /** All that the rounds could pair it with, and first those that share most of its keys. */
+    public CompletableFuture<List<Long>> neighbours() {
+      return nearest(keysOf(lone), Integer.MAX_VALUE);
+    }
+
+    /** How it would fit those of these entities that have its type, the best first. */
+    public CompletableFuture<List<EntityScore>> fits(List<Long> entities) {
+      return entityScores(lone, mention, entities, null);
+    }
+
+    /**
+     * How it would fit the entity if one more mention had this name. A summary has only the first
+     * few of the aliases that a mention declares.
+     */
+    public CompletableFuture<List<EntityScore>> fitWithAlias(long entity, String alias) {
+      Mention named = new Mention("", null, mention.type(), alias, Map.of(), null);
+      return summaryCache
+          .map(
+              List.of(entity),
+              client,
+              model,
+              sum -> {
+                Summary more = model.summarizeQuery(named);
+                synchronized (lone) {
+                  synchronized (sum.summary()) {
+                    sum.summary().add(more);
+                    try {
+                      return Optional.of(entityScore(lone, mention.name(), sum, false));
+                    } finally {
+                      sum.summary().remove(more);
+                    }
+                  }
+                }
+              })
+          .thenCompose(
+              fits -> CompletableFutures.all(fits.stream().map(it -> completed(it)).toList()));
+    }
+  }
+
+  private static LongStream keysOf(Summary lone) {
+    return LongStream.of(MoveUnit.newMention(0, lone).keys()).limit(MAX_KEYS);
   }
 
   /** {@code own} is the entity that holds the mention, or null. */
   private CompletableFuture<List<EntityScore>> entityScores(
-      Summary lone, Mention mention, List<String> entities, String own) {
-    return nearest(LongStream.of(MoveUnit.newMention(0, lone).keys()).limit(MAX_KEYS), CANDIDATES)
-        .thenApply(
-            nearest ->
-                Stream.of(
-                    Stream.ofNullable(own),
-                    entities.stream(),
-                    nearest.stream().map(EntityIds::format)))
-        .thenApply(ids -> ids.flatMap(some -> some).distinct().map(EntityIds::parse).toList())
-        .thenCompose(
-            ids ->
-                summaryCache.map(
-                    ids,
-                    client,
-                    model,
-                    sum ->
-                        sum.entity().type() == mention.type()
-                            ? Optional.of(
-                                entityScore(
-                                    lone, mention.name(), sum, sum.entity().id().equals(own)))
-                            : Optional.empty()))
+      Summary lone, Mention mention, List<Long> entities, String own) {
+    return summaryCache
+        .map(
+            entities,
+            client,
+            model,
+            sum ->
+                sum.entity().type() == mention.type()
+                    ? Optional.of(
+                        entityScore(lone, mention.name(), sum, sum.entity().id().equals(own)))
+                    : Optional.empty())
         .thenCompose(fits -> CompletableFutures.all(fits.stream().map(this::completed).toList()))
         .thenApply(
             fits ->

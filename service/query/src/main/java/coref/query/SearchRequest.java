@@ -119,13 +119,11 @@ public record SearchRequest(
   }
 
   /** The attributes' conditions come first, in their order. */
-  TermFilter filter() {
+  public TermFilter filter() {
     TermFilter values =
         new TermFilter(
             attrs.entrySet().stream().flatMap(attr -> conditionsOf(attr).stream()).toList());
-    return sources.isEmpty()
-        ? values
-        : values.andAnyOf(sources.stream().mapToLong(AttributeTerms::ofSource).toArray());
+    return AttributeTerms.within(sources, values);
   }
 
   public boolean hasName() {

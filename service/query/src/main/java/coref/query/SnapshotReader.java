@@ -25,7 +25,6 @@ import coref.query.shard.MentionByIdQuery;
 import coref.query.shard.MentionByIdQuery.HighestRevision;
 import coref.query.shard.QuarantineQuery;
 import coref.query.shard.ShardClient;
-import coref.query.shard.SimilarNamesQuery.NameMatch;
 import coref.query.transport.ShardTransport;
 import coref.store.export.ExportFile;
 import coref.store.snapshot.Manifest;
@@ -114,12 +113,6 @@ public final class SnapshotReader {
     return EntitySearch.candidates(client, query);
   }
 
-  /** The same among the very name and these others, which are given with the best first. */
-  public CompletableFuture<List<SearchHit>> searchAmong(
-      SearchRequest query, List<NameMatch> names) {
-    return EntitySearch.candidatesAmong(client, query, names);
-  }
-
   /** The same with a total and with reasons. {@code cursor} is null for the first page. */
   public CompletableFuture<SearchPage> search(SearchRequest query, SearchCursor cursor) {
     if (cursor != null
@@ -165,6 +158,11 @@ public final class SnapshotReader {
   /** The preview with its name and attributes, which a profile lacks after a split. */
   public CompletableFuture<EntityPreview> completed(EntityPreview entity) {
     return EntityPageReader.completed(entity, client);
+  }
+
+  /** Its first few mentions, for their names and attributes: they lack their long texts. */
+  public CompletableFuture<List<Mention>> firstMentions(EntityPreview entity) {
+    return EntityPageReader.firstMentions(entity, client);
   }
 
   /** For the readers of other packages, which put questions of their own to the shards. */

@@ -2,21 +2,25 @@ package coref.query;
 
 import coref.common.BadInputException;
 import coref.dataflow.Sharding;
+import coref.model.dates.DateParser;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValue;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
+import coref.model.text.WordNormalizer;
 import coref.query.index.AttributeTerms;
 import coref.query.names.NameSpelling;
 import coref.query.postings.AttributeKeyIndex;
 import coref.query.shard.PostingsQuery.HasAttributeKey;
 import coref.query.shard.ShardClient;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -49,11 +53,24 @@ public final class UnsupportedFilters {
 
   private static final Pattern WILDCARD = Pattern.compile("\\*(?![* -]*\\d)|^%|\\p{L}%$");
 
-  /** A period or a guess, of which the parser of dates has sought only one year. */
-  private static final Pattern LOOSE_DATE =
+  /** What stands around a date in "1970-", "~1970" and "[1970]". A time may be before 1970. */
+  private static final Pattern SIGN_BESIDE_DATE =
+      Pattern.compile("^(?:[~!=≠\\[{±+]|[-–](?!\\d{5}))|[-–+~?]$|\\|");
+
+  /** Beside months, all the words that a date may have: weekdays, ordinals, times and zones. */
+  private static final Pattern WORD_OF_DATE =
       Pattern.compile(
-          "(?i)^\\s*(?:~|(?:from|to|[gl]te?|ca?|circa|about|around)\\b)|\\d\\+\\s*$"
-              + "|^\\s*\\d{4} ?[-–/] ?(?:1[3-9]|[2-9]\\d)?\\s*$");
+          "(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*|st|nd|rd|th|er|the|of|de|del|day|date|[ap]m|[tzgr]"
+              + "|utc|gmt|[a-z]{1,2}[sde]t|nian|yue|ri|nyeon|wol|il|goda");
+
+  private static final Pattern LETTERS = Pattern.compile("[a-z]+");
+
+  /** A search drops these with all other punctuation, and would seek the value beside them. */
+  private static final Pattern OPERATOR =
+      Pattern.compile("^[<>≤≥]=? ?[-\\d]|^[!~≠]|^\\.\\.\\d|\\d(?:\\.\\.|\\+)$|[\\p{L}\\d]\\*$");
+
+  /** As in 1970-80, which is read as a month. */
+  private static final Pattern SHORT_PERIOD = Pattern.compile("\\d{4} ?[-–/] ?(?:1[3-9]|[2-9]\\d)");
 
   /** Alternatives, negations and single wildcards, as other search engines write them. */
   private static final Pattern EXPRESSION =
@@ -82,6 +99,27 @@ public final class UnsupportedFilters {
    */
   public static void checkEmptyResult(Map<String, String> attrs) {
     check(attrs, UnsupportedFilters::worksOnlyLiterally);
+  }
+
+  /** For a first page with results: an operator counts as text only if a stored value has one. */
+  public static void checkOperators(Map<String, String> attrs, List<SearchPage.Result> results) {
+    check(
+        attrs,
+        (key, value) ->
+            hasOperator(value)
+                    && results.stream()
+                        .flatMap(result -> result.matched().stream())
+                        .filter(
+                            it ->
+                                AttributeKeys.identity(it.key())
+                                    .equals(AttributeKeys.identity(key)))
+                        .noneMatch(it -> it.value() == null || hasOperator(it.value()))
+                ? "a filter has no negations or wildcards, and ranges only of dates; give the whole value"
+                : null);
+  }
+
+  private static boolean hasOperator(String value) {
+    return OPERATOR.matcher(value.strip()).find();
   }
 
   /**
@@ -151,7 +189,27 @@ public final class UnsupportedFilters {
     if (range.isPresent()) {
       return range.get().flaw();
     }
-    return holdsDates(key) && OPEN_PERIOD.matcher(value).find() ? NO_PERIODS : null;
+    boolean isMisread =
+        holdsDates(key)
+            && (OPEN_PERIOD.matcher(value).find()
+                || AttributeTerms.partsOf(key, value).stream().anyMatch(it -> saysMore(key, it)));
+    return isMisread ? NO_PERIODS : null;
+  }
+
+  /** Whether a search would take the one date in the text, and drop something that qualifies it. */
+  private static boolean saysMore(String key, String text) {
+    String words = String.join(" ", WordNormalizer.of(text, WordNormalizer.MAX_JOINED));
+    if (SIGN_BESIDE_DATE.matcher(text).find()) {
+      return WordNormalizer.hasDigit(text);
+    }
+    return new AttributeValue(key, text).isSoughtAsDate()
+        && (TWO_YEARS.matcher(text).find()
+            || LETTERS
+                .matcher(words)
+                .results()
+                .map(MatchResult::group)
+                .anyMatch(
+                    it -> DateParser.month(it) == null && !WORD_OF_DATE.matcher(it).matches()));
   }
 
   private static String worksOnlyLiterally(String key, String value) {
@@ -170,7 +228,7 @@ public final class UnsupportedFilters {
     }
     if (holdsDates(key)) {
       for (String item : AttributeTerms.partsOf(key, value)) {
-        if (TWO_YEARS.matcher(item).find() || LOOSE_DATE.matcher(item).find()) {
+        if (TWO_YEARS.matcher(item).find() || SHORT_PERIOD.matcher(item).matches()) {
           return NO_PERIODS;
         }
         if (identity.equals("birth_date") && !new AttributeValue(identity, item).isDate()) {

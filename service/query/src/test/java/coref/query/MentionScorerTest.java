@@ -23,7 +23,10 @@ import coref.query.MentionScorer.EntityScore;
 import coref.query.MentionScorer.Explanation;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
+import coref.query.screening.Candidate;
+import coref.query.screening.Reconciler;
 import coref.query.screening.Screener;
+import coref.query.screening.Shortlist.Limit;
 import coref.query.shard.ShardQueryHandler;
 import coref.store.log.Cut;
 import coref.store.snapshot.EpochReport;
@@ -33,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -178,15 +182,17 @@ final class MentionScorerTest {
     Map<String, List<String>> attrs = new HashMap<>();
     GIANT.forEach((key, value) -> attrs.put(key, List.of(value)));
     Reconciler.ReconciliationRow row =
-        new Reconciler.ReconciliationRow(List.of(Mention.Type.PERSON), "Maria Okafor", attrs, 5);
-    List<Reconciler.RankedMatch> candidates = new Reconciler(reader, scorer).candidates(row).join();
+        new Reconciler.ReconciliationRow(
+            List.of(Mention.Type.PERSON), "Maria Okafor", attrs, Limit.of(5));
+    List<Candidate> candidates =
+        new Reconciler(reader, scorer, Runnable::run).candidates(row).join().candidates();
     assertThat(candidates)
-        .map(candidate -> candidate.entityScore().entity().id())
+        .map(candidate -> candidate.fit().entity().id())
         .startsWith(giant)
         .contains(entityOf("namesake"));
-    assertThat(candidates.get(0).entityScore().estimated()).isTrue();
+    assertThat(candidates.get(0).fit().estimated()).isTrue();
     assertThat(candidates.get(0).probability()).isBetween(0.9, 1.0);
-    assertThat(candidates.stream().mapToDouble(Reconciler.RankedMatch::probability).sum())
+    assertThat(candidates.stream().mapToDouble(Candidate::probability).sum())
         .isLessThanOrEqualTo(1 + 1e-9);
   }
 
@@ -211,9 +217,10 @@ final class MentionScorerTest {
             "row",
             "Ysolde Penhallow",
             Map.of("birth_date", "1950-12-03", "identifier", "58302714"));
-    for (int limit : new int[] {Screener.DEFAULT_MATCHES, 1}) {
-      assertThat(screener.matches(row, limit).join().get(0).fit().entity().id())
-          .as("limit %d", limit)
+    for (Limit limit : List.of(Screener.DEFAULT_LIMIT, Limit.of(1))) {
+      assertThat(
+              screener.matches(row, limit, Set.of()).join().candidates().get(0).fit().entity().id())
+          .as("%s", limit)
           .isEqualTo(entityOf("rival7-7"));
     }
   }

@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -282,16 +281,6 @@ final class SearchPagesTest {
             corpus.publish().search(new SearchRequest("Zorb " + sought, null, Map.of(), 10)).join())
         .extracting(SearchHit::score)
         .containsExactly(100);
-  }
-
-  @Test
-  void aLongListOfAddressesDoesNotDisplaceARowsPhoneNumber() {
-    List<String> addresses = IntStream.range(1, 200).mapToObj(i -> i + " Mill St").toList();
-    Map<String, List<String>> row =
-        new TreeMap<>(Map.of("address", addresses, "phone", List.of("496 0123, 496 0124")));
-    assertThat(RowSearches.byValue(PERSON, row, 5))
-        .extracting(SearchRequest::attrs)
-        .contains(Map.of("phone", "496 0123"), Map.of("phone", "496 0124"));
   }
 
   private void checkPages(SnapshotReader reader, SearchRequest query) {

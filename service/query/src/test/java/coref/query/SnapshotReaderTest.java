@@ -165,7 +165,7 @@ class SnapshotReaderTest {
                   .mapToInt(
                       m ->
                           SearchName.of(query.name(), m.type())
-                              .score(SearchName.of(m.name(), m.type())))
+                              .score(SearchName.of(m.name(), m.type()), m.type()))
                   .max()
                   .orElseThrow();
           if (score != SearchName.NO_MATCH

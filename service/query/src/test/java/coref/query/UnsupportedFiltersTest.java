@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.common.BadInputException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,20 @@ final class UnsupportedFiltersTest {
     "filing_date, >2019-01-01, range",
     "appointed_on, before 2019, range",
     "birth_date, 1970s, range",
+    "birth_date, 1970-01-01 to 1980-12-31, range",
+    "birth_date, 1970+, range",
+    "birth_date, from 1970, range",
+    "birth_date, gte:1970, range",
+    "birth_date, ~1974, range",
+    "birth_date, 1970-, range",
+    "birth_date, -1970, range",
+    "birth_date, to 1970, range",
+    "birth_date, pre-1970, range",
+    "birth_date, [1970 TO *], range",
+    "birth_date, 1970 onwards, range",
+    "birth_date, NOT 1970, range",
+    "birth_date, !1970, range",
+    "birth_date, ab 01.01.1970, range",
     "birth_date, 197*, range"
   })
   void aFilterThatCannotWorkIsRefusedWithItsReason(String key, String value, String reason) {
@@ -41,12 +56,7 @@ final class UnsupportedFiltersTest {
     "doc, d17, field of a mention",
     "type, Person, field of a mention",
     "birth_date, 1970-1980, range",
-    "birth_date, 1970-01-01 to 1980-12-31, range",
     "birth_date, 1970-80, range",
-    "birth_date, 1970+, range",
-    "birth_date, from 1970, range",
-    "birth_date, gte:1970, range",
-    "birth_date, ~1974, range",
     "city, Leeds|York, alternatives",
     "city, Leeds OR York, alternatives",
     "city, !York, negations",
@@ -75,6 +85,14 @@ final class UnsupportedFiltersTest {
     "birth_date, 1971; 1972",
     "birth_date, 19.04.1971",
     "birth_date, 1971-12",
+    "birth_date, 9th April 1971",
+    "birth_date, 9 de abril de 1971",
+    "birth_date, 9 апреля 1971 г.",
+    "birth_date, 1971年4月9日",
+    "birth_date, 9.IV.1971",
+    "birth_date, 1971-04-09T00:00:00+01:00",
+    "birth_date, Fri Apr 09 00:00:00 GMT 1971",
+    "birth_date, -23241600000",
     "birth_date, 1970..1980",
     "filed, 2019-01..2019-06-15",
     "city, Portland OR",
@@ -94,5 +112,18 @@ final class UnsupportedFiltersTest {
               UnsupportedFilters.checkEmptyResult(Map.of(key, value));
             })
         .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource({">70, 70", "<70, 70", "70.., 70", "70+, 70", "!Leeds, Leeds", "Lee*, Lee"})
+  void anOperatorIsRefusedUnlessAStoredValueHasIt(String sought, String bare) {
+    Map<String, String> attrs = Map.of("band", sought);
+    UnsupportedFilters.checkOperators(attrs, resultsWith(sought));
+    assertThatThrownBy(() -> UnsupportedFilters.checkOperators(attrs, resultsWith(bare)))
+        .isInstanceOf(BadInputException.class);
+  }
+
+  private static List<SearchPage.Result> resultsWith(String band) {
+    return List.of(new SearchPage.Result(null, List.of(new SearchPage.Reason("band", band, 1))));
   }
 }

@@ -57,14 +57,16 @@ public final class MatchCommand implements Callable<Integer> {
   @Option(
       names = "--limit",
       paramLabel = "N",
-      description = "The most matches of a row. By default 5.")
-  int limit = Screener.DEFAULT_MATCHES;
+      description = "The most matches of a row. By default 5, or up to 20 with strong evidence.")
+  Integer limit;
 
   private MatchWriter writer;
 
   @Override
   public Integer call() throws IOException {
-    OptionChecks.check("--limit", limit, 1, Screener.MAX_MATCHES);
+    if (limit != null) {
+      OptionChecks.check("--limit", limit, 1, Screener.MAX_MATCHES);
+    }
     if (out.toString().toLowerCase(Locale.ROOT).matches(".*\\.(parquet|xlsx|gz|zip)")) {
       throw new BadInputException(
           "--out cannot be written in that format; end its name in .ndjson, .csv or .tsv.");

@@ -25,7 +25,9 @@ final class MatchWriter implements MatchClient.AnswerConsumer {
           "size",
           "confidence",
           "name_score",
-          "sources");
+          "sources",
+          "matched",
+          "incomplete");
 
   private final Writer out;
 
@@ -34,6 +36,7 @@ final class MatchWriter implements MatchClient.AnswerConsumer {
 
   private long rows;
   private long matched;
+  private long incomplete;
 
   /** The end of the file's name says which format it has. */
   MatchWriter(Writer out, String fileName) throws IOException {
@@ -50,6 +53,7 @@ final class MatchWriter implements MatchClient.AnswerConsumer {
     JsonNode matches = answer.path("matches");
     rows++;
     matched += matches.isEmpty() ? 0 : 1;
+    incomplete += answer.has("incomplete") ? 1 : 0;
     if (separator == null) {
       out.write(answer + "\n");
       return;
@@ -64,14 +68,25 @@ final class MatchWriter implements MatchClient.AnswerConsumer {
                   .map(field -> match.at(field).asText()));
       String sources =
           match.at("/entity/sources").propertyStream().map(Map.Entry::getKey).collect(joining(";"));
+      String reasons =
+          match
+              .path("matched")
+              .valueStream()
+              .map(reason -> reason.path("key").asText() + "=" + reason.path("value").asText(""))
+              .collect(joining(";"));
       out.write(
-          Stream.concat(cells, Stream.of(sources))
+          Stream.concat(cells, Stream.of(sources, reasons, answer.path("incomplete").asText()))
               .map(SpreadsheetCells::inert)
               .collect(joining(separator, "", "\n")));
     }
   }
 
   String summary() {
-    return "Screened %d rows; %d have a candidate.".formatted(rows, matched);
+    String summary = "Screened %d rows; %d have a candidate.".formatted(rows, matched);
+    return incomplete == 0
+        ? summary
+        : summary
+            + " %d may lack one, and are not cleared: \"incomplete\" says why."
+                .formatted(incomplete);
   }
 }

@@ -3,6 +3,7 @@ package coref.model.features;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.model.dates.DateLayout;
+import coref.model.dates.DatePeriod;
 import coref.model.dates.FeedDateOrders;
 import coref.model.mentions.Mention;
 import java.util.HashMap;
@@ -54,9 +55,13 @@ public record ReadingRules(
   private static final Set<String> USUAL_PLACEHOLDERS =
       Set.of("1900", "190001", "19000101", "18991230", "18991231", "17530101");
 
-  /** As {@link DateLayout#paddedDigits}. Null if it cannot be read or is a placeholder. */
+  /**
+   * As {@link DateLayout#paddedDigits}. Null if it cannot be read, or is a placeholder or a period.
+   */
   String birthDate(String text, Mention mention) {
-    return unlessPlaceholder(feedOrders.layoutOf(mention, dates).paddedDigits(text));
+    return DatePeriod.isPeriod(text)
+        ? null
+        : unlessPlaceholder(feedOrders.layoutOf(mention, dates).paddedDigits(text));
   }
 
   /** Whether the mention's birth date shows an order that the fit did not see in its feed. */

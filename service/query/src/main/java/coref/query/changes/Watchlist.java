@@ -138,8 +138,14 @@ public record Watchlist(SnapshotReader reader, long from) {
       return isQuiet(activity) && activity.successor() == EntityIds.NONE;
     }
 
-    boolean isUnknown() {
-      return ledNowhere() && !redirected && !ambiguous;
+    /** Whether its entity has ended since the first epoch. It may also have begun since. */
+    boolean hasEnded() {
+      return !isQuiet(activity) && activity.successor() != activity.entity();
+    }
+
+    /** An entity that has ended without a change began later too, and its id opens nothing. */
+    boolean isUnknown(boolean changed) {
+      return !ambiguous && ((ledNowhere() && !redirected) || (hasEnded() && !changed));
     }
   }
 
@@ -213,7 +219,11 @@ public record Watchlist(SnapshotReader reader, long from) {
     origins.stream()
         .filter(origin -> origin.ledNowhere() && origin.redirected)
         .forEach(origin -> changed.putIfAbsent(origin.id, Change.withoutEntity(origin.id)));
-    List<Long> unknown = origins.stream().filter(Origin::isUnknown).map(Origin::id).toList();
+    List<Long> unknown =
+        origins.stream()
+            .filter(it -> it.isUnknown(changed.containsKey(it.id)))
+            .map(Origin::id)
+            .toList();
     List<Long> doubtful = origins.stream().filter(Origin::ambiguous).map(Origin::id).toList();
     return forEach(doubtful, this::candidates)
         .thenApply(
@@ -357,6 +367,13 @@ public record Watchlist(SnapshotReader reader, long from) {
   }
 
   private CompletableFuture<Found> change(Origin origin, Logged log, int share) {
+    if (origin.hasEnded() && log.isEmpty()) {
+      // It had no mention to lose, so it has gained all that its id opens now.
+      return preview(origin.id)
+          .thenCompose(
+              now -> new RedirectedChange(this, share).read(origin.id, log, Optional.empty(), now))
+          .thenApply(change -> new Found(change, null));
+    }
     if (!origin.redirected) {
       return log.isEmpty()
           ? completedFuture(new Found(Optional.empty(), null))

@@ -6,6 +6,8 @@ import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import coref.query.names.NameSpelling;
 import coref.query.names.TypeBit;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +33,7 @@ public record EntityPreview(
 
   /** With the name and the attributes that it lacks taken from these mentions of its own. */
   public EntityPreview completedBy(List<Mention> mentions) {
-    NameSpelling shown =
-        name.isEmpty() ? NameSpelling.of(mentions.get(0)) : new NameSpelling(type, name);
+    NameSpelling shown = name.isEmpty() ? commonestIn(mentions) : new NameSpelling(type, name);
     List<PreviewAttribute> best = PreviewAttribute.of(attrs);
     for (Mention mention : mentions) {
       PreviewAttribute.of(MentionAttributes.of(mention))
@@ -40,6 +41,11 @@ public record EntityPreview(
     }
     return new EntityPreview(
         id, shown.type(), shown.text(), size, PreviewAttribute.toMap(best), sources, false);
+  }
+
+  private static NameSpelling commonestIn(List<Mention> mentions) {
+    List<NameSpelling> names = mentions.stream().map(NameSpelling::of).toList();
+    return Collections.max(names, Comparator.comparingInt(it -> Collections.frequency(names, it)));
   }
 
   public void writeTo(ByteWriter out) {

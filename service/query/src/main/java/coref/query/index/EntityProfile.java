@@ -25,9 +25,9 @@ import java.util.Map;
  * shows, and the {@link TermCounts} by which a search is narrowed.
  *
  * <p>Spellings and values are counted by their hashes, and only those that are shown are kept as
- * text, beside the {@link NameSpellings}. Another one takes over when a mention brings it and it
- * then has the higher count. Different texts may share a hash, so each that is shown has a count of
- * its own, and goes when no mention is known to have it any more.
+ * text, beside the {@link NameSpellings}. Another one takes over if it has the higher count when a
+ * mention brings it or, of those, when mentions leave. Different texts may share a hash, so each
+ * that is shown has a count of its own, and goes when no mention is known to have it any more.
  */
 public final class EntityProfile {
 
@@ -160,6 +160,9 @@ public final class EntityProfile {
       dropUnheld(contributions);
       chooseShown(contributions);
       countSpellings(contributions);
+      if (contributions.stream().anyMatch(mentions -> mentions.mentions() < 0)) {
+        spellings.forEach(this::showIfBetter);
+      }
       incomplete |= PreviewAttribute.showsLess(previewAttributes, before);
       if (newTerms != null) {
         EntityTerms.of(entity, newTerms, longLists.size())
@@ -245,6 +248,14 @@ public final class EntityProfile {
     previewAttributes.sort(PreviewAttribute.ORDER);
     previewAttributes =
         previewAttributes.subList(0, Math.min(previewAttributes.size(), PreviewAttribute.SHOWN));
+  }
+
+  private void showIfBetter(String text, long holders) {
+    NameSpelling rival = new NameSpelling(shown.type(), text);
+    if (isBetter(rival)) {
+      shown = rival;
+      shownHolders = holders;
+    }
   }
 
   /** Between spellings that are used equally often, the longer says more. */

@@ -10,13 +10,18 @@ import coref.dataflow.Sharding;
 import coref.inference.schema.IndexTables;
 import coref.model.features.NameWords;
 import coref.model.mentions.Mention;
+import coref.query.index.NameIndexKey.PrefixRange;
 import coref.query.names.LetterPairs;
+import coref.query.names.NameSound;
 import coref.query.names.SearchName;
 import coref.query.names.TypeBit;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,20 +31,30 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Every name that a mention has, under each of its {@link NameIndexKey}s, for finding similar
- * names. A row has a line for each name under its key: the name's other words, and after a tab how
- * many orders of its words lead here, if more than one. A name goes with its last mention.
+ * Every name that a mention has, under each of its {@link NameAnchors}, for finding similar names.
+ * A row has a line for each name under its key: the name's other words, and after a tab how many
+ * orders of its words lead here, if more than one. A name goes with its last mention.
  */
 public final class FuzzyNameIndex {
 
-  /** The most rows that one scan reads. Past it, variants of a very common name go unseen. */
-  private static final int MAX_SCANNED = 2048;
+  /** A word with at most so many rows is read whole, which spares the probes for typos. */
+  private static final int MAX_BROWSED = 2048;
 
-  /** The same for names with the right consonants and other vowels, which are dearer to score. */
-  private static final int MAX_SCANNED_BY_SOUND = 256;
+  /** The same for a sound, whose rows are dearer to score. */
+  private static final int MAX_BROWSED_BY_SOUND = 96;
 
-  /** The same when a list is screened, which asks for thousands of names at once. */
-  private static final int MAX_SCREENED = 256;
+  /** The most rows of a range among which the nearest names are sought. */
+  private static final int MAX_COMPARED = 256;
+
+  /** A name with its spaces elsewhere is about as long. */
+  private static final int MAX_EXTRA_LETTERS = 6;
+
+  /**
+   * The keys of the lists of some names, with their scores.
+   *
+   * @param complete false if a range had more rows than could be read
+   */
+  public record Similar(Long2IntMap scores, boolean complete) {}
 
   private FuzzyNameIndex() {}
 
@@ -57,12 +72,15 @@ public final class FuzzyNameIndex {
    */
   static void send(
       SearchName name, Mention.Type type, int change, Sharding sharding, Exchange exchange) {
-    for (NameIndexKey indexKey : NameIndexKey.keysToIndex(name, sharding)) {
-      Entry entry = new Entry(indexKey.rest(name), change);
-      for (int place : indexKey.prefixes(name, type)) {
-        exchange.send(Entry.CHANNEL, indexKey.partOf(place).key(place, name.key(type)), entry);
-      }
-    }
+    NameAnchors.forEachPlace(
+        name,
+        type,
+        sharding,
+        (anchor, place) ->
+            exchange.send(
+                Entry.CHANNEL,
+                anchor.key(place, name.key(type)),
+                new Entry(anchor.rest(name), change)));
   }
 
   static void receive(Shard shard, Exchange exchange) {
@@ -100,21 +118,14 @@ public final class FuzzyNameIndex {
     return entries;
   }
 
-  /** The names under the anchor that are like this one: the keys of their lists, with scores. */
-  public static Long2IntMap findSimilar(
-      RowReader rows, NameIndexKey indexKey, SearchName name, Set<Mention.Type> types) {
+  /** The names under the anchor that are like this one. It reads {@code most} rows of a range. */
+  public static Similar findSimilar(
+      RowReader rows, NameIndexKey anchor, SearchName name, Set<Mention.Type> types, int most) {
     SimilarNameFinder finder =
-        new SimilarNameFinder(rows, indexKey, name, types, new Long2IntOpenHashMap());
-    indexKey.rangesLike(name).forEach(finder::scan);
-    // A typo may be anywhere in a word, so try the whole anchor. Most are short enough for that.
-    List<String> partners = indexKey.otherWords(name);
-    List<String> like = partners.stream().flatMap(it -> NameWords.synonyms(it).stream()).toList();
-    if (indexKey.isSound()) {
-      finder.scan(NameIndexKey.PrefixRange.everywhere(List.of()), MAX_SCANNED_BY_SOUND);
-    } else if (!like.isEmpty() && !finder.scan(NameIndexKey.PrefixRange.everywhere(like))) {
-      partners.forEach(partner -> NameIndexKey.rangesOfTypos(partner).forEach(finder::scan));
-    }
-    return finder.scores;
+        new SimilarNameFinder(
+            rows, anchor, name, types, new Long2IntOpenHashMap(), new HashMap<>());
+    boolean complete = anchor.isSound() ? finder.readSound(most) : finder.readLetters(most);
+    return new Similar(finder.scores, complete);
   }
 
   /**
@@ -122,13 +133,13 @@ public final class FuzzyNameIndex {
    * one's, however unlike they are. Under a common word, only those that have a like partner.
    */
   public static List<SearchName> findNearest(
-      RowReader rows, NameIndexKey indexKey, SearchName name, Mention.Type type, int most) {
+      RowReader rows, NameIndexKey indexKey, SearchName name, Set<Mention.Type> types, int most) {
     record Near(long key, String rest, double dice) {}
     LetterPairs sought = LetterPairs.of(indexKey.rest(name));
     List<Near> found = new ArrayList<>();
     RowReader.Visitor collector =
         (key, row) -> {
-          if (TypeBit.in(key) == type) {
+          if (types.contains(TypeBit.in(key))) {
             decode(row)
                 .forEach(
                     entry ->
@@ -142,16 +153,15 @@ public final class FuzzyNameIndex {
           }
           return true;
         };
-    if (!scan(
-        rows, indexKey, NameIndexKey.PrefixRange.everywhere(List.of()), MAX_SCREENED, collector)) {
-      indexKey
-          .rangesLike(name)
-          .forEach(range -> scan(rows, indexKey, range, MAX_SCREENED, collector));
+    if (!scan(rows, indexKey, PrefixRange.everywhere(List.of()), MAX_COMPARED, collector)) {
+      NameAnchors.rangesLike(indexKey, name)
+          .forEach(range -> scan(rows, indexKey, range, MAX_COMPARED, collector));
     }
     found.sort(Comparator.comparingDouble(near -> -near.dice));
     Map<Long, SearchName> nearest = new LinkedHashMap<>();
     for (int i = 0; i < found.size() && nearest.size() < most; i++) {
       SearchName other = indexKey.name(found.get(i).rest);
+      Mention.Type type = TypeBit.in(found.get(i).key);
       if (NameIndexKey.isKeyOf(found.get(i).key, other.key(type))) {
         nearest.putIfAbsent(other.key(type), other);
       }
@@ -163,7 +173,7 @@ public final class FuzzyNameIndex {
   private static boolean scan(
       RowReader rows,
       NameIndexKey indexKey,
-      NameIndexKey.PrefixRange range,
+      PrefixRange range,
       int mostOfEachPart,
       RowReader.Visitor visitor) {
     if (!indexKey.has(range)) {
@@ -179,18 +189,48 @@ public final class FuzzyNameIndex {
     return seen[0] < most;
   }
 
+  /** {@code isLike} remembers which of the stored words are like one of the name's. */
   private record SimilarNameFinder(
       RowReader rows,
       NameIndexKey indexKey,
       SearchName name,
       Set<Mention.Type> types,
-      Long2IntMap scores) {
-    /** Returns whether it read the whole range. */
-    boolean scan(NameIndexKey.PrefixRange range) {
-      return scan(range, MAX_SCANNED);
+      Long2IntMap scores,
+      Map<String, Boolean> isLike) {
+    /** Returns whether it read all that it had to, as the next methods do. */
+    boolean readLetters(int most) {
+      boolean complete = scan(NameAnchors.rangesLike(indexKey, name), most);
+      // A typo may be anywhere in a word, so try the whole anchor. Most are short enough for that.
+      List<String> partners = NameAnchors.partners(indexKey, name);
+      List<String> like = partners.stream().flatMap(it -> NameWords.synonyms(it).stream()).toList();
+      if (!like.isEmpty() && !scan(PrefixRange.everywhere(like), MAX_BROWSED)) {
+        for (String partner : partners) {
+          complete &= scan(NameIndexKey.rangesOfTypos(partner), most);
+        }
+      }
+      return complete;
     }
 
-    boolean scan(NameIndexKey.PrefixRange range, int most) {
+    boolean readSound(int most) {
+      // The ranges of a query of two words leave nothing out.
+      boolean browses = !indexKey.isSoundOfPair() || name.tellingWords().size() > 2;
+      if ((browses && scan(PrefixRange.everywhere(List.of()), MAX_BROWSED_BY_SOUND))
+          || scan(NameAnchors.rangesLike(indexKey, name), most)) {
+        return true;
+      }
+      scan(NameAnchors.rangesOfSyllables(indexKey, name), most);
+      return false;
+    }
+
+    private boolean scan(Collection<PrefixRange> ranges, int most) {
+      boolean complete = true;
+      for (PrefixRange range : ranges) {
+        complete &= scan(range, most);
+      }
+      return complete;
+    }
+
+    private boolean scan(PrefixRange range, int most) {
       return FuzzyNameIndex.scan(
           rows,
           indexKey,
@@ -204,11 +244,43 @@ public final class FuzzyNameIndex {
           });
     }
 
-    private void score(long key, String rest, NameIndexKey.PrefixRange range) {
+    /** Most names of a sound are strangers, and have the same few words, so this is far cheaper. */
+    private boolean mayMatchBySound(SearchName other) {
+      int like = 0;
+      for (String word : other.words()) {
+        like += isLike.computeIfAbsent(word, name::hasWordLike) ? 1 : 0;
+      }
+      int words = name.majorWords().size();
+      if (like >= Math.min(2, words) || (!indexKey.isSoundOfPair() && sharesWord(other))) {
+        return true;
+      }
+      // Words may be run together, which under a pair is only that of an Arabic prefix.
+      return indexKey.isSoundOfPair()
+          ? like > 0 && name.words().stream().anyMatch(NameSound::beginsWithPrefix)
+          : other.majorWords().size() != words
+              && Math.abs(lettersOf(other) - lettersOf(name)) <= MAX_EXTRA_LETTERS;
+    }
+
+    /** Also as an abbreviation. */
+    private boolean sharesWord(SearchName other) {
+      return other.words().stream()
+          .anyMatch(word -> !Collections.disjoint(NameWords.synonyms(word), name.words()));
+    }
+
+    private static int lettersOf(SearchName name) {
+      int letters = 0;
+      for (String word : name.words()) {
+        letters += NameWords.MINOR.contains(word) || NameWords.isParticle(word) ? 0 : word.length();
+      }
+      return letters;
+    }
+
+    private void score(long key, String rest, PrefixRange range) {
       if (range.accepts(rest)) {
         SearchName other = indexKey.name(rest);
-        int score = name.score(other, indexKey.isSound());
         Mention.Type type = TypeBit.in(key);
+        boolean mayMatch = !indexKey.isSound() || mayMatchBySound(other);
+        int score = mayMatch ? name.score(other, type, indexKey.isSound()) : SearchName.NO_MATCH;
         if (score != SearchName.NO_MATCH && NameIndexKey.isKeyOf(key, other.key(type))) {
           scores.mergeInt(NamePostingList.keyOf(other, type), score, Math::max);
         }

@@ -4,33 +4,49 @@ import coref.model.features.NameWords;
 import coref.model.text.Romanization;
 import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * How a whole name sounds, whatever its spaces, abbreviations and romanization. Each form starts
- * where it sorts first, so that it is the same with the family name in front or behind.
+ * How a whole name or a pair of its words sounds, by their {@link ConsonantCode}, whatever their
+ * abbreviations and romanization. It is the same with the family name in front or behind. That of a
+ * whole name is also the same wherever its spaces are, and so is much commoner.
  *
  * @param consonants alike for "Mohammed Al-Khatib" and the Arabic script's "mhmd al khtyb"
  * @param syllables also tells where the vowels are, and so divides the names of the same consonants
  */
 public record NameSound(String consonants, String syllables) {
+  /** Of one name or pair. Only words with many ambiguous letters have more. */
+  private static final int MAX_READINGS = 16;
+
+  /** "Abdelrahman" and "Abdurrahman" may be filed as "Abd al-Rahman". */
+  private static final Pattern SERVANT_OF = Pattern.compile("abd[aeiou]+l?(\\w{3,})");
+
   /**
    * With its particles, and also without them. A name with digits also has one as it is written.
+   *
+   * @param sought whether it is a query's, which has rarer readings too
    */
-  static List<NameSound> of(SearchName name) {
-    StringBuilder all = new StringBuilder();
-    StringBuilder bare = new StringBuilder();
+  public static Set<NameSound> ofWhole(SearchName name, boolean sought) {
+    List<String> all = new ArrayList<>();
+    List<String> bare = new ArrayList<>();
     StringBuilder numbered = new StringBuilder();
     List<String> words = name.words();
     for (int i = 0; i < words.size(); i++) {
       String word = words.get(i);
       if (name.majorWords().contains(word)) {
-        String full = NameWords.writtenOut(word);
-        all.append(full);
+        all.add(NameWords.writtenOut(word));
         numbered.append(word);
-        bare.append(NameWords.isParticle(word) ? "" : full);
+        if (!NameWords.isParticle(word)) {
+          bare.add(NameWords.writtenOut(word));
+        }
       } else if (isLetter(words, i) && (isLetter(words, i - 1) || isLetter(words, i + 1))) {
-        all.append(word); // "A.B.C." may be written "ABC".
+        // "A.B.C." may be written "ABC".
+        all.add(
+            isLetter(words, i - 1) && !all.isEmpty() ? all.remove(all.size() - 1) + word : word);
         numbered.append(word);
       } else if (hasDigit(words, i) && !hasDigit(words, i - 1) && !hasDigit(words, i + 1)) {
         numbered.append(word); // "7 Eleven" may be written "7Eleven", but "9-11" is not 911.
@@ -38,26 +54,80 @@ public record NameSound(String consonants, String syllables) {
         numbered.append(word); // In "AB 12" it is no legal form.
       }
     }
-    if (!WordNormalizer.hasDigit(numbered.toString())) {
-      numbered.setLength(0);
+    Set<NameSound> sounds = new LinkedHashSet<>();
+    // The rarer readings of several words are left to their pairs.
+    add(all, sought && all.size() == 1, sounds);
+    if (!bare.equals(all)) {
+      add(bare, sought && bare.size() == 1, sounds);
     }
-    List<NameSound> sounds = new ArrayList<>(2);
-    if (!all.isEmpty() && all.chars().allMatch(NameSound::isLetterOrDigit)) {
-      sounds.add(ofLetters(all.toString()));
-      for (StringBuilder letters : List.of(bare, numbered)) {
-        if (!letters.isEmpty() && letters.compareTo(all) != 0) {
-          NameSound other = ofLetters(letters.toString());
-          if (!sounds.contains(other)) {
-            sounds.add(other);
-          }
+    if (WordNormalizer.hasDigit(numbered.toString())) {
+      add(List.of(numbered.toString()), false, sounds);
+    }
+    if (sought && all.size() > 1) {
+      add(List.of(String.join("", all)), false, sounds);
+    }
+    return sounds;
+  }
+
+  /** None if a word has other characters than Latin letters and digits. */
+  public static Set<NameSound> ofPair(String one, String two, boolean sought) {
+    Set<NameSound> sounds = new LinkedHashSet<>();
+    if (ConsonantCode.canRead(one) && ConsonantCode.canRead(two)) {
+      List<String> seconds = ConsonantCode.readings(NameWords.writtenOut(two), sought);
+      for (String first : ConsonantCode.readings(NameWords.writtenOut(one), sought)) {
+        for (int i = 0; i < seconds.size() && sounds.size() < MAX_READINGS; i++) {
+          String second = seconds.get(i);
+          addIfNew(
+              inOrder(ConsonantCode.withoutVowels(first), ConsonantCode.withoutVowels(second)),
+              inOrder(first, second),
+              sounds);
         }
       }
     }
     return sounds;
   }
 
-  private static boolean isLetterOrDigit(int c) {
-    return (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9');
+  private static String inOrder(String one, String two) {
+    return one.compareTo(two) < 0 ? one + " " + two : two + " " + one;
+  }
+
+  private static void addIfNew(String consonants, String syllables, Set<NameSound> sounds) {
+    if (sounds.stream().noneMatch(known -> known.consonants.equals(consonants))) {
+      sounds.add(new NameSound(consonants, syllables));
+    }
+  }
+
+  /**
+   * What an Arabic name may have in place of this word: the word without a part that is as often
+   * written apart, or with the part that stands before it.
+   */
+  public static List<String> otherDivisions(String word, List<String> words) {
+    List<String> others = new ArrayList<>(0);
+    Matcher servant = SERVANT_OF.matcher(word);
+    String bare = servant.matches() ? servant.group(1) : Romanization.withoutArticle(word);
+    if (!bare.equals(word)) {
+      others.add(bare);
+    }
+    int from = words.indexOf(word);
+    for (String joined = word; from > 0 && isPrefix(words.get(from - 1)); ) {
+      joined = words.get(--from) + joined;
+      others.add(joined);
+    }
+    return others;
+  }
+
+  /** Whether the word may be, or have, one of the parts that {@link #otherDivisions} moves. */
+  public static boolean beginsWithPrefix(String word) {
+    return word.startsWith("al") || word.startsWith("el") || word.startsWith("abd");
+  }
+
+  private static boolean isPrefix(String word) {
+    return word.equals("al") || word.equals("el") || (word.startsWith("abd") && word.length() < 7);
+  }
+
+  /** Equal for the words that sound alike, and for many others. */
+  public static int hashOf(String word) {
+    return ConsonantCode.steadyHash(NameWords.writtenOut(word));
   }
 
   private static boolean isLetter(List<String> words, int at) {
@@ -68,18 +138,26 @@ public record NameSound(String consonants, String syllables) {
     return at >= 0 && at < words.size() && WordNormalizer.hasDigit(words.get(at));
   }
 
-  private static NameSound ofLetters(String letters) {
-    // An "h" at the end is silent, and any word may come last.
-    String folded = Romanization.fold(letters).replace('h', 'a');
-    StringBuilder consonants = new StringBuilder(folded.length());
-    for (int i = 0; i < folded.length(); i++) {
-      char sound = folded.charAt(i);
-      // "f" also stands for "w", which may be a vowel. "c" stands for "j", which may be a "g".
-      if (sound != 'a' && sound != 'f') {
-        consonants.append(sound == 'c' ? 'k' : sound);
+  private static void add(List<String> words, boolean sought, Set<NameSound> sounds) {
+    List<String> readings = List.of("");
+    for (String word : words) {
+      if (!ConsonantCode.canRead(word)) {
+        return;
       }
+      List<String> longer = new ArrayList<>(readings.size());
+      for (String next : ConsonantCode.readings(word, sought)) {
+        for (int i = 0; i < readings.size() && longer.size() < MAX_READINGS; i++) {
+          longer.add(readings.get(i) + next);
+        }
+      }
+      readings = longer;
     }
-    return new NameSound(asRing(consonants.toString()), asRing(folded));
+    for (String reading : words.isEmpty() ? List.<String>of() : readings) {
+      String code = ConsonantCode.consonants(reading);
+      boolean endsInAffricate = code.startsWith("k") && code.endsWith("t");
+      String ring = asRing(endsInAffricate ? code.substring(0, code.length() - 1) : code);
+      addIfNew(ring, asRing(reading), sounds);
+    }
   }
 
   /** Without repeated letters, and rotated to where it sorts first. */

@@ -29,6 +29,11 @@ public record NameSpelling(Mention.Type type, String text) {
     return all;
   }
 
+  /** The distinct texts of {@link #allOf}. */
+  public static List<String> textsOf(Mention mention) {
+    return allOf(mention).stream().map(NameSpelling::text).distinct().toList();
+  }
+
   public static String shorten(String name) {
     if (name.length() <= MAX_LENGTH) {
       return name;

@@ -6,6 +6,7 @@ import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /**
  * One spelling for each of an entity's names, so that a search can show the name that matched
@@ -37,6 +38,11 @@ public final class NameSpellings {
 
   public List<String> texts() {
     return entries.stream().map(entry -> entry.text).toList();
+  }
+
+  /** Gives each text, and how many mentions are known to have it. */
+  public void forEach(ObjLongConsumer<String> action) {
+    entries.forEach(entry -> action.accept(entry.text, entry.holders));
   }
 
   /** In one update, those that leave have to come first: they may never have been counted. */

@@ -1,7 +1,6 @@
 package coref.query.names;
 
 import coref.dataflow.codec.Hashes;
-import coref.model.comparison.WordComparison;
 import coref.model.features.NameWords;
 import coref.model.mentions.Mention;
 import coref.model.text.EditDistance;
@@ -9,6 +8,7 @@ import coref.model.text.Homoglyphs;
 import coref.model.text.Romanization;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -24,17 +24,24 @@ public final class SearchName {
 
   public static final int NO_MATCH = 0;
 
+  /** What a word in another romanization costs. */
+  public static final int SOUND_COST = 16;
+
   private static final int MAX_WORDS = 32;
 
   /** A long can number all orders of this many words. */
   private static final int MAX_NUMBERED_WORDS = 15;
+
+  private static final int MAX_INITIALS = 2;
+
+  /** Among all the ways to run words together, one is often vaguely alike by chance. */
+  private static final double JOINED_DISTANCE = 0.4;
 
   private static final int MAX_TYPOS = 2;
   private static final int MINOR_WORD_COST = 2;
   private static final int SPELLING_COST = 4;
   private static final int EXTRA_WORD_COST = 8;
   private static final int TYPO_COST = 12;
-  private static final int SOUND_COST = 16;
   private static final int INITIAL_COST = 20;
 
   private final List<String> words;
@@ -42,7 +49,6 @@ public final class SearchName {
   // Each is worked out when it is first needed.
   private List<String> majorWords;
   private List<String> sorted;
-  private List<NameSound> sounds;
   private long hash;
 
   public SearchName(List<String> words) {
@@ -124,12 +130,13 @@ public final class SearchName {
     return majorWords;
   }
 
-  /** None if it has no letter or digit. */
-  public List<NameSound> sounds() {
-    if (sounds == null) {
-      sounds = NameSound.of(this);
-    }
-    return sounds;
+  /** The major words in the order of the spelling, without particles unless it has few others. */
+  public List<String> tellingWords() {
+    List<String> major = new ArrayList<>(words);
+    major.retainAll(majorWords());
+    List<String> telling = new ArrayList<>(major);
+    telling.removeIf(NameWords::isParticle);
+    return telling.size() < 2 ? major : telling;
   }
 
   /** The first of the major words in the spelling, or the last. */
@@ -144,12 +151,12 @@ public final class SearchName {
 
   /** Its first initial in the spelling, or "". */
   public String initial() {
-    for (String word : words) {
-      if (word.length() == 1) {
-        return word;
-      }
-    }
-    return "";
+    return initials().isEmpty() ? "" : initials().get(0);
+  }
+
+  /** Its first few distinct initials in the spelling. */
+  public List<String> initials() {
+    return words.stream().filter(it -> it.length() == 1).distinct().limit(MAX_INITIALS).toList();
   }
 
   private static boolean isMinor(String word) {
@@ -161,32 +168,41 @@ public final class SearchName {
    * Words are paired off: equal ones first, then other spellings, then by a typo, by sound, and by
    * an initial. Only one of the two names may have major words left over.
    */
-  public int score(SearchName other) {
-    List<String> mine = sounds().stream().map(NameSound::consonants).toList();
-    return score(other, other.sounds().stream().anyMatch(it -> mine.contains(it.consonants())));
+  public int score(SearchName other, Mention.Type type) {
+    return score(other, type, /* inOrder= */ true);
   }
 
-  /**
-   * Without {@code wholeName}, no words are run together or compared by sound. That is dear, and of
-   * use only for names that have this one's {@link #sounds} and the order of their words.
-   */
-  public int score(SearchName other, boolean wholeName) {
+  /** Words are run together only if the other name has them {@code inOrder}, or rotated. */
+  public int score(SearchName other, Mention.Type type, boolean inOrder) {
+    return score(other, type, inOrder, /* soundFirst= */ false);
+  }
+
+  private int score(SearchName other, Mention.Type type, boolean inOrder, boolean soundFirst) {
     WordPairing pairing = new WordPairing(words, other.words);
     int equal = pairing.pairOff(String::equals);
     int respelled = pairing.pairOff(SearchName::isSpelling);
-    respelled += wholeName ? pairing.pairOffJoined(String::equals) : 0;
+    respelled += inOrder ? pairing.pairOffJoined(String::equals) : 0;
+    int bySound = soundFirst ? pairing.pairOff(SearchName::soundAlike) : 0;
     int typos = pairing.pairOff(SearchName::isTypo);
-    int bySound =
-        wholeName
-            ? pairing.pairOff(SearchName::soundAlike)
-                + pairing.pairOffJoined(SearchName::soundAlike)
-            : 0;
+    if (typos > MAX_TYPOS && !soundFirst) {
+      // Another romanization often differs in one letter of each word.
+      return score(other, type, inOrder, /* soundFirst= */ true);
+    }
+    bySound += soundFirst ? 0 : pairing.pairOff(SearchName::soundAlike);
+    bySound += inOrder ? pairing.pairOffJoined((a, b) -> soundAlike(a, b, JOINED_DISTANCE)) : 0;
     int initials = pairing.pairOff(SearchName::isInitial);
     int myExtra = majorCount(words, pairing.mine());
     int theirExtra = majorCount(other.words, pairing.theirs());
-    if (equal + respelled + typos + bySound + initials == 0
+    // One word's sound says too little of a longer name.
+    if ((equal + respelled + typos + initials == 0 && bySound <= Math.min(1, myExtra + theirExtra))
         || typos > MAX_TYPOS
         || (myExtra > 0 && theirExtra > 0)) {
+      return NO_MATCH;
+    }
+    // "Sainsbury Stores" may mean "J Sainsbury", but "Maria Okafor" does not mean "J Okafor".
+    if (type == Mention.Type.PERSON
+        && ((theirExtra > 0 && hasOnlyUnpairedInitials(pairing.mine()))
+            || (myExtra > 0 && other.hasOnlyUnpairedInitials(pairing.theirs())))) {
       return NO_MATCH;
     }
     int extra = myExtra + theirExtra;
@@ -199,6 +215,24 @@ public final class SearchName {
             + initials * INITIAL_COST
             + minor * MINOR_WORD_COST;
     return Math.max(1, EXACT - cost - extra * EXTRA_WORD_COST);
+  }
+
+  /** Whether one of its words is this one, but for a typo or the romanization. */
+  public boolean hasWordLike(String other) {
+    for (String word : words) {
+      if (word.equals(other) || isTypo(word, other) || soundAlike(word, other)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it has one major word, and beside that initials of which none has a partner. */
+  private boolean hasOnlyUnpairedInitials(long paired) {
+    return majorWords().size() == 1
+        && !initials().isEmpty()
+        && IntStream.range(0, words.size())
+            .noneMatch(i -> words.get(i).length() == 1 && (paired >>> i & 1) == 1);
   }
 
   /** Whether they differ only by an abbreviation, or by how an umlaut is written. */
@@ -216,24 +250,15 @@ public final class SearchName {
   }
 
   private static boolean soundAlike(String a, String b) {
-    boolean lacksVowels = Romanization.lacksVowels(a) || Romanization.lacksVowels(b);
-    // Too many short words sound alike, unless one of them does not write its vowels.
-    return (Math.min(a.length(), b.length()) > 3 || lacksVowels)
-        && isLetters(a)
-        && isLetters(b)
-        && !isMinor(a)
-        && !isMinor(b)
-        && WordComparison.maySoundAlike(a, b)
-        && (lacksVowels || RomanizedWord.areSpelledAlike(a, b));
+    return soundAlike(a, b, 1);
   }
 
-  private static boolean isLetters(String word) {
-    for (int i = 0; i < word.length(); i++) {
-      if (word.charAt(i) < 'a' || word.charAt(i) > 'z') {
-        return false;
-      }
-    }
-    return true;
+  private static boolean soundAlike(String a, String b, double distance) {
+    return ConsonantCode.steadyHash(a) == ConsonantCode.steadyHash(b)
+        && Phonemes.distance(a, b, distance) <= distance
+        && !isMinor(a)
+        && !isMinor(b)
+        && (ConsonantCode.leadsTo(a, b) || ConsonantCode.leadsTo(b, a));
   }
 
   private static boolean isInitial(String a, String b) {

@@ -1,8 +1,9 @@
 package coref.query.names;
 
 import coref.model.features.NameWords;
-import coref.model.text.WordNormalizer;
+import coref.model.text.EditDistance;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -16,37 +17,37 @@ public final class WeightedName {
 
   private static final int MAX_JOINED = 3;
   private static final int MIN_BLEND = 5;
+  private static final int MIN_WITH_TYPO = 4;
 
   // How alike two words are, from 0 to 1.
   private static final double RESPELLED = 0.95;
-  private static final double SAME_CONSONANTS = 0.75;
+  private static final double BARELY_RESPELLED = 0.65;
+  private static final double TYPO = 0.8;
   private static final double BEGINNING = 0.6;
   private static final double INITIAL = 0.4;
   private static final double ACRONYM = 0.7;
   private static final double MIN_OF_WORDS = 0.5;
   private static final double MIN_OF_JOINED = 0.75;
+  private static final double MIN_SOUND_OF_JOINED = 0.85;
+
+  /** A {@linkplain Phonemes#distance distance} that a search no longer accepts. */
+  private static final double VAGUELY_ALIKE = 1.35;
 
   /** The name that is covered better counts for this much, since an alias is often a short form. */
   private static final double BETTER_SHARE = 0.6;
 
   /** A word, or a few in a row run together. {@code words} has a bit for each. */
-  private record Token(
-      String text, long words, String respelled, long consonants, LetterPairs pairs) {
+  private record Token(String text, long words, int steady, LetterPairs pairs) {
     static Token of(String text, long words) {
-      String respelled = RomanizedWord.respelled(text);
-      boolean letters = text.chars().allMatch(c -> c >= 'a' && c <= 'z');
-      return new Token(
-          text,
-          words,
-          respelled,
-          letters ? WordNormalizer.phoneticCode(text) : 0,
-          LetterPairs.of(respelled));
+      return new Token(text, words, ConsonantCode.steadyHash(text), LetterPairs.of(text));
     }
 
     boolean isJoined() {
       return Long.bitCount(words) > 1;
     }
   }
+
+  private record Pair(long mine, long theirs, double alike) {}
 
   private final SearchName name;
   private final double[] weights;
@@ -100,13 +101,25 @@ public final class WeightedName {
     }
     double[] mine = new double[weights.length];
     double[] theirs = new double[other.weights.length];
+    List<Pair> pairs = new ArrayList<>();
     for (Token one : tokens) {
       for (Token two : other.tokens) {
         double alike = one.isJoined() && two.isJoined() ? 0 : similarity(one, two);
         if (alike > 0) {
-          cover(mine, one.words, alike);
-          cover(theirs, two.words, alike);
+          pairs.add(new Pair(one.words, two.words, alike));
         }
+      }
+    }
+    // Each word has one partner at most, or "Guo" would be covered by "Guoping" too.
+    pairs.sort(Comparator.comparingDouble(pair -> -pair.alike));
+    long myPaired = 0;
+    long theirPaired = 0;
+    for (Pair pair : pairs) {
+      if ((pair.mine & myPaired) == 0 && (pair.theirs & theirPaired) == 0) {
+        cover(mine, pair.mine, pair.alike);
+        cover(theirs, pair.theirs, pair.alike);
+        myPaired |= pair.mine;
+        theirPaired |= pair.theirs;
       }
     }
     coverAcronyms(mine, other, theirs);
@@ -117,24 +130,36 @@ public final class WeightedName {
   }
 
   private static double similarity(Token one, Token two) {
-    if (one.respelled.equals(two.respelled)) {
-      return one.text.equals(two.text) ? 1 : RESPELLED;
+    if (one.text.equals(two.text)) {
+      return 1;
     }
     double alike = one.pairs.dice(two.pairs);
-    // A code of one consonant fits in a byte, and says too little.
-    if (one.consonants == two.consonants && one.consonants >>> Byte.SIZE != 0) {
-      alike = Math.max(alike, Math.min(SAME_CONSONANTS, alike + 1 - SAME_CONSONANTS));
-    }
+    double bySound = similarityOfSounds(one, two);
     if (one.isJoined() || two.isJoined()) {
-      return alike >= MIN_OF_JOINED && Math.abs(one.respelled.length() - two.respelled.length()) < 2
-          ? alike
-          : 0;
+      boolean asLong = Math.abs(one.text.length() - two.text.length()) < 2;
+      double best = Math.max(bySound >= MIN_SOUND_OF_JOINED ? bySound : 0, asLong ? alike : 0);
+      return best >= MIN_OF_JOINED ? best : 0;
     }
+    alike = Math.max(alike, bySound);
     int shorter = Math.min(one.text.length(), two.text.length());
+    if (shorter >= MIN_WITH_TYPO && EditDistance.between(one.text, two.text, 1) == 1) {
+      return Math.max(alike, TYPO);
+    }
     if (shorter != 2 && one.text.regionMatches(0, two.text, 0, shorter)) {
       return shorter == 1 ? INITIAL : Math.max(alike, BEGINNING);
     }
     return alike >= MIN_OF_WORDS ? alike : 0;
+  }
+
+  private static double similarityOfSounds(Token one, Token two) {
+    if (one.steady != two.steady) {
+      return 0;
+    }
+    double distance = Phonemes.distance(one.text, two.text, VAGUELY_ALIKE);
+    if (distance > 1) {
+      return distance <= VAGUELY_ALIKE ? MIN_OF_WORDS : 0;
+    }
+    return RESPELLED - distance * (RESPELLED - BARELY_RESPELLED);
   }
 
   /** Covers each word of the other name that is an acronym or a blend of this one's words. */

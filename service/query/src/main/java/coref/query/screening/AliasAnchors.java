@@ -2,6 +2,7 @@ package coref.query.screening;
 
 import coref.dataflow.Sharding;
 import coref.model.mentions.Mention;
+import coref.query.index.NameAnchors;
 import coref.query.index.NameIndexKey;
 import coref.query.names.SearchName;
 import coref.query.names.WeightedName;
@@ -11,7 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Where the name index may have a name's aliases. Each anchor is a question to one shard. */
+/** Where a name's aliases may be, beyond where a search looks. Each is a question to one shard. */
 final class AliasAnchors {
   private static final int MAX_WORDS = 4;
   private static final int MIN_ACRONYM = 3;
@@ -21,8 +22,7 @@ final class AliasAnchors {
   static Set<NameIndexKey> of(WeightedName reading, Mention.Type type, Sharding sharding) {
     SearchName name = reading.name();
     List<String> all = name.words();
-    Set<NameIndexKey> anchors = new LinkedHashSet<>(NameIndexKey.keysToSearch(name, sharding));
-    anchors.removeIf(anchor -> all.contains(anchor.text()));
+    Set<NameIndexKey> anchors = new LinkedHashSet<>();
     List<String> words =
         new ArrayList<>(
             name.majorWords().stream()
@@ -30,17 +30,6 @@ final class AliasAnchors {
                 .sorted(Comparator.comparingDouble(word -> -reading.weightOf(word)))
                 .limit(MAX_WORDS)
                 .toList());
-    // A shorter name in another romanization has no word in common with this one.
-    for (String leftOut : words.size() > 2 ? words : List.<String>of()) {
-      List<String> rest = new ArrayList<>(all);
-      rest.remove(leftOut);
-      anchors.addAll(NameIndexKey.keysOfSounds(new SearchName(rest)));
-    }
-    if (words.size() > 3) {
-      anchors.addAll(NameIndexKey.keysOfSounds(new SearchName(all.subList(0, 2))));
-      anchors.addAll(
-          NameIndexKey.keysOfSounds(new SearchName(List.of(all.get(0), all.get(all.size() - 1)))));
-    }
     boolean company = type == Mention.Type.COMPANY;
     if (words.size() > 1) {
       // A company's first words are often run together, and a person's last.
@@ -49,11 +38,11 @@ final class AliasAnchors {
     }
     if (company && reading.acronym().length() >= MIN_ACRONYM) {
       words.add(reading.acronym());
-      anchors.addAll(NameIndexKey.keysOfSounds(new SearchName(List.of(reading.acronym()))));
+      anchors.addAll(NameAnchors.soundsToSearch(new SearchName(List.of(reading.acronym()))));
     }
     words.forEach(word -> anchors.addAll(NameIndexKey.allParts(word, sharding)));
     if (company) {
-      anchors.addAll(NameIndexKey.ofLoneWordsBeginningLike(name.outerWord(true), sharding));
+      anchors.addAll(NameAnchors.ofLoneWordsBeginningLike(name.outerWord(true), sharding));
     }
     return anchors;
   }

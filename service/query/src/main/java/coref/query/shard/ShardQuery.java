@@ -21,7 +21,6 @@ interface ShardQuery<A> {
     POSTINGS(PostingsQuery::readFrom),
     NAME_BEARERS(NameBearersQuery::readFrom),
     ENTITY_OF_MENTION(EntityOfMentionQuery::readFrom),
-    NEAREST_NAMES(NearestNamesQuery::readFrom),
     SIMILAR_NAMES(SimilarNamesQuery::readFrom),
     ENTITY_PREVIEW(EntityPreviewQuery::readFrom),
     CONFLICTS(ConflictsQuery::readFrom),

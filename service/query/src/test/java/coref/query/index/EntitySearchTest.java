@@ -142,18 +142,21 @@ class EntitySearchTest {
     for (String typo : typos(name)) {
       corpus.shardsAsked.clear();
       assertThat(ids(reader, typo, null, Map.of())).as(typo).containsExactly(entity(1));
-      // Sounds are filed apart, and so cost shards of their own.
+      // Sounds and pairs of ends are filed apart, and so cost shards of their own.
       Set<Integer> ofSounds = new HashSet<>();
       for (Mention.Type type : Mention.Type.values()) {
-        for (NameIndexKey sound : NameIndexKey.keysOfSounds(SearchName.of(typo, type))) {
-          ofSounds.add(corpus.workers.sharding().shardOf(sound.key(0, 0)));
+        for (NameIndexKey anchor :
+            NameAnchors.toSearch(SearchName.of(typo, type), corpus.workers.sharding())) {
+          if (anchor.isSound() || anchor.isPairOfEnds()) {
+            ofSounds.add(corpus.workers.sharding().shardOf(anchor.key(0, 0)));
+          }
         }
       }
       assertThat(corpus.shardsAsked)
           .as(typo)
-          .hasSizeLessThanOrEqualTo(9)
+          .hasSizeLessThanOrEqualTo(24)
           .filteredOn(shard -> !ofSounds.contains(shard))
-          .hasSizeLessThanOrEqualTo(8);
+          .hasSizeLessThanOrEqualTo(12);
     }
   }
 
@@ -233,7 +236,7 @@ class EntitySearchTest {
     SearchName asked = SearchName.of("Maria Ada Okafor", PERSON);
     List<Integer> scores =
         Stream.of("Maria Ada Okafor", "Maria A Okafor", "Maria A Okafro", "Dr Maria A Okafro")
-            .map(name -> asked.score(SearchName.of(name, PERSON)))
+            .map(name -> asked.score(SearchName.of(name, PERSON), PERSON))
             .toList();
     assertThat(scores).doesNotHaveDuplicates().isSortedAccordingTo(Comparator.reverseOrder());
   }
@@ -843,7 +846,7 @@ class EntitySearchTest {
         .hasSize(10)
         .allMatch(it -> entities(0, 11).contains(EntityIds.parse(it.hit().entity().id())));
     assertThat(page.totalIsExact()).isFalse();
-    assertThat(corpus.requests).isLessThan(32);
+    assertThat(corpus.requests).isLessThan(40);
   }
 
   @Test

@@ -63,8 +63,8 @@ final class SearchNameTest {
       String one, String other, boolean alike) {
     SearchName mine = SearchName.of(one, Mention.Type.PERSON);
     SearchName theirs = SearchName.of(other, Mention.Type.PERSON);
-    assertThat(mine.score(theirs) > SearchName.NO_MATCH).isEqualTo(alike);
-    assertThat(theirs.score(mine) > SearchName.NO_MATCH).isEqualTo(alike);
+    assertThat(mine.score(theirs, Mention.Type.PERSON) > SearchName.NO_MATCH).isEqualTo(alike);
+    assertThat(theirs.score(mine, Mention.Type.PERSON) > SearchName.NO_MATCH).isEqualTo(alike);
   }
 
   @ParameterizedTest
@@ -131,7 +131,7 @@ final class SearchNameTest {
                 name -> Stream.of(Mention.Type.values()).map(type -> SearchName.of(name, type)))
             .mapToLong(name -> Hashes.of(name.words().toString()))
             .reduce(terms, Hashes::of);
-    assertThat(hash).isEqualTo(-2574683675664174293L);
+    assertThat(hash).isEqualTo(-477016330984160960L);
   }
 
   private static Stream<String> listed(String... lists) {

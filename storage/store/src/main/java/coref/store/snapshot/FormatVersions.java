@@ -33,7 +33,7 @@ public record FormatVersions(
 
   // When a derived table changes, set its family's number to one above the higher of these two.
   private static final int GENERATIONS = 16;
-  private static final int DIRECTORY = 17;
+  private static final int DIRECTORY = 18;
 
   /** {@code SearchNameTest} keeps it true. It changes with ICU's transliterations, too. */
   private static final long WORDS = -1641794256829684097L;

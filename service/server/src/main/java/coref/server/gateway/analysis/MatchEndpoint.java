@@ -10,8 +10,10 @@ import coref.model.mentions.Mention;
 import coref.query.CompletableFutures;
 import coref.query.SnapshotReader;
 import coref.query.names.NameSpelling;
+import coref.query.screening.Candidate;
 import coref.query.screening.Screener;
-import coref.query.screening.Screener.Match;
+import coref.query.screening.Shortlist;
+import coref.query.screening.Shortlist.Limit;
 import coref.query.transport.BatchingTransport;
 import coref.query.transport.ShardTransport;
 import coref.server.gateway.backend.SnapshotSelector;
@@ -56,7 +58,10 @@ public record MatchEndpoint(
   private static final long MATCH_BYTES = 300;
 
   public CompletableFuture<ApiResponse> post(ApiRequest request) {
-    int limit = request.limit(Screener.DEFAULT_MATCHES, Screener.MAX_MATCHES);
+    Limit limit =
+        request.parameter("limit") == null
+            ? Screener.DEFAULT_LIMIT
+            : Limit.of(request.limit(Screener.DEFAULT_LIMIT.usual(), Screener.MAX_MATCHES));
     Set<String> sources = QueryEndpoints.sources(request);
     return uploads
         .receiveSmall(request, ApiConstants.MAX_MATCH_BYTES)
@@ -106,8 +111,8 @@ public record MatchEndpoint(
   }
 
   private CompletableFuture<ApiResponse> answer(
-      ApiRequest request, Manifest snapshot, List<Mention> rows, int limit, Set<String> sources) {
-    request.memory().prepay(MATCH_BYTES * limit * rows.size());
+      ApiRequest request, Manifest snapshot, List<Mention> rows, Limit limit, Set<String> sources) {
+    request.memory().prepay(MATCH_BYTES * limit.usual() * rows.size());
     ShardTransport shards = queries.reader(snapshot).shards().transport();
     boolean isLong = ScoringExecutor.runsAlone(rows.size());
     SnapshotReader reader =
@@ -143,31 +148,31 @@ public record MatchEndpoint(
   }
 
   private static byte[] lines(
-      List<Mention> rows, List<List<Match>> matches, GatewayMemory.Share memory) {
+      List<Mention> rows, List<Shortlist> matches, GatewayMemory.Share memory) {
     return Bytes.concat(
         IntStream.range(0, rows.size())
             .mapToObj(i -> line(rows.get(i), matches.get(i), memory))
             .toArray(byte[][]::new));
   }
 
-  private static byte[] line(Mention row, List<Match> matches, GatewayMemory.Share memory) {
+  private static byte[] line(Mention row, Shortlist matches, GatewayMemory.Share memory) {
     byte[] line = ApiJson.object(json -> write(row, matches, json));
     memory.charge(line.length);
     return line;
   }
 
-  private CompletableFuture<List<List<Match>>> matches(
+  private CompletableFuture<List<Shortlist>> matches(
       ApiRequest request,
       Manifest snapshot,
       SnapshotReader reader,
       List<Mention> rows,
-      int limit,
+      Limit limit,
       Set<String> sources) {
     if (request.http().response().closed()) {
       throw ProblemException.unavailable("The client has hung up.");
     }
     if (snapshot.resolution().mentions() == 0) {
-      return completedFuture(Collections.nCopies(rows.size(), List.of()));
+      return completedFuture(Collections.nCopies(rows.size(), Shortlist.EMPTY));
     }
     return scoring.withRows(
         snapshot,
@@ -179,17 +184,17 @@ public record MatchEndpoint(
         });
   }
 
-  private static void write(Mention row, List<Match> matches, JsonGenerator json)
-      throws IOException {
+  private static void write(Mention row, Shortlist matches, JsonGenerator json) throws IOException {
     json.writeStringField("id", row.id());
     json.writeArrayFieldStart("matches");
-    for (Match match : matches) {
+    for (Candidate match : matches.candidates()) {
       json.writeStartObject();
       json.writeObjectFieldStart("entity");
       QueryEndpoints.writeEntity(match.fit().entity(), json);
       json.writeEndObject();
       json.writeNumberField("confidence", match.confidence());
       json.writeNumberField("name_score", match.nameScore());
+      QueryEndpoints.writeMatched(match.matched(), json);
       json.writeBooleanField("estimated", match.fit().estimated());
       json.writeArrayFieldStart("terms");
       for (Map.Entry<String, Long> term : match.fit().terms().entrySet()) {
@@ -204,5 +209,8 @@ public record MatchEndpoint(
       json.writeEndObject();
     }
     json.writeEndArray();
+    if (matches.gap() != null) {
+      json.writeStringField("incomplete", matches.gap().label());
+    }
   }
 }

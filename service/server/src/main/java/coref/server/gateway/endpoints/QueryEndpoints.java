@@ -33,6 +33,7 @@ import coref.store.snapshot.Manifest;
 import coref.store.worker.BlobModelStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -150,6 +151,7 @@ public final class QueryEndpoints {
   private static CompletableFuture<SearchPage> checked(
       SearchPage first, SearchRequest query, Manifest snapshot, SnapshotReader reader) {
     if (!first.results().isEmpty() || first.next() != null) {
+      UnsupportedFilters.checkOperators(query.attrs(), first.results());
       return CompletableFuture.completedFuture(first);
     }
     UnsupportedFilters.checkEmptyResult(query.attrs());
@@ -351,21 +353,26 @@ public final class QueryEndpoints {
       json.writeStartObject();
       writeEntity(result.hit().entity(), json);
       json.writeNumberField("score", result.hit().score());
-      json.writeArrayFieldStart("matched");
-      for (SearchPage.Reason reason : result.matched()) {
-        json.writeStartObject();
-        json.writeStringField("key", reason.key());
-        json.writeStringField("value", reason.value());
-        if (reason.mentions() > 0) {
-          json.writeNumberField("mentions", reason.mentions());
-        }
-        json.writeEndObject();
-      }
-      json.writeEndArray();
+      writeMatched(result.matched(), json);
       json.writeEndObject();
     }
     json.writeEndArray();
     json.writeStringField("next", page.next() == null ? null : page.next().format());
+  }
+
+  public static void writeMatched(List<SearchPage.Reason> reasons, JsonGenerator json)
+      throws IOException {
+    json.writeArrayFieldStart("matched");
+    for (SearchPage.Reason reason : reasons) {
+      json.writeStartObject();
+      json.writeStringField("key", reason.key());
+      json.writeStringField("value", reason.value());
+      if (reason.mentions() > 0) {
+        json.writeNumberField("mentions", reason.mentions());
+      }
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 
   private static void writeConflicts(

@@ -6,10 +6,12 @@ import static java.util.stream.Collectors.joining;
 
 import coref.model.comparison.FixedPoint;
 import coref.model.mentions.Mention;
-import coref.query.Reconciler;
-import coref.query.Reconciler.RankedMatch;
-import coref.query.Reconciler.ReconciliationRow;
+import coref.query.SearchPage.Reason;
 import coref.query.index.EntityPreview;
+import coref.query.screening.Candidate;
+import coref.query.screening.Reconciler;
+import coref.query.screening.Reconciler.ReconciliationRow;
+import coref.query.screening.Shortlist;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
@@ -19,6 +21,7 @@ import coref.server.gateway.http.RequestTarget;
 import coref.server.gateway.http.Route;
 import coref.store.snapshot.Manifest;
 import io.vertx.core.http.HttpServerRequest;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -125,24 +128,34 @@ public record ReconciliationEndpoint(
     for (String key : rows.keySet()) {
       done =
           done.thenCompose(before -> candidates(rows.get(key), snapshot))
-              .thenApply(found -> found.stream().map(ReconciliationEndpoint::result).toList())
-              .thenAccept(found -> results.put(key, Map.of("result", found)));
+              .thenAccept(found -> results.put(key, resultsOf(found)));
     }
     return done.thenApply(all -> ApiResponse.of(ApiResponse.JSON, ApiJson.bytes(results)));
   }
 
-  private CompletableFuture<List<RankedMatch>> candidates(
-      ReconciliationRow row, Manifest snapshot) {
+  private CompletableFuture<Shortlist> candidates(ReconciliationRow row, Manifest snapshot) {
     return snapshot.resolution().mentions() == 0
-        ? completedFuture(List.of())
+        ? completedFuture(Shortlist.EMPTY)
         : scoringExecutor.withRow(
-            snapshot, scorer -> new Reconciler(queries.reader(snapshot), scorer).candidates(row));
+            snapshot,
+            scorer ->
+                new Reconciler(queries.reader(snapshot), scorer, scoringExecutor.executor())
+                    .candidates(row));
   }
 
-  private static CandidateJson result(RankedMatch candidate) {
-    EntityPreview entity = candidate.entityScore().entity();
+  private static Map<String, Object> resultsOf(Shortlist found) {
+    Map<String, Object> results = new LinkedHashMap<>();
+    results.put("result", found.candidates().stream().map(ReconciliationEndpoint::result).toList());
+    if (found.gap() != null) {
+      results.put("incomplete", found.gap().label());
+    }
+    return results;
+  }
+
+  private static CandidateJson result(Candidate candidate) {
+    EntityPreview entity = candidate.fit().entity();
     String mentions = entity.size() + (entity.size() == 1 ? " mention" : " mentions");
-    if (candidate.entityScore().estimated()) {
+    if (candidate.fit().estimated()) {
       mentions += ", scored by a sample";
     }
     return new CandidateJson(
@@ -151,10 +164,25 @@ public record ReconciliationEndpoint(
         Stream.concat(entity.attrs().values().stream(), Stream.of(mentions)).collect(joining("; ")),
         List.of(TypeJson.of(entity.type())),
         Math.round(10_000 * candidate.probability()) / 100.0,
-        candidate.probability() >= AUTO_MATCH_PROBABILITY && !candidate.entityScore().estimated(),
-        candidate.entityScore().terms().entrySet().stream()
-            .filter(term -> term.getValue() != 0)
-            .map(term -> new FeatureJson(term.getKey(), (double) term.getValue() / FixedPoint.NAT))
-            .toList());
+        candidate.probability() >= AUTO_MATCH_PROBABILITY && !candidate.fit().estimated(),
+        features(candidate));
+  }
+
+  /** The model's terms in nats, and the evidence that they may not show. */
+  private static List<FeatureJson> features(Candidate candidate) {
+    List<FeatureJson> features = new ArrayList<>();
+    candidate
+        .fit()
+        .terms()
+        .forEach(
+            (name, term) -> features.add(new FeatureJson(name, (double) term / FixedPoint.NAT)));
+    features.add(new FeatureJson("name_score", candidate.nameScore()));
+    candidate.matched().stream()
+        .map(Reason::key)
+        .filter(key -> !key.equals("name"))
+        .distinct()
+        .forEach(key -> features.add(new FeatureJson("matched_" + key, 1)));
+    features.removeIf(feature -> feature.value == 0);
+    return features;
   }
 }

@@ -7,9 +7,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.common.BadInputException;
 import coref.model.features.AttributeKeys;
 import coref.model.mentions.Mention;
-import coref.query.Reconciler;
-import coref.query.Reconciler.ReconciliationRow;
 import coref.query.SearchRequest;
+import coref.query.screening.Reconciler;
+import coref.query.screening.Reconciler.ReconciliationRow;
+import coref.query.screening.Screener;
+import coref.query.screening.Shortlist.Limit;
 import coref.server.gateway.http.ProblemException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,7 +26,6 @@ final class ReconciliationQueryParser {
   static final int MAX_QUERIES = 50;
 
   private static final int MAX_VALUES = 1000;
-  private static final int LIMIT = 5;
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -79,7 +80,11 @@ final class ReconciliationQueryParser {
     }
     Map<String, List<String>> attrs = new TreeMap<>();
     values.forEach((key, distinct) -> attrs.put(key, List.copyOf(distinct)));
-    int limit = Math.max(0, Math.min(query.path("limit").asInt(LIMIT), Reconciler.MAX_CANDIDATES));
+    int most = query.path("limit").asInt(Screener.DEFAULT_LIMIT.usual());
+    Limit limit =
+        query.hasNonNull("limit")
+            ? Limit.of(Math.max(0, Math.min(most, Reconciler.MAX_CANDIDATES)))
+            : Screener.DEFAULT_LIMIT;
     return new ReconciliationRow(types(query.path("type")), name, attrs, limit);
   }
 
