@@ -147,7 +147,7 @@ public final class MembershipCache implements AutoCloseable {
 
   /** Ends the membership of a node that has stayed away. See {@link LostNodes}. */
   public void giveUp(ClusterMember member) throws IOException {
-    if (!member.draining() || !isDrained(member.id())) {
+    if (!isDrained(member.id())) {
       LostNodes.add(curator, member);
     }
     remove(member);
@@ -171,11 +171,16 @@ public final class MembershipCache implements AutoCloseable {
     return flag != null && flag.getDataLength() > 0;
   }
 
-  /** Forgets a node that is down. It joins again, as a new one, if it ever returns. */
+  /**
+   * Forgets a node that is down. It joins again, as a new one, if it ever returns. One whose drain
+   * has ended stays out of service, since its operator may wipe it at any time.
+   */
   public void remove(ClusterMember member) throws IOException {
     String znode = MEMBERS + "/" + member.znode();
     ZooKeeperClients.call(() -> curator.delete().quietly().forPath(znode));
-    setDraining(member.id(), false);
+    if (!isDrained(member.id())) {
+      setDraining(member.id(), false);
+    }
   }
 
   private void refreshSoon() {

@@ -172,6 +172,11 @@ public final class NodeRegistration implements AutoCloseable {
       if (listed.isPresent() && !znode.equals("/" + listed.get().znode())) {
         membership.remove(listed.get());
       }
+      boolean isListed = listed.filter(it -> znode.equals("/" + it.znode())).isPresent();
+      if (!isListed && !discovery.wasAdmitted()) {
+        // A new disk does not inherit the drain of an earlier node with its id.
+        membership.setDraining(node.id(), false);
+      }
       var live = curator.checkExists().forPath(MembershipCache.LIVE + znode);
       if (live == null || live.getEphemeralOwner() != session) {
         curator.delete().quietly().forPath(MembershipCache.LIVE + znode);

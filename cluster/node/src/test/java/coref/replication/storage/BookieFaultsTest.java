@@ -391,6 +391,26 @@ class BookieFaultsTest {
     awaitFullMargin();
   }
 
+  @Test
+  void aNodeWhoseDrainHasEndedReturnsOutOfService() throws Exception {
+    String id = fixture.node(2).id();
+    try (MembershipCache members = new MembershipCache(fixture.curator(0))) {
+      await("the members", () -> members.get().available().size() == 4);
+      members.setDraining(id, true);
+      members.markDrained(id);
+      members.giveUp(members.get().get(id).orElseThrow());
+      await(
+          "its return",
+          () -> {
+            members.refreshNow();
+            return members.get().get(id).isPresent();
+          });
+      assertThat(members.isInService(id)).isFalse();
+      members.setDraining(id, false);
+    }
+    awaitFullMargin();
+  }
+
   private interface Fault {
     void strike() throws Exception;
   }

@@ -81,8 +81,14 @@ public final class NodeDrain implements AutoCloseable {
         : LostNodes.read(curator).stream().filter(node -> node.id().equals(id)).findAny();
   }
 
-  /** Once no work remains: lets the status forget the node when it is down. */
+  /**
+   * Once no work remains: keeps the node out of service, and lets the status forget it when it is
+   * down.
+   */
   public void finish() throws IOException {
+    if (lost().isPresent()) {
+      membership.setDraining(id, true);
+    }
     membership.markDrained(id);
     LostNodes.removeIf(curator, node -> node.id().equals(id));
   }
