@@ -22,6 +22,22 @@ It ends 75 s after the last sign of that work, by when the replaced tables are g
 
 The switch by the disks' sizes is deleted, with the nodes' reports of those sizes and the checker's fault for it.
 
+## What it costs
+
+    ./coref bench --nodes 12 --cores 1 --first-cpu 0 --mentions 600000 --day-mentions 120000 --days 2 --queries 120 \
+        --seed 81101 --warm-up 3 --no-verify --no-search-loss --set idle-search=off
+
+A fresh VM of 32 cores, three runs each in turn: the commit before with `derived-copies=2`, as dense disks had it, and this change.
+
+| | two copies | three |
+| --- | --- | --- |
+| two days, seconds | 12.2, 10.9, 12.3 | 13.6, 11.0, 12.1 |
+| their CPU seconds | 130, 123, 134 | 146, 123, 138 |
+| the load, seconds | 41.8, 42.9, 38.5 | 46.7, 40.2, 47.6 |
+
+The days' medians are equal, and the load's is 12% higher. The first and last runs with three copies waited far longer for the host's CPUs, so that is noise in part.
+All nodes shared one disk and had no network between them. On real machines a day sends about 46 MB more from each node, and the median disk at 3 million mentions goes from 4.8 to 6.0 GB: both are the testers' estimates.
+
 ## What is left
 
 - **During a loan, two nodes can still stop the epochs.** At full density that is each purge and refit.
