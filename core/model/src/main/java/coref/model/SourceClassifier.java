@@ -51,7 +51,7 @@ public final class SourceClassifier {
   private static final String FEED = "\0feed ";
 
   /** Ids that begin in more ways than this name documents, and no feeds. */
-  private static final int MAX_FEEDS = 32;
+  static final int MAX_FEEDS = 32;
 
   /** Every mention has source 0. */
   public static final SourceClassifier ONE = of(List.of());
@@ -99,7 +99,8 @@ public final class SourceClassifier {
     return FEED + Long.toHexString(Hashes.of(mention.feed()));
   }
 
-  private int countOfAllTypes() {
+  /** How many sources both types have together. */
+  public int countOfAllTypes() {
     return profiles.stream().mapToInt(List::size).sum();
   }
 

@@ -27,6 +27,11 @@ public final class NewSourceDetector {
   /** Also no kind of the model's: the mentions since the last pass of an unfinished base. */
   private static final int BESIDE_BASE = -2;
 
+  /** The mentions that {@link Model#mayBeOfNewRegister}, since the last trial and before it. */
+  private static final int OF_NEW_FEEDS = -4;
+
+  private static final int OF_TRIED_FEEDS = -5;
+
   /** The shares of new mentions that may be unfamiliar, and unseen beyond what the fit expects. */
   private static final double USUALLY_UNFAMILIAR = 2e-3;
 
@@ -48,6 +53,9 @@ public final class NewSourceDetector {
       int kind = model.kindOf(mention);
       if (kind != Model.MAIN_SOURCE) {
         counters.add(ARRIVED + kind, SAMPLING_INTERVAL);
+      }
+      if (model.mayBeOfNewRegister(mention)) {
+        counters.add(ARRIVED + OF_NEW_FEEDS, SAMPLING_INTERVAL);
       }
       if (!model.sources().hasSeen(mention)) {
         counters.add(ARRIVED + UNSEEN, SAMPLING_INTERVAL);
@@ -92,10 +100,13 @@ public final class NewSourceDetector {
     return left;
   }
 
-  /** What has been counted on top of earlier counts. */
+  /** What has been counted on top of the counts that a trial's sample has seen. */
   public static Map<Integer, Long> since(Map<Integer, Long> earlier, ModelRef fitted) {
     Map<Integer, Long> later = new TreeMap<>(fitted.arrived());
     later.replaceAll((kind, sum) -> sum - earlier.getOrDefault(kind, 0L));
+    later.put(
+        OF_TRIED_FEEDS,
+        earlier.getOrDefault(OF_TRIED_FEEDS, 0L) + earlier.getOrDefault(OF_NEW_FEEDS, 0L));
     later.values().removeIf(sum -> sum <= 0);
     return later;
   }
@@ -130,10 +141,17 @@ public final class NewSourceDetector {
     return isNotable(fitted.arrived().getOrDefault(Model.UNFAMILIAR, 0L), mentions);
   }
 
-  /** Whether that is so, or may be, or a lesser source has at least doubled since the fit. */
+  /** Whether new feeds call for a trial. They do so again each time that they have doubled. */
+  public static boolean hasNewFeeds(ModelRef fitted, long mentions) {
+    long arrived = fitted.arrived().getOrDefault(OF_NEW_FEEDS, 0L);
+    return isNotable(arrived, mentions)
+        && arrived >= fitted.arrived().getOrDefault(OF_TRIED_FEEDS, 0L);
+  }
+
+  /** Whether there are such mentions, or may be, or a lesser source has at least doubled since the fit. */
   public static boolean needsRefit(ModelRef fitted, ModelStore models, long mentions) {
-    return fitted.arrived().entrySet().stream()
-        .filter(kind -> kind.getKey() != BESIDE_BASE && kind.getKey() != ModelRef.REMOVED)
+    return hasNewFeeds(fitted, mentions) || fitted.arrived().entrySet().stream()
+        .filter(kind -> kind.getKey() >= UNSEEN)
         .filter(kind -> isNotable(kind.getValue(), mentions))
         .anyMatch(
             kind -> kind.getKey() <= Model.UNFAMILIAR || hasDoubled(fitted, kind.getKey(), models));

@@ -248,7 +248,12 @@ public final class RefitRunner {
             .withArrived(NewSourceDetector.since(fit.sampledArrivals(), old))
             .replacing(old);
     // The regret hides a new source's errors, if the fit could not tell that source apart.
+    boolean hasFoundRegister =
+        NewSourceDetector.hasNewFeeds(old, sampled.mentions())
+            && trial.model().sources().countOfAllTypes()
+                > models.load(old.address()).sources().countOfAllTypes();
     if (RefitPolicy.suitsSample(old, sampled)
+        && !hasFoundRegister
         && !trial.isWorthRescoring()
         && !NewSourceDetector.hasUnfamiliar(old, sampled.mentions())) {
       fit.forget();
