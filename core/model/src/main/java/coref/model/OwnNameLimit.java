@@ -1,6 +1,6 @@
 package coref.model;
 
-import coref.model.factors.IdfLimit;
+import coref.model.crowds.IdfLimit;
 import coref.model.factors.Weights;
 import coref.model.features.ParsedName;
 import coref.model.features.TokenizedField;

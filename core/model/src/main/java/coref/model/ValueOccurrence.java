@@ -3,7 +3,7 @@ package coref.model;
 import coref.dataflow.codec.Hashes;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.WeightedValue;
-import coref.model.factors.IdfLimit;
+import coref.model.crowds.IdfLimit;
 import coref.model.factors.TokenWeighting;
 import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;

@@ -70,7 +70,7 @@ class DistributedEvaluationTest {
   @Test
   void keepsTheMentionsOfTheLargestCrowd() throws IOException {
     List<String> crowd = new ArrayList<>();
-    for (int line = 0; line < lines.size(); line += 50) {
+    for (int line = 0; line < lines.size(); line += 5) {
       crowd.add(lines.get(line).split("\t", 2)[0]);
       lines.set(line, crowd.get(crowd.size() - 1) + "\tcrowd");
     }

@@ -3,6 +3,7 @@ package coref.model.factors;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.model.comparison.WeightedValue;
+import coref.model.crowds.ChanceRepeats;
 
 /**
  * The factor of the fields of which an entity may have many values, such as addresses and

@@ -3,6 +3,8 @@ package coref.model.factors;
 import coref.dataflow.codec.Hashes;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.WeightedValue;
+import coref.model.crowds.IdfLimit;
+import coref.model.crowds.Phrases;
 import coref.model.features.Features;
 import coref.model.features.TokenizedField;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -71,7 +73,7 @@ public final class TfIdfVector {
     }
     LongArrayList rarestFirst = new LongArrayList();
     for (TokenizedField field : features.fields()) {
-      Phrases phrases = Phrases.in(field, weights);
+      Phrases phrases = Phrases.in(field, weights.idfTable());
       for (int t = 0; t < field.tokens().length; t++) {
         long token = field.tokens()[t];
         double idf = idf(field, token, weights);

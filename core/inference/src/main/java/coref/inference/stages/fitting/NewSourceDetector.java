@@ -148,13 +148,18 @@ public final class NewSourceDetector {
         && arrived >= fitted.arrived().getOrDefault(OF_TRIED_FEEDS, 0L);
   }
 
-  /** Whether there are such mentions, or may be, or a lesser source has at least doubled since the fit. */
+  /**
+   * Whether there are such mentions, or may be, or a lesser source has at least doubled since the
+   * fit.
+   */
   public static boolean needsRefit(ModelRef fitted, ModelStore models, long mentions) {
-    return hasNewFeeds(fitted, mentions) || fitted.arrived().entrySet().stream()
-        .filter(kind -> kind.getKey() >= UNSEEN)
-        .filter(kind -> isNotable(kind.getValue(), mentions))
-        .anyMatch(
-            kind -> kind.getKey() <= Model.UNFAMILIAR || hasDoubled(fitted, kind.getKey(), models));
+    return hasNewFeeds(fitted, mentions)
+        || fitted.arrived().entrySet().stream()
+            .filter(kind -> kind.getKey() >= UNSEEN)
+            .filter(kind -> isNotable(kind.getValue(), mentions))
+            .anyMatch(
+                kind ->
+                    kind.getKey() <= Model.UNFAMILIAR || hasDoubled(fitted, kind.getKey(), models));
   }
 
   private static boolean hasDoubled(ModelRef fitted, int kind, ModelStore models) {

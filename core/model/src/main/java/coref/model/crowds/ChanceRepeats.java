@@ -1,4 +1,4 @@
-package coref.model.factors;
+package coref.model.crowds;
 
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
@@ -17,14 +17,18 @@ import java.util.stream.IntStream;
  *
  * <p>It holds the sums that this needs. All add up over disjoint sets of mentions.
  *
- * @param ambiguity of each mention's {@link Weights#ambiguity}: only namesakes make a crowd
+ * @param ambiguity of each mention's ambiguity, up to {@link #FULLY_AMBIGUOUS}: only namesakes make
+ *     a crowd
  * @param single the same, times the share of the mention's evidence that is single values. Lists
  *     and texts vary widely within one party too
  * @param idf the same, times the mean IDF of the mention's common values, in units of weight. It is
  *     0 under a model that was fitted without this term
  */
-record ChanceRepeats(long ambiguity, long single, long idf) {
-  static final ChanceRepeats NONE = new ChanceRepeats(0, 0, 0);
+public record ChanceRepeats(long ambiguity, long single, long idf) {
+  /** The ambiguity of a name that many entities have. */
+  public static final int FULLY_AMBIGUOUS = 16;
+
+  public static final ChanceRepeats NONE = new ChanceRepeats(0, 0, 0);
 
   /** The share of its values' IDF that one party's entropy may reach, if they are single values. */
   private static final double USUAL_OF_VALUES = 0.35;
@@ -47,7 +51,7 @@ record ChanceRepeats(long ambiguity, long single, long idf) {
       IntStream.range(0, 1024).mapToDouble(StrictMath::log).toArray();
 
   /** Of one mention. The last two are in nats. */
-  static ChanceRepeats of(
+  public static ChanceRepeats of(
       int ambiguity, double singleShare, double logNamesakes, double commonIdf) {
     double crowded = (logNamesakes - FEW_NAMESAKES) / (MANY_NAMESAKES - FEW_NAMESAKES);
     double strict = Math.max(StrictMath.pow(singleShare, 4), Math.min(1, crowded));
@@ -57,7 +61,7 @@ record ChanceRepeats(long ambiguity, long single, long idf) {
         (long) ambiguity * WeightedValue.units(commonIdf));
   }
 
-  ChanceRepeats with(ChanceRepeats other, int sign) {
+  public ChanceRepeats with(ChanceRepeats other, int sign) {
     return other.ambiguity == 0
         ? this
         : new ChanceRepeats(
@@ -66,7 +70,7 @@ record ChanceRepeats(long ambiguity, long single, long idf) {
             idf + sign * other.idf);
   }
 
-  static double log(long count) {
+  public static double log(long count) {
     return count < LOGS.length ? LOGS[(int) count] : StrictMath.log((double) count);
   }
 
@@ -75,14 +79,14 @@ record ChanceRepeats(long ambiguity, long single, long idf) {
    *
    * @param logs each value's repeats, times the {@link #log} of its mentions
    */
-  long ofCommon(long mentions, long repeats, long logs) {
+  public long ofCommon(long mentions, long repeats, long logs) {
     return idf == 0
         ? 0
         : of(mentions, repeats, logs, (double) idf / ambiguity / WeightedValue.PER_NAT);
   }
 
   /** The same for the other values. */
-  long ofRare(long mentions, long repeats, long logs) {
+  public long ofRare(long mentions, long repeats, long logs) {
     return idf == 0 ? 0 : of(mentions, repeats, logs, RARE_IDF);
   }
 
@@ -93,19 +97,17 @@ record ChanceRepeats(long ambiguity, long single, long idf) {
     double entropy = log(mentions) - (double) logs / repeats;
     double usual = USUAL_OF_TEXTS + (USUAL_OF_VALUES - USUAL_OF_TEXTS) * single / ambiguity;
     double share = Math.min(1, (entropy / ofCrowd - usual) / (1 - usual));
-    return share <= 0
-        ? 0
-        : Math.round(share * repeats * ambiguity / mentions / Weights.FULLY_AMBIGUOUS);
+    return share <= 0 ? 0 : Math.round(share * repeats * ambiguity / mentions / FULLY_AMBIGUOUS);
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     out.varint(ambiguity);
     if (ambiguity > 0) {
       out.varint(single).varint(idf);
     }
   }
 
-  static ChanceRepeats read(ByteReader in) {
+  public static ChanceRepeats read(ByteReader in) {
     long ambiguity = in.varint();
     return ambiguity == 0 ? NONE : new ChanceRepeats(ambiguity, in.varint(), in.varint());
   }

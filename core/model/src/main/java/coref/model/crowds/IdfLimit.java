@@ -1,4 +1,4 @@
-package coref.model.factors;
+package coref.model.crowds;
 
 import coref.model.features.TokenizedField;
 

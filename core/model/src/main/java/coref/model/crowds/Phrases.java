@@ -1,6 +1,7 @@
-package coref.model.factors;
+package coref.model.crowds;
 
 import coref.model.comparison.IdfKeys;
+import coref.model.comparison.IdfTable;
 import coref.model.features.TokenizedField;
 import java.util.Arrays;
 
@@ -8,7 +9,7 @@ import java.util.Arrays;
  * The fixed phrases of one text, such as a form's standard wording or an agent's address: runs of
  * words that the fit found together in the texts of several parties.
  */
-final class Phrases {
+public final class Phrases {
   /** Fewer words are a term, such as "machine learning", which does tell a party's subject. */
   private static final int MIN_WORDS = 3;
 
@@ -22,7 +23,7 @@ final class Phrases {
     this.idfs = idfs;
   }
 
-  static Phrases in(TokenizedField field, Weights weights) {
+  public static Phrases in(TokenizedField field, IdfTable idfTable) {
     if (!field.isText()) {
       return NONE;
     }
@@ -30,7 +31,7 @@ final class Phrases {
     Arrays.fill(idfs, UNLISTED);
     for (int t = 1, first = 0; t < idfs.length; t++) {
       if (t < field.tokens().length) {
-        idfs[t] = weights.idfTable().get(IdfKeys.phrase(field, t), UNLISTED);
+        idfs[t] = idfTable.get(IdfKeys.phrase(field, t), UNLISTED);
       }
       if (idfs[t] == UNLISTED) {
         if (t - first < MIN_WORDS) {
@@ -43,12 +44,12 @@ final class Phrases {
   }
 
   /** In nats: the most that the word at this index adds to those before it. */
-  double idf(int index) {
+  public double idf(int index) {
     return index < idfs.length ? idfs[index] : UNLISTED;
   }
 
   /** Whether the word at this index is in a phrase. */
-  boolean has(int index) {
+  public boolean has(int index) {
     return idf(index) != UNLISTED || idf(index + 1) != UNLISTED;
   }
 }
