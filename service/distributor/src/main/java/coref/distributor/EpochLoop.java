@@ -8,7 +8,7 @@ import coref.common.ThreadPools;
 import coref.distributor.PreemptibleWorkers.PreemptedException;
 import coref.distributor.backup.BackupScheduler;
 import coref.distributor.backup.BackupSource;
-import coref.distributor.checkpoint.Checkpoint;
+import coref.distributor.checkpoint.UnpublishedWork;
 import coref.distributor.disk.GarbageCollector;
 import coref.distributor.maintenance.ExpansionSchedule;
 import coref.distributor.maintenance.ExpansionSchedule.Waiting;
@@ -121,7 +121,6 @@ public final class EpochLoop implements AutoCloseable {
   private final Settings settings;
   private final CutDebouncer debouncer;
   private final AttemptLog attempts;
-  private final Checkpoint checkpoint;
   private final QuarantineRetrySchedule retries;
   private final RefitRetrySchedule refits;
   private final ExpansionSchedule expansions;
@@ -130,19 +129,15 @@ public final class EpochLoop implements AutoCloseable {
   private final Semaphore wakeUps = new Semaphore(0);
   private final BackgroundFit fit = BackgroundFit.besideEpochs(this::wake);
   private final EpochRateLimit rate = new EpochRateLimit(System::nanoTime);
-  private final StallTimer stall = new StallTimer(this::progress, System::nanoTime);
+  private final LoopHealth health = new LoopHealth(this::progress);
   private volatile Thread runner;
   private volatile BackupSource backupSource;
   private volatile IntPredicate givesUp = failuresInARow -> false;
-
-  /** Null between attempts, and during idle work. */
-  private volatile Long attemptBeganAt;
 
   /** Whether the last turn of the loop published an epoch, so that none has begun on the next. */
   private boolean justPublished;
 
   private volatile boolean closed;
-  private volatile LoopStatus status = LoopStatus.IDLE;
 
   public EpochLoop(
       TaskEnvironment environment,
@@ -175,7 +170,6 @@ public final class EpochLoop implements AutoCloseable {
     this.loader = loader;
     this.settings = settings;
     this.attempts = builder.attempts();
-    this.checkpoint = builder.checkpoint();
     this.retries = new QuarantineRetrySchedule(storage.pointer(), System::nanoTime);
     this.refits = new RefitRetrySchedule(storage.pointer(), builder.clock());
     this.expansions = new ExpansionSchedule(builder.clock());
@@ -183,7 +177,7 @@ public final class EpochLoop implements AutoCloseable {
     this.idle =
         new IdleSearchScheduler(
             storage.pointer(), builder, settings.idleDelay(), settings.search());
-    this.epochs = new EpochStarter(storage, builder, debouncer, idle, expansions, this::takeUp);
+    this.epochs = new EpochStarter(storage, builder, debouncer, idle, expansions, health::takeUp);
   }
 
   /**
@@ -200,7 +194,7 @@ public final class EpochLoop implements AutoCloseable {
     synchronized (this) {
       runner = Thread.currentThread();
     }
-    Thread watch = Periodic.start("epochs-watch", PROGRESS_INTERVAL, stall::sinceProgress);
+    Thread watch = Periodic.start("epochs-watch", PROGRESS_INTERVAL, health::sinceProgress);
     try (GarbageCollector collector =
             new GarbageCollector(
                 storage, settings.retention(), settings.erasureDeadline(), System::nanoTime);
@@ -228,16 +222,19 @@ public final class EpochLoop implements AutoCloseable {
               maintenance,
               new PublicationRecorder(storage.pointer()),
               this::pauseAfter);
+      UnpublishedWork stored =
+          new UnpublishedWork(
+              storage.pointer().progress(), builder.checkpoint(), collector, builder.segments());
       while (!closed && condition.getAsBoolean()) {
         try {
           boolean worked;
           try {
-            worked = advance(collector, maintenance, publisher);
+            worked = advance(stored, maintenance, publisher);
           } finally {
-            attemptBeganAt = null;
+            health.endAttempt();
             builder.workers().release();
           }
-          status = LoopStatus.IDLE;
+          health.succeeded();
           if (!worked) {
             awaitWakeUp();
           }
@@ -248,7 +245,7 @@ public final class EpochLoop implements AutoCloseable {
             return;
           }
           LOG.warn("an attempt at an epoch failed, and will be repeated", e);
-          countAgainstCheckpoint(e);
+          stored.failed(e);
           pauseAfter(e);
         }
       }
@@ -266,11 +263,11 @@ public final class EpochLoop implements AutoCloseable {
 
   /** Publishes one epoch, or else does a piece of idle work. Returns false if it did neither. */
   private boolean advance(
-      GarbageCollector collector, Maintenance maintenance, SnapshotPublisher publisher)
+      UnpublishedWork stored, Maintenance maintenance, SnapshotPublisher publisher)
       throws IOException, DeposedException, InterruptedException {
     boolean followsOwnEpoch = justPublished;
     justPublished = false;
-    Manifest published = beginTurn(collector);
+    Manifest published = beginTurn(stored);
     publisher.times().record(published);
     Optional<Problem> problem = problemOf(published, maintenance);
     if (problem.filter(Problem::stopsEpochs).isPresent()) {
@@ -280,23 +277,24 @@ public final class EpochLoop implements AutoCloseable {
     ErasureRequests erasures = ErasureRequests.read(storage.pointer().purges());
     Cut cut = storage.log().cut(published.cut());
     if (inheritsLongAttempt(published, cut)) {
-      discardAttempts(collector);
+      stored.discard();
     }
     Turn turn =
         new Turn(published, cut, mentionsWait(published, cut), attempts.current(), followsOwnEpoch);
     Optional<MaintenanceTask> task = maintenance.nextDue(turn);
     if (task.isEmpty()) {
       TuningWatch.requestRefitIfDue(published, storage);
-      dropUnwantedCheckpoint(published, collector);
+      stored.dropCheckpoint(published);
     } else {
-      checkpoint.beginAttempt();
+      stored.checkpoint().beginAttempt();
+      health.beginAttempt();
     }
     long refitRequests = refits.requests(published);
     if (!needsEpoch(turn, erasures, refitRequests) && task.isEmpty()) {
       debouncer.idle();
       report(problem);
-      status = LoopStatus.IDLE;
-      return new IdleWork(builder, expansions, idle, publisher, () -> discardAttempts(collector))
+      health.succeeded();
+      return new IdleWork(builder, expansions, idle, publisher, stored::discard)
           .advance(published, cut, () -> isWorkWaiting(published));
     }
     Optional<EpochInput> unfinished =
@@ -314,7 +312,6 @@ public final class EpochLoop implements AutoCloseable {
             builder.keepOrders(
                 published.covering(base.cut().streams()),
                 epochs.build(published, base, cut, refitRequests, erasures));
-    attemptBeganAt = task.isPresent() ? Long.valueOf(System.nanoTime()) : null;
     Manifest next = task.isPresent() ? task.get().step(turn, epoch) : epoch.buildOn(published);
     publisher.publish(erasures.countedIn(next));
     endTurn(published, next);
@@ -324,28 +321,20 @@ public final class EpochLoop implements AutoCloseable {
     return true;
   }
 
-  private void takeUp(long mentions) {
-    if (attemptBeganAt == null) {
-      attemptBeganAt = System.nanoTime();
-    }
-    status = new LoopStatus(mentions, status.failuresInARow, status.lastError);
-  }
-
   /** Clears away what a failed attempt has left, and returns the newest snapshot. */
-  private Manifest beginTurn(GarbageCollector collector) throws IOException, DeposedException {
+  private Manifest beginTurn(UnpublishedWork stored) throws IOException, DeposedException {
     Manifest published = storage.pointer().latest();
-    checkpoint.onPublished(published.epoch());
-    if (status.failuresInARow > 0 || storage.blobs().catalogue().takeDiscardRequest()) {
-      discardAttempts(collector);
+    stored.onPublished(published);
+    if (status().failuresInARow > 0 || storage.blobs().catalogue().takeDiscardRequest()) {
+      stored.discard();
     }
-    collector.onPublished(published);
     attempts.startEpoch(published.epoch() + 1);
     return published;
   }
 
   private void endTurn(Manifest base, Manifest published)
       throws InterruptedException, DeposedException {
-    attemptBeganAt = null;
+    health.endAttempt();
     debouncer.published(Duration.ofMillis(published.report().millis()));
     idle.epochPublished();
     expansions.epochPublished(base, EpochStarter.waiting(base, published.cut()), published);
@@ -391,7 +380,7 @@ public final class EpochLoop implements AutoCloseable {
    */
   private boolean inheritsLongAttempt(Manifest published, Cut cut) {
     long waiting = cut.mentionsSince(published.cut());
-    return status.failuresInARow == 0
+    return status().failuresInARow == 0
         && attempts.current().failures() > 0
         && settings.search().passes(waiting, published.sharding().shards()) > 2;
   }
@@ -402,42 +391,16 @@ public final class EpochLoop implements AutoCloseable {
         || ErasureRequests.read(storage.pointer().purges()).areNewTo(published);
   }
 
-  private void discardAttempts(GarbageCollector collector) throws DeposedException {
-    try {
-      builder.segments().dropCopies(collector.discardAttempts(checkpoint.blobs()));
-    } catch (IOException e) {
-      LOG.warn("the failed attempt's blobs stay for now: {}", e.toString());
-    }
-  }
-
-  /** As after a restore was aborted. A loss that is still listed may only be unconfirmed so far. */
-  private void dropUnwantedCheckpoint(Manifest published, GarbageCollector collector)
-      throws IOException, DeposedException {
-    if (checkpoint.hasSteps()
-        && storage.pointer().progress().dataLoss().ofEpochsAfter(published).ledgers().isEmpty()) {
-      checkpoint.drop();
-      discardAttempts(collector);
-    }
-  }
-
-  private void countAgainstCheckpoint(Throwable failure) {
-    try {
-      checkpoint.failed(failure);
-    } catch (IOException e) {
-      LOG.warn("the failure is not counted against the checkpoint: {}", e.toString());
-    }
-  }
-
   private void pauseAfter(Throwable failure) throws InterruptedException {
     if (closed) {
       throw new InterruptedException();
     }
     attempts.failed(failure);
-    status = new LoopStatus(status.backlog, status.failuresInARow + 1, failure.toString());
-    if (givesUp.test(status.failuresInARow)) {
+    int failuresInARow = health.failed(failure);
+    if (givesUp.test(failuresInARow)) {
       throw new InterruptedException();
     }
-    Thread.sleep(BACKOFF.after(status.failuresInARow - 1).toMillis());
+    Thread.sleep(BACKOFF.after(failuresInARow - 1).toMillis());
   }
 
   private void awaitWakeUp() throws InterruptedException {
@@ -461,12 +424,11 @@ public final class EpochLoop implements AutoCloseable {
 
   /** For how long the attempt under way has been at work, with its maintenance; or zero. */
   public Duration timeInAttempt() {
-    Long began = attemptBeganAt;
-    return began == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - began);
+    return health.timeInAttempt();
   }
 
   public LoopStatus status() {
-    return status;
+    return health.status();
   }
 
   /**
@@ -474,7 +436,7 @@ public final class EpochLoop implements AutoCloseable {
    * and so does a loop that looks for work and finds none.
    */
   public Duration sinceProgress() {
-    return stall.sinceProgress();
+    return health.sinceProgress();
   }
 
   private long progress() {

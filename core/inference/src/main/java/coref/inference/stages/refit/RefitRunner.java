@@ -58,7 +58,7 @@ public final class RefitRunner {
   /** A base has only paused, until other feeds have added this share to what it has stored. */
   private static final double MAX_SHARE_BESIDE_BASE = 0.01;
 
-  /** If so many distributors end during one refit's fit, it may be what ends them. */
+  /** A fit that is lost so often may be what ends its distributors. */
   private static final int MAX_LOST_FITS = 10;
 
   private static final String NO_ROOM = "the disks had no room for it, or its epochs kept failing";
@@ -207,7 +207,7 @@ public final class RefitRunner {
   private ModelState onceFitted(ModelState state, CorpusSize size, UnaryOperator<ModelState> next) {
     if (!fit.hasBegun()) {
       if (state.refit().fitsBegun() >= MAX_LOST_FITS) {
-        return giveUp(asTried(state, size), "distributors kept ending during its fit");
+        return giveUp(asTried(state, size), "its fit kept failing, or ending with its distributor");
       }
       Model old = models.load(state.model().address());
       Counters survey = new Counters();

@@ -369,7 +369,7 @@ class RefitRunnerTest {
         fit.forget();
         ended.acquire();
       }
-      assertThat(epoch.apply(lost).model().refitGivenUp()).contains("during its fit");
+      assertThat(epoch.apply(lost).model().refitGivenUp()).contains("ending with its distributor");
 
       ModelState fitting = epoch.apply(asked);
       ResolutionState waiting = ResolutionState.EMPTY.with(stored.model(), fitting.refit());
