@@ -27,7 +27,7 @@ Nothing repairs unpublished files, so a checkpoint can be why attempts fail. Che
 
 ## What it gives and costs
 
-`SnapshotRebuilderTest` and `StagedRestoreTest` end the distributor after every pass or two. The work then takes exactly as many passes as without a fault, and gives the same answers. The case `rebuild-outlasts-its-distributor` kills a real one.
+`SnapshotRebuilderTest` and `StagedRestoreTest` end the distributor after every pass or two. The work then takes exactly as many passes as without a fault, and gives the same answers. The cases `rebuild-outlasts-its-distributor` and `restore-outlasts-its-kills` kill real ones.
 
 Each step writes one blob and one znode. The blob holds all stacks and all results so far, so it grows with shards times steps. That was not timed on a large cluster.
 
