@@ -40,6 +40,8 @@ A withdrawal without a revision has to reach what its id had when the ticket was
 | read the counter for every plain request | a transaction for each small request, which [the log's writers](log-writers.md) exist to avoid |
 | **read it for a request that has a `revision` other than 0** | chosen |
 
+On three nodes of a busy machine, a request of one correction took 51 ms in the median, against 38 ms for one of a new mention (300 of each, alternately).
+
 The lowest such number of the highest revision stays, so a retry cannot make a revision younger. What is left is the first body of an id that was withdrawn before it existed: `late-withdrawal-takes-a-first-body`. It can be mended at the price of the fifth row.
 
 ## No fix

@@ -47,8 +47,7 @@ final class BodyRanking {
       held = given;
       return;
     }
-    // The other mentions of a stored filing may not be sent again, so this one stays with them.
-    RankedBody sent = given.sharesIds() ? given : given.inFilingOf(held);
+    RankedBody sent = given.inFilingOf(held);
     // Outside loads, the filing without the source's name wins in either order of arrival.
     boolean mayRefile = sent.isOfLaterLoadThan(held) || held.load() == 0;
     if (mayRefile && (sent.qualifies(held) || held.qualifies(sent))) {

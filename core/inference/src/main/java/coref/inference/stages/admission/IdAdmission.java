@@ -65,17 +65,12 @@ final class IdAdmission {
    */
   void send(List<RankedBody> bodies) {
     boolean replaces = replacesWithheld(bodies.get(0));
-    if (replaces) {
-      losers.keepReplaced(best);
-    }
-    BodyRanking ranking = new BodyRanking(losers, replaces ? null : best, bodies);
+    BodyRanking ranking =
+        replaces ? rankInsteadOf(best, bodies) : new BodyRanking(losers, best, bodies);
     if (best == null || best.revision() < ranking.winner().revision()) {
       afterTicket = Long.MAX_VALUE;
     }
     best = ranking.winner();
-    if (replaces) {
-      losers.dropConflict(best);
-    }
     isRevised |= replaces || ranking.isRevised();
     for (RankedBody body : bodies) {
       presence = presence.afterSend(Presence.numberOf(body.mention()));
@@ -83,6 +78,14 @@ final class IdAdmission {
         afterTicket = Math.min(afterTicket, body.mention().afterTicket());
       }
     }
+  }
+
+  private BodyRanking rankInsteadOf(RankedBody withheld, List<RankedBody> bodies) {
+    losers.keepReplaced(withheld);
+    BodyRanking ranking =
+        new BodyRanking(losers, null, bodies.stream().map(it -> it.inFilingOf(withheld)).toList());
+    losers.dropConflict(ranking.winner());
+    return ranking;
   }
 
   private boolean replacesWithheld(RankedBody sent) {

@@ -142,8 +142,14 @@ final class RankedBody {
     return Source.spellingsOf(canonical).indexOf(other.canonical) > 0;
   }
 
-  /** The same without the source's name in its filing, if the other has that filing so. */
+  /**
+   * The same without the source's name in its filing, if the other has that filing so. The other
+   * mentions of a stored filing may not be sent again, so only a sender who vouches moves this one.
+   */
   RankedBody inFilingOf(RankedBody other) {
+    if (sharesIds()) {
+      return this;
+    }
     return Source.spellingsOf(mention).stream()
         .skip(1)
         .filter(spelling -> spelling.doc().equals(other.mention.doc()))

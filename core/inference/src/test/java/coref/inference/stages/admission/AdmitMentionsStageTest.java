@@ -182,6 +182,22 @@ final class AdmitMentionsStageTest {
   }
 
   @Test
+  void aBodyThatReplacesAWithdrawnOneStaysInItsFiling() {
+    Mention old = new Source("crm", true).qualify(body("A", 0).withIds("x", "f"));
+    Mention later = new Source("crm", false).qualify(body("B", 0).withIds("x", "f"));
+    try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
+      admit(List.of(old, Mention.withdrawal(old.id(), 0, 1)), workers);
+      admit(later.withTicket(2), workers);
+
+      assertThat(
+              ShardLookup.mentionOf(
+                  workers.rows(0).get(InferenceTables.MENTIONS, ShardLookup.keyOf(old.id()))))
+          .extracting(Mention::name, Mention::doc)
+          .containsExactly("B", "f");
+    }
+  }
+
+  @Test
   void aRowWithARevisionReplacesAStrangerOnlyIfThatIsHigher() {
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
       admit(revised("Zoe Orr", 2, 1), workers);
