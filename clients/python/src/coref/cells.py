@@ -2,10 +2,10 @@
 
 import math
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime, time, timedelta
 from decimal import Decimal
-from typing import Any
+from typing import Any, TypeGuard
 
 import numpy as np
 import pandas as pd
@@ -17,6 +17,11 @@ _FULL_PRECISION_DIGITS = 15
 def is_pairs(cell: Any) -> bool:
     """As pandas reads a map from Parquet."""
     return isinstance(cell, list) and all(isinstance(item, tuple) and len(item) == 2 for item in cell)
+
+
+def is_records(cell: Any) -> TypeGuard[Iterable[Any]]:
+    """As pandas reads a list of structs from Parquet: an array of dicts."""
+    return pd.api.types.is_list_like(cell) and any(isinstance(item, Mapping) for item in cell)
 
 
 def text(value: Any, in_id: bool = False) -> str:

@@ -154,4 +154,6 @@ def _attribute(value: object) -> object:
 
 
 def _as_json(value: object) -> object:
-    return dict(value) if isinstance(value, Mapping) else cells.text(value) or None
+    if isinstance(value, Mapping):
+        return dict(value)
+    return list(value) if cells.is_records(value) else cells.text(value) or None

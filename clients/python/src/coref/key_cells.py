@@ -13,7 +13,7 @@ _NO_FILING = set(
     notstated withheld redacted undisclosed tbd undefined missing blank empty unspecified notspecified notset nodata
     novalue \N NaT #REF! #VALUE! #NAME? #NUM! #DIV/0!""".split()
 )
-_ROUNDED = re.compile(r"[0-9]([.,][0-9]+)?[Ee]\+[1-9][0-9]")
+_ROUNDED = re.compile(r"[0-9]([.,][0-9]+)?[Ee]\+[1-9][0-9]|[0-9]\.[0-9]+E(1[6-9]|[2-9][0-9])")
 
 
 def mention_id(parts: list[str], position: int) -> str:

@@ -47,7 +47,7 @@ final class WorkbookTable implements InputTable {
     try (WorkbookParts parts = new WorkbookParts(bytes)) {
       workbook =
           new ReadableWorkbook(new ByteArrayInputStream(bytes), new ReadingOptions(true, true));
-      text = new WorkbookText(workbook.isDate1904());
+      text = new WorkbookText(workbook.isDate1904(), parts);
       Sheet sheet = choose(sheetName, isHeader);
       int header;
       try (Stream<Row> head = sheet.openStream()) {

@@ -21,7 +21,8 @@ final class NdjsonAsTable {
   private NdjsonAsTable() {}
 
   /**
-   * Beside other tables, the options are taken to be for those, unless this file needs them.
+   * Beside other tables, the options are taken to be for those, unless this file needs them. So are
+   * the columns in its folders' names.
    *
    * @param hasOptions whether the user has given options for tables
    */
@@ -42,11 +43,8 @@ final class NdjsonAsTable {
         InputStream in = FileMentionInput.unzipped(file, stored)) {
       Mention first =
           firstMention(new LineReader(in).truncatingLongLines(), hasOptions ? 0 : MAX_BAD_LINES);
-      if (first == null) {
-        return false;
-      }
-      return (partitioned && first.attrs().isEmpty() && !first.extra().isEmpty())
-          || mapping.concerns(file, new ColumnNames(List.copyOf(first.extra().keySet())));
+      return first != null
+          && mapping.concerns(file, new ColumnNames(List.copyOf(first.extra().keySet())));
     } catch (BadInputException | ZipException | EOFException noMention) {
       return true;
     }

@@ -13,7 +13,11 @@ import org.apache.commons.lang3.StringUtils;
  * since the joined text hides what is wrong with it.
  */
 final class KeyCells {
-  private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d\\d(?<!0\\d)");
+  /**
+   * As a spreadsheet writes a long number, or as Java does one of more digits than a double has.
+   */
+  private static final Pattern ROUNDED =
+      Pattern.compile("\\d([.,]\\d+)?[Ee]\\+[1-9]\\d|\\d\\.\\d+E(1[6-9]|[2-9]\\d)");
 
   /** With the no-break spaces, which {@link String#strip} leaves. */
   private static final String SPACES = " \t\r\n\u0085\u00a0\u2007\u202f";

@@ -8,7 +8,9 @@ import java.io.InputStream;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
@@ -47,11 +49,40 @@ public final class WorkbookParts implements Closeable {
     return flags.contains("1") || flags.contains("true");
   }
 
+  /**
+   * The formats of cells that the workbook defines, by id. The library mixes them with those of
+   * conditional formats, whose ids may be the same. An id that only those have gets no format.
+   */
+  Map<Integer, String> numberFormats() throws IOException {
+    Map<Integer, String> formats = new HashMap<>();
+    boolean[] isConditional = {false};
+    for (Relationship styles : allRelated(workbook, it -> it.type.endsWith("/styles"))) {
+      read(
+          styles.target,
+          element -> {
+            isConditional[0] |= element.getLocalName().equals("dxfs");
+            if (element.getLocalName().equals("numFmt")) {
+              int id = Integer.parseInt(element.getAttributeValue(null, "numFmtId"));
+              formats.putIfAbsent(
+                  id, isConditional[0] ? "" : element.getAttributeValue(null, "formatCode"));
+            }
+          });
+    }
+    return formats;
+  }
+
   void readSheet(String id, ElementVisitor visitor) throws IOException {
     read(related(workbook, it -> it.id.equals(id)).target, visitor);
   }
 
   private Relationship related(String part, Predicate<Relationship> wanted) throws IOException {
+    return allRelated(part, wanted).stream()
+        .findFirst()
+        .orElseThrow(() -> new IOException("a part of " + part + " is missing"));
+  }
+
+  private List<Relationship> allRelated(String part, Predicate<Relationship> wanted)
+      throws IOException {
     int name = part.lastIndexOf('/') + 1;
     List<Relationship> all = new ArrayList<>();
     read(
@@ -67,10 +98,7 @@ public final class WorkbookParts implements Closeable {
                     URI.create(part).resolve(target).getPath()));
           }
         });
-    return all.stream()
-        .filter(wanted)
-        .findFirst()
-        .orElseThrow(() -> new IOException("a part of " + part + " is missing"));
+    return all.stream().filter(wanted).toList();
   }
 
   private void read(String part, ElementVisitor visitor) throws IOException {

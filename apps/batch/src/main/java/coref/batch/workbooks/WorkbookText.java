@@ -1,5 +1,6 @@
 package coref.batch.workbooks;
 
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.LocalDate;
@@ -31,23 +32,23 @@ public final class WorkbookText {
   private static final int SECONDS_A_DAY = 86_400;
 
   private final boolean from1904;
+  private final Map<Integer, String> formats;
   private final Map<String, String> codes = new HashMap<>();
   private final Map<String, DigitMask> masks = new HashMap<>();
 
-  public WorkbookText(boolean from1904) {
+  public WorkbookText(boolean from1904, WorkbookParts parts) throws IOException {
+    this.formats = parts.numberFormats();
     this.from1904 = from1904;
   }
 
   /** Of a formula, its last result. An error such as #N/A is empty. */
   public String of(Cell cell) {
     String text = asId(cell);
-    if (!(cell.getValue() instanceof BigDecimal) || cell.getDataFormatString() == null) {
+    if (!(cell.getValue() instanceof BigDecimal) || formatOf(cell) == null) {
       return text;
     }
     if (WHOLE_NUMBER.matcher(text).matches()) {
-      return masks
-          .computeIfAbsent(cell.getDataFormatString(), DigitMask::new)
-          .apply(Long.parseLong(text));
+      return masks.computeIfAbsent(formatOf(cell), DigitMask::new).apply(Long.parseLong(text));
     }
     // Excel makes up a day for a typed "Apr 1971", and hides it.
     String code = codeOf(cell).toLowerCase(Locale.ROOT);
@@ -84,9 +85,14 @@ public final class WorkbookText {
     return "0".repeat(Math.max(0, zeros)) + text;
   }
 
+  /** Null if it has none. */
+  private String formatOf(Cell cell) {
+    return formats.getOrDefault(cell.getDataFormatId(), cell.getDataFormatString());
+  }
+
   private String codeOf(Cell cell) {
     return codes.computeIfAbsent(
-        Objects.requireNonNullElse(cell.getDataFormatString(), ""),
+        Objects.requireNonNullElse(formatOf(cell), ""),
         format -> LITERALS.matcher(format).replaceAll(""));
   }
 

@@ -167,10 +167,11 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private long firstEpoch(CorefClient client) throws IOException, InterruptedException {
+    String known = history == null ? "" : "&history=" + CorefClient.encode(history);
     return from.matches("[0-9]{1,18}")
         ? Long.parseLong(from)
         : client
-            .get("/v1/changes?limit=1&from=" + CorefClient.encode(from), "from")
+            .get("/v1/changes?limit=1&from=" + CorefClient.encode(from) + known, "from")
             .path("from")
             .asLong();
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.primitives.Longs;
+import coref.common.BadInputException;
 import coref.config.NodeAddress;
 import coref.config.NodeConfig;
 import coref.config.NodePort;
@@ -29,6 +30,7 @@ public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
   private final StatusClient client;
   private final CuratorFramework curator;
   private final MembershipCache membership;
+  private long sessionOfLock;
 
   /** Reaches the cluster as this node does. */
   public RemoteNodes(NodeConfig via) throws IOException {
@@ -48,12 +50,27 @@ public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
       throw new IOException(
           "The cluster is not running, or is out of reach. No node was restarted.");
     }
-    // The lock of a command that was killed goes with its session.
-    if (!ZooKeeperClients.call(
-        () -> new InterProcessMutex(curator, LOCK).acquire(CALL_TIMEOUT_SECONDS, SECONDS))) {
+    if (!holdsLock()) {
       throw new IOException(
           "Another `coref cluster restart` is under way. No node was restarted by this one.");
     }
+  }
+
+  /**
+   * The lock goes with the session of a command that is killed or paused, so it may be taken anew.
+   */
+  private boolean holdsLock() throws IOException {
+    return ZooKeeperClients.call(
+        () -> {
+          // A transaction, since only ZooKeeper's leader knows that a session has ended.
+          curator.transaction().forOperations(curator.transactionOp().check().forPath("/"));
+          long session = curator.getZookeeperClient().getZooKeeper().getSessionId();
+          if (session != sessionOfLock
+              && new InterProcessMutex(curator, LOCK).acquire(CALL_TIMEOUT_SECONDS, SECONDS)) {
+            sessionOfLock = session;
+          }
+          return session == sessionOfLock;
+        });
   }
 
   /** From a voter's node, since those keep track of the storage anyway. */
@@ -90,6 +107,10 @@ public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
 
   @Override
   public void restart(Node node, long run) throws IOException {
+    if (!holdsLock()) {
+      throw new BadInputException(
+          "Another `coref cluster restart` has begun while this one was out of touch, and goes on in its place.");
+    }
     call(node.address(), NodePort.SUPERVISOR, RpcMethod.RESTART, Longs.toByteArray(run));
   }
 
