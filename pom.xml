@@ -38,7 +38,7 @@
 
   <properties>
     <!-- The release. clients/python/pyproject.toml and CHANGELOG.md repeat it: ReleaseVersionTest checks both. -->
-    <revision>0.4.0</revision>
+    <revision>0.5.0</revision>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>

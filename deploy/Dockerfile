@@ -1,6 +1,6 @@
 # An image of one release. Build it in the folder that the release's archive unpacks to:
 #
-#     docker build --file deploy/Dockerfile --tag coref:0.4.0 .
+#     docker build --file deploy/Dockerfile --tag coref:0.5.0 .
 #
 # It has never been built or run: docs/deploy.md says what is tested.
 FROM eclipse-temurin:17-jre

@@ -56,7 +56,7 @@ spec:
                 matchLabels: {app: coref}
       containers:
         - name: coref
-          image: coref:0.4.0
+          image: coref:0.5.0
           args:
             - node
             - --dir=/var/lib/coref/node

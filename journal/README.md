@@ -34,6 +34,7 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 - [A load does not replace a stranger](strangers-under-one-id.md)
 - [Strangers across revisions](strangers-across-revisions.md)
 - [Withdrawals](withdrawals.md)
+- [Presence](presence.md): whether an id is served is kept apart from which body wins
 - [Replacing and dropping a source](replacing-a-source.md)
 - [Extracting mentions from documents](extracting-documents.md)
 - [The last known wrong answers, and which have no fix](the-last-known-wrong-answers.md)
@@ -134,6 +135,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 **Storage**
 
+- [A third copy in the reserve](a-third-copy-in-the-reserve.md)
+- [Scattering copies](scattering-copies.md)
 - [Room for 256 tables](room-for-tables.md)
 - [Segment files, against RocksDB's and Lucene's](segment-format.md)
 - [Reading segments by position, not through a mapping](reading-by-position.md)
@@ -175,6 +178,8 @@ Older entries use the names of their time; [a table at the end](#former-names) t
 
 **The promises**
 
+- [Whole epochs](whole-epochs.md): passes by id or filing, and a count before each publish
+- [Long work keeps its finished steps](checkpoints.md)
 - [Where the end of the log is kept](cutting-the-log.md)
 - [A backup has one root](backup-catalog.md)
 - [Backups outlast a purge that nobody requested](backups-outlast-a-purge.md)

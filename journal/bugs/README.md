@@ -71,6 +71,9 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A slice that S3 had stored was reported as refused](backups/s3-lost-answer-fails-a-slice.md)
 - [Two mounts of one share counted as two targets](backups/second-mount-stops-a-schedule.md)
 - [`hold=true` answered before its lease was stored](backups/hold-answers-before-its-lease.md)
+- [A backup mount that hung stopped the epochs](backups/hung-mount-stops-the-epochs.md)
+- [One node's wrong clock deleted all earlier backups](backups/one-wrong-clock-deletes-the-backups.md)
+- [A slow target failed a backup that was moving](backups/slow-target-fails-a-moving-backup.md)
 
 ## Clusters
 
@@ -99,6 +102,11 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [`coref cluster restart` refused while a zone was full](clusters/restart-while-a-zone-is-full.md)
 - [Two tests that failed now and then](clusters/two-unsteady-tests.md)
 - [A drained node that was stopped counted as down](clusters/drained-node-blocks-a-restart.md)
+- [Drained nodes joined again when a purge asked for them](clusters/drained-nodes-rejoin-for-a-purge.md)
+- [A large distributor gave small workers tasks that exceeded their heaps](clusters/large-distributor-exhausts-small-workers.md)
+- [Neighbouring machines held all copies of a shard](clusters/neighbours-hold-all-copies.md)
+- [A paused restart went on without its lock](clusters/paused-restart-goes-on-without-its-lock.md)
+- [A periodic task that threw once was never run again](clusters/periodic-task-dies-in-silence.md)
 
 ## Commands
 
@@ -128,6 +136,9 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A retry hid that a mention had displaced another](commands/retry-hides-a-displaced-mention.md)
 - [`--shared-docs` had no effect on lines that were sent again](commands/shared-docs-sent-again-is-dropped.md)
 - [`ingest --wait` and `restore` waited for ever for an epoch that had stalled](commands/wait-outlasts-a-stall.md)
+- [Python stored relations from Parquet as text](commands/python-flattens-relations-from-parquet.md)
+- [Commands and an alert called a running epoch failing](commands/retried-epoch-counts-as-failing.md)
+- [A retried change of a watchlist undoes a later one](commands/retried-watchlist-change-undoes-a-later-one.md)
 
 ## Connectors
 
@@ -180,6 +191,8 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [Python sent a rounded identifier within a filing](connectors/python-rounds-within-a-filing.md)
 - [A part of a load under another source stood for today's](connectors/part-with-another-source-hides-files.md)
 - [Python sent a rounded identifier that was in a list](connectors/python-rounds-within-a-list.md)
+- [A topic's records lost to what came before them](connectors/kafka-window-outranks-later-records.md)
+- [A part that died near the end was not taken over](connectors/part-killed-near-the-end-is-not-taken-over.md)
 
 ## Decisions
 
@@ -276,6 +289,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A new distributor gave shards back to full nodes](disks/new-distributor-and-full-nodes.md)
 - [A purge waited for good for a node with under 200 MiB free](disks/purge-on-a-full-node.md)
 - [A bookie went on writing to an emptied journal or entry log](disks/emptied-log-counts-as-whole.md)
+- [Two nodes stopped a dense cluster](disks/two-nodes-stop-dense-clusters.md)
 
 ## Epochs
 
@@ -296,6 +310,14 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A gateway counted a trimmed stream as waiting](epochs/trimmed-stream-in-the-backlog.md)
 - [A new distributor forgot that merges were owed](epochs/new-distributor-forgets-merges.md)
 - [A split of the shards moved mentions](epochs/split-changes-entities.md)
+- [A very common name had sound mentions quarantined](epochs/common-name-quarantines-sound-mentions.md)
+- [A saved id opened a stranger after an epoch of two passes](epochs/id-opens-a-stranger-after-two-passes.md)
+- [The list of lost files did not fit in ZooKeeper](epochs/loss-outgrows-its-znode.md)
+- [An epoch was published without a filing that it had taken up](epochs/overflowing-filing-is-dropped.md)
+- [Passes divided a filing, or let an erasure overtake it](epochs/passes-divide-a-filing.md)
+- [Failures from before a rebuild ended it, under every distributor](epochs/rebuild-deposes-its-distributor.md)
+- [A rebuild went on after the files had returned](epochs/rebuild-outlasts-its-reason.md)
+- [A few stalls threw a rebuild away](epochs/stalls-discard-a-rebuild.md)
 
 ## Erasure
 
@@ -322,6 +344,20 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A namesake got an erased person's id](erasure/erased-entity-id-names-a-newcomer.md)
 - [An erased value stayed in a gateway's caches](erasure/erased-value-stays-in-a-cache.md)
 - [A retired id of a very large entity answered 404 while it had mentions](erasure/sample-of-a-retired-id-is-erased.md)
+
+## Filings
+
+- [Ten thousand corrections of one filing held all epochs](filings/corrections-stall-the-epochs.md)
+- [A withdrawal that came before its filing took another party](filings/early-withdrawal-takes-another-party.md)
+- [Newcomers were taken for erased parties, and erased parties for newcomers](filings/erased-party-is-guessed.md)
+- [Filings with a high number of their own held all epochs](filings/high-numbers-stall-the-epochs.md)
+- [Moving a long report changed its parties' ids](filings/moved-report-changes-its-ids.md)
+- [A party's id of 257 bytes stopped every export](filings/overlong-party-id.md)
+- [Parties got numbers that no other command knew as a party's](filings/party-past-99999.md)
+- [A piece of a corrected filing withdrew the other parties](filings/piece-withdraws-parties.md)
+- [A replay gave a party a second id](filings/replay-misses-an-own-id.md)
+- [A share that was taken over was read as a table](filings/taken-over-share-is-read-as-a-table.md)
+- [An older line did not bring back a dropped source's parties](filings/yesterdays-filing-does-not-return.md)
 
 ## Queries
 
@@ -429,6 +465,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A small corpus of long mentions was refitted at once, and ran out of memory](refits/wide-corpus-refitted-at-once.md)
 - [Of two tunings at once, one was lost](refits/tunings-at-once-lose-one.md)
 - [The test of a refit's trial failed once](refits/trial-test-fails-now-and-then.md)
+- [A long fit stopped the epochs, and deposed every distributor](refits/fit-deposes-every-distributor.md)
 
 ## Restores
 
@@ -482,6 +519,10 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A restore dropped a request for a split or a refit](restores/restore-drops-a-split-or-refit.md)
 - [A restore to a time passed over a deleted stream of the held log](restores/restore-to-a-time-skips-a-deleted-log.md)
 - [A restored export forgot who had revoked each decision](restores/restored-export-forgets-who-revoked.md)
+- [An aborted restore was published in place of the next](restores/aborted-restore-is-published-for-the-next.md)
+- [An export from a time passed a fork](restores/export-from-a-time-passes-a-fork.md)
+- [A repeated restore ignored its own `--other-erasures`](restores/repeated-restore-drops-other-erasures.md)
+- [A restored export gave a withdrawn row to a stranger](restores/restored-export-gives-a-withdrawn-row-to-a-stranger.md)
 
 ## Salvage
 
@@ -667,6 +708,20 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [A frame dropped rows whose names looked like titles](tables/frame-drops-a-row-named-like-a-title.md)
 - [A holding company replaced its subsidiary](tables/holding-company-passes-for-a-typo.md)
 - [A value that ended with a quoted word in brackets was refused](tables/quoted-word-in-brackets.md)
+- [A conflict withdrew a row that had returned](tables/conflict-withdraws-a-returned-row.md)
+- [A corrected row never returned](tables/corrected-row-never-returns.md)
+- [Folders of days made NDJSON a table](tables/day-folders-make-lines-a-table.md)
+- [A dropped source swallowed its next table](tables/dropped-source-swallows-its-next-table.md)
+- [A filing's id that Java had rounded linked strangers](tables/filing-rounded-by-spark-links-strangers.md)
+- [A late withdrawal took a corrected row](tables/late-withdrawal-takes-a-corrected-row.md)
+- [A late withdrawal took a later correction](tables/late-withdrawal-takes-a-later-correction.md)
+- [NDJSON in a zip is read as a table](tables/packed-lines-become-a-table.md)
+- [Parts withdrew over half of a source unasked](tables/parts-withdraw-over-half-unasked.md)
+- [A replacement withdrew what others added while it read](tables/replace-withdraws-what-a-feed-adds.md)
+- [A repeated draw lets the earlier load win](tables/retried-draw-lets-the-earlier-load-win.md)
+- [A stalled gateway stored rows of a killed replacement](tables/stalled-replacement-adds-a-row.md)
+- [A withdrawal brought a mention back](tables/withdrawal-brings-a-mention-back.md)
+- [A conditional format replaced a cell's own](tables/workbook-takes-a-conditional-format-for-a-cells.md)
 
 ## Upgrades
 
@@ -699,6 +754,7 @@ The folders have the themes of [the cases](../../tests/cases/README.md). The bug
 - [An upgrade took a merge for undone if its joined mention was erased](upgrades/upgrade-drops-sides-after-an-erasure.md)
 - [A restore was refused for rows that this version had judged](upgrades/restore-refuses-rows-of-this-version.md)
 - [A restore took a salvage's guesses for an earlier version's verdicts](upgrades/restore-trusts-a-salvages-verdicts.md)
+- [Any new model would have had an old log judged by an older rule](upgrades/new-model-rejudges-an-old-log.md)
 
 ## Users
 

@@ -26,7 +26,14 @@ from saved_ids import IdOracle, SavedIds, opens
 from upkeep import call, catch_up, decide, erase, export, path_of, status_of
 
 FIRST = "f378582"  # It has no erasure and no idle search.
-FORMATS = {FIRST: "1.0.0", "3a1c9726": "4.4.28", "66293c16": "5.5.31", "33ad79b8": "6.7.32", "1622d81b": "9.11.36"}
+FORMATS = {
+    FIRST: "1.0.0",
+    "3a1c9726": "4.4.28",
+    "66293c16": "5.5.31",
+    "33ad79b8": "6.7.32",
+    "1622d81b": "9.11.36",
+    "e3f03a7f7": "10.17.37",
+}
 WITHOUT_LOG_OF_CHANGES = (FIRST, "3a1c9726", "66293c16")
 MENTIONS = int(os.environ.get("MENTIONS", 12_000))
 

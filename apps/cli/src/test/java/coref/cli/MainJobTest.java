@@ -285,7 +285,7 @@ class MainJobTest {
       Files.readString(file).strip(),
       cluster.token(),
       secret.derive(
-          "sasl-6/"
+          "sasl-7/"
               + NodeIdentity.clusterOf(new LocalCluster(dir.resolve("cluster")).nodes().get(0)))
     };
     for (ProcessHandle process : cluster.processes()) {

@@ -80,7 +80,7 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
 
   private void poseAsANode() throws IOException {
     String challenge = "0".repeat(32);
-    byte[] reply = untilHungUp(out -> out.writeBytes("coref/4 " + challenge + GUESS));
+    byte[] reply = untilHungUp(out -> out.writeBytes("coref/5 " + challenge + GUESS));
     assertThat(reply)
         .as("its challenge, and no proof")
         .hasSizeLessThanOrEqualTo(challenge.length());

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * so that whoever listens in a stopped node's place cannot pass a handshake on to another.
  *
  * <pre>
- * caller: "coref/4 " challenge      called: challenge
+ * caller: "coref/5 " challenge      called: challenge
  * caller: proof                     called: proof
  * frame:  length (4 bytes), id (4), code (1), payload
  * </pre>
@@ -36,7 +36,7 @@ final class RpcConnection {
   static final int BUSY = 2;
 
   /** Its number changes with the meaning of the calls, so that no older node is heard. */
-  private static final String GREETING = "coref/4 ";
+  private static final String GREETING = "coref/5 ";
 
   private static final int CHALLENGE_CHARS = 32;
   private static final int ID_AND_CODE_BYTES = 5;

@@ -23,7 +23,7 @@ public final class SaslConfiguration extends Configuration {
 
   SaslConfiguration(ClusterSecret secret, String cluster) {
     // The number keeps out a node that has missed an upgrade. Raise it with any stored format.
-    this.password = secret.derive("sasl-6/" + cluster);
+    this.password = secret.derive("sasl-7/" + cluster);
   }
 
   /** Sets them for this JVM, with the settings that ZooKeeper reads from system properties. */

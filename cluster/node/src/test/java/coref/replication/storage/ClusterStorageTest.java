@@ -900,7 +900,7 @@ class ClusterStorageTest extends StorageContract {
     try (Stream<Path> logs = Files.list(node.path("logs"))) {
       for (Path file : Stream.concat(logs, Stream.of(node.path("node.json"))).toList()) {
         assertThat(Files.readString(file))
-            .doesNotContain(secret, node.secret().derive("sasl-6/" + NodeIdentity.clusterOf(node)));
+            .doesNotContain(secret, node.secret().derive("sasl-7/" + NodeIdentity.clusterOf(node)));
       }
     }
   }
