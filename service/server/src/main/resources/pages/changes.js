@@ -126,7 +126,7 @@ function localTime(time) {
 /** The feed has only ids. Names are as of now, so a retired id has none. */
 async function changeTable({ changes: list, times }) {
   const ids = [
-    ...new Set(list.flatMap(({ entity, into }) => [entity, ...into.slice(0, PARTS_SHOWN).map((part) => part.entity)])),
+    ...new Set(list.flatMap(({ entity, into }) => [entity, ...into.slice(0, PARTS_SHOWN).map((part) => part.entity)]).filter(Boolean)),
   ];
   const found = await Promise.all(ids.map((id) => find(path`entities/${id}`, { limit: 1 })));
   const names = new Map(found.filter(Boolean).map(({ id, name }) => [id, name]));
@@ -134,7 +134,7 @@ async function changeTable({ changes: list, times }) {
   const share = (part) => h("div", {}, `${number(part.mentions)} to `, named(part.entity));
   const row = ({ epoch, kind, entity, mention, mentions, into }) => [
     kindBadge({ kind, mentions, into }),
-    mention ? [code(mention), " of ", named(entity)] : named(entity),
+    mention ? [code(mention), ...(entity ? [" of ", named(entity)] : [])] : named(entity),
     [
       into.slice(0, PARTS_SHOWN).map((part) => (into.length > 1 ? share(part) : h("div", {}, named(part.entity)))),
       into.length > PARTS_SHOWN &&

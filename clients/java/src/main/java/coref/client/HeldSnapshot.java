@@ -59,12 +59,20 @@ public final class HeldSnapshot implements AutoCloseable {
   /** Gives each line of one of the snapshot's streams, from several threads and in no order. */
   public void forEachLine(ExportFile kind, Consumer<String> consumer)
       throws IOException, InterruptedException {
+    forEachLine(kind.label() + "?", consumer);
+  }
+
+  /**
+   * @param stream its name and own parameters, up to where a further one can follow
+   */
+  public void forEachLine(String stream, Consumer<String> consumer)
+      throws IOException, InterruptedException {
     long wanted = 1 + figures.path("mentions").asLong() / MENTIONS_PER_SHORT_STREAM;
     long parts = Math.min(wanted, Sharding.BUCKETS);
     try (ParallelTasks streams = new ParallelTasks(MAX_CONCURRENT_STREAMS)) {
       for (int part = 0; part < parts; part++) {
         String path =
-            "/v1/snapshots/" + epoch() + "/" + kind.label() + "?part=" + part + "&parts=" + parts;
+            "/v1/snapshots/" + epoch() + "/" + stream + "part=" + part + "&parts=" + parts;
         streams.start(() -> client.lines(path).filter(line -> !line.isEmpty()).forEach(consumer));
       }
       streams.awaitAll();

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -32,6 +33,11 @@ import picocli.CommandLine.Spec;
 public final class EraseCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final long POLL_MILLIS = 500;
+  private static final Duration NAMES_TIMEOUT = Duration.ofSeconds(5);
+  private static final String HOW_TO_ERASE =
+      "Erase a withdrawn one with `coref erase ID`, and any other with `coref erase --unserved ID`, which keeps the mention.";
+  private static final String NOT_SEARCHED =
+      "Bodies under other ids were not searched; `coref erase --find NAME` does that.";
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
@@ -54,17 +60,39 @@ public final class EraseCommand implements Callable<Integer> {
       description = "The number of the order, for the audit trail.")
   String reference;
 
+  @Option(
+      names = "--find",
+      paramLabel = "TEXT",
+      description =
+          "Erases nothing. Lists the withdrawn, conflicting and superseded bodies with this name or value.")
+  List<String> sought = new ArrayList<>();
+
+  @Option(
+      names = "--unserved",
+      description = "Erases only their conflicts and superseded bodies. The mentions stay.")
+  boolean unserved;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (!sought.isEmpty()) {
+      return find();
+    }
     if (ids.isEmpty() == (file == null)) {
       throw new BadInputException("Name the mentions either by their ids or with --from FILE.");
     }
     CorefClient client = service.client(TIMEOUT);
+    Set<String> listed = file == null ? new LinkedHashSet<>(ids) : readIds();
+    Optional<Set<String>> names = wait && !unserved ? namesOf(listed) : Optional.empty();
     int exitCode = 0;
-    if (file == null) {
+    if (unserved) {
+      eraseUnserved(listed, client);
+    } else if (file == null) {
       eraseEach(client);
     } else {
-      exitCode = eraseInBulk(client);
+      exitCode = eraseInBulk(listed, client);
+    }
+    if (!unserved) {
+      reportTraces(listed, names, client);
     }
     spec.commandLine()
         .getErr()
@@ -72,8 +100,66 @@ public final class EraseCommand implements Callable<Integer> {
     return exitCode;
   }
 
-  private int eraseInBulk(CorefClient client) throws IOException, InterruptedException {
-    Set<String> listed = readIds();
+  private int find() throws IOException, InterruptedException {
+    if (!ids.isEmpty() || file != null || unserved) {
+      throw new BadInputException("--find only searches; give it no ids. Nothing was erased.");
+    }
+    Set<String> found = new ErasureTraces(service.client(TIMEOUT)).unservedWith(sought);
+    found.forEach(spec.commandLine().getOut()::println);
+    spec.commandLine().getErr().println(found.isEmpty() ? "No such body is kept." : HOW_TO_ERASE);
+    return 0;
+  }
+
+  /** Empty if they cannot be had soon, which must not hold up the erasure. */
+  private Optional<Set<String>> namesOf(Set<String> listed) throws InterruptedException {
+    try {
+      return listed.size() > ErasureTraces.MAX_IDS
+          ? Optional.empty()
+          : Optional.of(new ErasureTraces(service.client(NAMES_TIMEOUT)).namesOf(listed));
+    } catch (IOException | BadInputException e) {
+      return Optional.empty();
+    }
+  }
+
+  private void reportTraces(Set<String> erased, Optional<Set<String>> names, CorefClient client)
+      throws InterruptedException {
+    PrintWriter err = spec.commandLine().getErr();
+    if (names.isEmpty() || names.get().isEmpty()) {
+      err.println(NOT_SEARCHED);
+      return;
+    }
+    try {
+      ErasureTraces traces = new ErasureTraces(client);
+      Set<String> bodies = traces.unservedWith(names.get());
+      if (!bodies.isEmpty()) {
+        err.println("These bodies are kept under other ids, and have the same name:");
+        bodies.forEach(err::println);
+        err.println(HOW_TO_ERASE);
+      }
+      for (String id : traces.relatedTo(erased)) {
+        err.printf(
+            "%s states a relation to an erased mention. If that tells of the person, send it without the relation, and then run `coref erase --unserved` on it.%n",
+            id);
+      }
+    } catch (IOException | BadInputException e) {
+      err.println(NOT_SEARCHED + " " + e.getMessage());
+    }
+  }
+
+  private void eraseUnserved(Set<String> listed, CorefClient client)
+      throws IOException, InterruptedException {
+    List<String> erasures = new ArrayList<>();
+    for (String id : listed) {
+      erasures.add(client.eraseUnserved(id, reference));
+      spec.commandLine()
+          .getOut()
+          .println("The erasure of the unserved bodies of " + id + " is acknowledged.");
+    }
+    awaitErased(erasures, client);
+  }
+
+  private int eraseInBulk(Set<String> listed, CorefClient client)
+      throws IOException, InterruptedException {
     List<String> unknown = new BulkRemoval(client).erase(listed, reference);
     spec.commandLine().getOut().println(listed.size() - unknown.size() + " erasures acknowledged.");
     PrintWriter err = spec.commandLine().getErr();
@@ -111,7 +197,12 @@ public final class EraseCommand implements Callable<Integer> {
       client.erase(id, reference);
       spec.commandLine().getOut().println("The erasure of " + id + " is acknowledged.");
     }
-    for (String id : wait ? ids : List.<String>of()) {
+    awaitErased(ids, client);
+  }
+
+  private void awaitErased(List<String> erased, CorefClient client)
+      throws IOException, InterruptedException {
+    for (String id : wait ? erased : List.<String>of()) {
       while (!client.isErased(id)) {
         Thread.sleep(POLL_MILLIS);
       }

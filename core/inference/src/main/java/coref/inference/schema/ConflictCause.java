@@ -16,10 +16,13 @@ import java.util.Optional;
 public record ConflictCause(long winner, boolean wasDisplaced) {
   /**
    * The further field of a conflict that is a copy of the resolved body. It says that its filing
-   * was sent with other parties under the same revision, and has the {@link #otherLineOf} that
-   * line.
+   * was sent with other parties under the same revision. It has the {@link #otherLineOf} that line
+   * if that is the resolved body's own, and otherwise {@link #OTHER_PARTY}.
    */
   public static final String OTHER_LINE = "_filing_sent_with_other_parties";
+
+  /** In place of a hash, which would outlast that party's erasure. As JSON. */
+  public static final String OTHER_PARTY = "true";
 
   /** The fingerprint of the line's party in the conflict's place, as JSON. */
   public static String otherLineOf(Mention party) {

@@ -55,7 +55,10 @@ public record InferenceTables(
   /** Handle to the {@link ErasedId} of each mention that was erased. It is kept for good. */
   public static final Table ERASED = new Table(24, "erased", Kind.PACKED);
 
-  /** The handles of the mentions that this pass erases, with empty rows. */
+  /**
+   * The handles of the mentions that this pass erases. A row is empty unless its mention had been
+   * withdrawn before.
+   */
   public static final Table ERASING = new Table(25, "erasing", Kind.SCRATCH);
 
   /**

@@ -1,10 +1,13 @@
 package coref.model.mentions;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -99,6 +102,19 @@ public record PartyId(String filing, int number) {
     return number > 0
         ? filing + "#" + number
         : filing + "##" + (number == EMPTY_LIST ? "" : number == -1 ? "#" : -number + "#");
+  }
+
+  /**
+   * In place of the id of {@link #EMPTY_LIST} while a filing has no numbered party. No other id has
+   * the filing's then, which has to leave with its last mention.
+   */
+  public static String anonymousNoteOf(String filing) {
+    return "#" + UUID.nameUUIDFromBytes(filing.getBytes(UTF_8)) + "##";
+  }
+
+  /** The ids under which it may be stored. */
+  public List<String> storedIds() {
+    return number == EMPTY_LIST ? List.of(format(), anonymousNoteOf(filing)) : List.of(format());
   }
 
   /** The name without regard to case, accents, punctuation and the order of its words. */

@@ -99,6 +99,7 @@ record EmitIndexDeltasStage(
               combiner);
           return true;
         });
+    erasures.addWithdrawn();
     erasures.save(counters);
     sources.flush();
     resume(shard, lookup, combiner, counters);

@@ -35,6 +35,20 @@ final class MentionErasures {
     }
   }
 
+  /** Those that an earlier pass had withdrawn. They are in no entity. */
+  void addWithdrawn() {
+    shard.scan(
+        InferenceTables.ERASING,
+        (handle, mark) -> {
+          if (mark.length > 0) {
+            String id = ShardLookup.idOf(shard.get(InferenceTables.ERASED, handle));
+            long entity = MultiPassChanges.publishedEntity(shard, handle, EntityIds.NONE);
+            erased.add(new EntityChange(epoch, Kind.MENTION_ERASED, entity, 1, List.of(), id));
+          }
+          return true;
+        });
+  }
+
   /** Writes them after those of the epoch's earlier passes. */
   void save(Counters counters) {
     if (!erased.isEmpty()) {

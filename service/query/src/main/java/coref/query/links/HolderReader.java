@@ -37,14 +37,22 @@ public record HolderReader(ShardClient shards) {
 
   /** The mentions that have one of these ids, or state a relation that has one. */
   public CompletableFuture<Holders> read(List<String> ids) {
+    return read(ids, holdersOf(ids.stream().map(DocumentIndex::keyOfHoldersOf).toList()));
+  }
+
+  /** The same with those that state a relation to one of these mentions. */
+  public CompletableFuture<Holders> readRelatedTo(List<String> ids) {
+    return read(ids, holdersOf(ids.stream().map(DocumentIndex::keyOfRelationsTo).toList()));
+  }
+
+  private CompletableFuture<Holders> read(
+      List<String> ids, CompletableFuture<List<String>> stating) {
     var named = shards.queryAll(ids.stream().map(HighestRevision::new).toList());
-    var stating = holdersOfRelations(ids);
     return CompletableFuture.allOf(named, stating)
         .thenCompose(done -> read(ids, named.join(), stating.join()));
   }
 
-  private CompletableFuture<List<String>> holdersOfRelations(List<String> ids) {
-    List<Long> keys = ids.stream().map(DocumentIndex::keyOfHoldersOf).toList();
+  private CompletableFuture<List<String>> holdersOf(List<Long> keys) {
     return MentionLists.read(shards, keys, MAX_HOLDERS, MentionLists.UNSLICED)
         .thenCompose(
             lists -> {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 
 /**
  * Finds the conflicts of one bucket in which a body with one of these {@link BodyFingerprint}s has
@@ -148,11 +149,11 @@ public record ConflictsOfBodiesQuery(LongSet fingerprints, Role role)
     Optional<ConflictCause> standing = loser.cause.filter(cause -> cause.winner() == won);
     String otherLine = loser.body.extra().get(ConflictCause.OTHER_LINE);
     if (otherLine != null && (role == Role.LEFT_OUT || role == Role.TIED_LOSER)) {
-      return tied
-          && fingerprints
-              .longStream()
-              .mapToObj(ConflictCause::otherLineOf)
-              .anyMatch(otherLine::equals);
+      LongPredicate isOfThatLine =
+          otherLine.equals(ConflictCause.OTHER_PARTY)
+              ? sent -> sent != won && BodyFingerprint.idPart(sent) == BodyFingerprint.idPart(won)
+              : sent -> otherLine.equals(ConflictCause.otherLineOf(sent));
+      return tied && fingerprints.longStream().anyMatch(isOfThatLine);
     }
     return switch (role) {
       case WINNER, STANDING_WINNER ->

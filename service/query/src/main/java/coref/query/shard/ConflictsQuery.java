@@ -1,15 +1,28 @@
 package coref.query.shard;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import coref.dataflow.RowReader;
+import coref.dataflow.Table;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
+import coref.inference.schema.Withdrawal;
 import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import coref.model.mentions.PartyId;
 import coref.query.results.Conflict;
+import coref.query.results.HandleRange;
+import coref.query.results.LineChunk;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Up to {@code limit} of one shard's conflicts, from a key on, or until they have enough bytes. */
 public record ConflictsQuery(long key, int limit, int bytes)
@@ -63,5 +76,128 @@ public record ConflictsQuery(long key, int limit, int bytes)
           new Conflict(Mention.readFrom(in), ShardLookup.mentionOf(in.bytes()), in.count() == 1));
     }
     return new Answer(conflicts, in.count(), in.fixed64());
+  }
+
+  /**
+   * Searches the start of a slice, on one shard, for bodies that are kept but not served. No index
+   * has them, so it reads them all.
+   *
+   * @param texts a body is found if one of its values has all words of one of these
+   * @param withBody whether the lines have the bodies, or only their ids and revisions
+   */
+  public record Unserved(
+      HandleRange slice, long shardEnd, Role role, List<String> texts, boolean withBody)
+      implements ShardQuery<LineChunk> {
+    private static final int SCANNED_BYTES = 256 << 10;
+
+    /** Why a body is not served. */
+    public enum Role {
+      WITHDRAWN,
+      CONFLICT,
+      SUPERSEDED;
+
+      public String label() {
+        return name().toLowerCase(Locale.ROOT);
+      }
+
+      private Table table() {
+        return switch (this) {
+          case WITHDRAWN -> InferenceTables.WITHDRAWALS;
+          case CONFLICT -> InferenceTables.CONFLICTS;
+          case SUPERSEDED -> InferenceTables.SUPERSEDED;
+        };
+      }
+
+      /** Null if the row has none. */
+      private Mention bodyIn(byte[] row) {
+        return this == WITHDRAWN ? Withdrawal.fromRow(row).body() : ShardLookup.mentionOf(row);
+      }
+    }
+
+    @Override
+    public Kind kind() {
+      return Kind.UNSERVED_BODIES;
+    }
+
+    @Override
+    public long key() {
+      return slice.first();
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+      out.fixed64(slice.first()).fixed64(slice.last()).fixed64(shardEnd).string(role.name());
+      out.varint(texts.size());
+      texts.forEach(out::string);
+      out.varint(withBody ? 1 : 0);
+    }
+
+    static Unserved readFrom(ByteReader in) {
+      return new Unserved(
+          new HandleRange(in.fixed64(), in.fixed64()),
+          in.fixed64(),
+          Role.valueOf(in.string()),
+          Stream.generate(in::string).limit(in.count()).toList(),
+          in.count() == 1);
+    }
+
+    @Override
+    public void answer(ShardLookup shard, ByteWriter out) {
+      List<List<String>> sought = texts.stream().map(PartyId::plainWords).toList();
+      ByteArrayOutputStream lines = new ByteArrayOutputStream();
+      int[] scanned = {0};
+      long[] covered = {Math.min(slice.last(), shardEnd)};
+      shard
+          .rows()
+          .scan(
+              role.table(),
+              slice.first(),
+              covered[0],
+              (key, row) -> {
+                Mention body = role.bodyIn(row);
+                if (body != null && hasAny(body, sought)) {
+                  write(body, lines);
+                }
+                scanned[0] += row.length;
+                if (scanned[0] >= SCANNED_BYTES) {
+                  covered[0] = key;
+                }
+                return scanned[0] < SCANNED_BYTES;
+              });
+      out.bytes(lines.toByteArray()).fixed64(covered[0]);
+    }
+
+    private static boolean hasAny(Mention body, List<List<String>> sought) {
+      return Stream.of(
+              Stream.of(body.name()),
+              Stream.ofNullable(body.context()),
+              body.attrs().values().stream(),
+              body.extra().values().stream())
+          .flatMap(values -> values)
+          .map(value -> Set.copyOf(PartyId.plainWords(value)))
+          .anyMatch(words -> sought.stream().anyMatch(words::containsAll));
+    }
+
+    private void write(Mention body, ByteArrayOutputStream lines) {
+      try (JsonGenerator json = MentionJson.factoryForAnswers().createGenerator(lines)) {
+        json.writeStartObject();
+        json.writeStringField("id", body.id());
+        json.writeStringField("kind", role.label());
+        json.writeNumberField("revision", body.revision());
+        if (withBody) {
+          json.writeFieldName("mention");
+          MentionJson.write(body, json);
+        }
+        json.writeEndObject();
+        json.writeRaw('\n');
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public LineChunk readAnswer(ByteReader in) {
+      return LineChunk.of(in.bytes(), slice, in.fixed64());
+    }
   }
 }

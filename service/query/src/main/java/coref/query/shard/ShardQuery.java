@@ -51,12 +51,13 @@ interface ShardQuery<A> {
     CHAIN_MEMBERS(ChainLimitQuery.Members::readFrom),
     BINDINGS_OF_MENTION(DecisionsQuery.BindingsOf::readFrom),
     CONFLICTS_OF_BODIES(ConflictsOfBodiesQuery::readFrom),
-    FORMER_IDS(FormerIdsQuery::readFrom),
     MOVE_OF_MENTION(ChangeLogQueries.MoveOfMention::readFrom),
     ENTITY_OF_ID(EntitySizeQueries.EntityOf::readFrom),
     ATTRIBUTE_KEY(PostingsQuery.HasAttributeKey::readFrom),
     ENTITY_SIZE(EntitySizeQueries.SizeOf::readFrom),
-    ENTITY_MENTIONS(EntitySizeQueries.MentionsOf::readFrom);
+    ENTITY_MENTIONS(EntitySizeQueries.MentionsOf::readFrom),
+    FORMER_IDS(EntityOfMentionQuery.FormerIdsOf::readFrom),
+    UNSERVED_BODIES(ConflictsQuery.Unserved::readFrom);
 
     @SuppressWarnings("ImmutableEnumChecker")
     final Function<ByteReader, ShardQuery<?>> reader;

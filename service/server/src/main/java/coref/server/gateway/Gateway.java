@@ -191,6 +191,7 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/withdrawals", INGEST, ingest::withdrawals),
             Route.post("/v1/loads", INGEST, ingest::beginLoad),
             Route.delete("/v1/mentions/{id}", ERASE, erasures::erase),
+            Route.delete("/v1/mentions/{id}/unserved", ERASE, erasures::eraseUnserved),
             Route.post("/v1/erasures", ERASE, erasures::eraseAll),
             Route.post("/v1/purge", ERASE, erasures::purge),
             Route.post("/v1/decisions", DECIDE, decisions::create),
@@ -225,6 +226,8 @@ public final class Gateway implements AutoCloseable {
             Route.export("/v1/snapshots/{epoch}/erasures", snapshots.lines(ExportFile.ERASURES)),
             Route.export("/v1/snapshots/{epoch}/decisions", snapshots::decisions),
             Route.get(IDS, INGEST, loggedUnlessOwnSource(snapshots::ids)),
+            Route.get("/v1/snapshots/{epoch}/unserved", ERASE, snapshots::unserved)
+                .alsoNeedingRead(),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", ANY, operations::status),
             Route.get("/v1/status/epochs", ANY, operations::epochStatus),

@@ -63,8 +63,10 @@ public record AdmitMentionsStage(int generation) implements Stage {
   private static void recordErasure(
       long handle, ErasedId erased, Shard shard, ShardLookup lookup, Counters counters) {
     if (!lookup.isErased(handle)) {
-      shard.put(InferenceTables.ERASED, handle, erased.named(lookup.bestBody(handle)).toRow());
-      shard.put(InferenceTables.ERASING, handle, new byte[0]);
+      Mention best = lookup.bestBody(handle);
+      boolean wasWithdrawn = best != null && lookup.isWithdrawn(handle);
+      shard.put(InferenceTables.ERASED, handle, erased.named(best).toRow());
+      shard.put(InferenceTables.ERASING, handle, new byte[wasWithdrawn ? 1 : 0]);
       counters.add(CounterNames.ERASED, 1);
     }
   }

@@ -59,7 +59,7 @@ final class FilingRoster {
     this.filing = filing;
     for (PartySlot slot : inUse) {
       if (slot.number() == PartyId.EMPTY_LIST) {
-        noted = slot.firstKept();
+        noted = Math.max(noted, slot.firstKept());
       } else if (slot.number() > 0) {
         slots.put(slot);
       }
@@ -321,7 +321,10 @@ final class FilingRoster {
   private void note(long revision, Consumer<Mention> out) {
     if (revision > noted) {
       noted = revision;
-      String id = new PartyId(filing, PartyId.EMPTY_LIST).format();
+      String id =
+          slots.highestNumber() == 0
+              ? PartyId.anonymousNoteOf(filing)
+              : new PartyId(filing, PartyId.EMPTY_LIST).format();
       out.accept(Mention.withdrawal(id, revision - 1, Mention.LAST_TICKET));
     }
   }

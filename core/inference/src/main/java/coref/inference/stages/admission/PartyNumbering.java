@@ -192,7 +192,7 @@ final class PartyNumbering {
       found.slots.forEach(it -> exchange.send(FoundSlot.CHANNEL, key, new FoundSlot(filing, it)));
       for (int number : numbers) {
         PartyId id = new PartyId(filing, number);
-        exchange.send(FoundSlot.REQUESTS, ShardLookup.keyOf(id.format()), id);
+        id.storedIds().forEach(it -> exchange.send(FoundSlot.REQUESTS, ShardLookup.keyOf(it), id));
       }
     }
   }
@@ -217,7 +217,11 @@ final class PartyNumbering {
             asked.add(key);
             exchange.budget().reserve(2 * Long.BYTES);
             for (PartyId id : ids) {
-              PartySlot.find(id, lookup).ifPresent(slot -> report(id, slot, exchange));
+              for (String stored : id.storedIds()) {
+                if (ShardLookup.keyOf(stored) == key) {
+                  PartySlot.find(id, stored, lookup).ifPresent(slot -> report(id, slot, exchange));
+                }
+              }
             }
           });
       forwardOthers(

@@ -20,8 +20,8 @@ import java.util.Optional;
  */
 record PartySlot(int number, Mention body, long firstKept, boolean isWithdrawn, ErasedId erased) {
 
-  static Optional<PartySlot> find(PartyId id, ShardLookup lookup) {
-    long handle = lookup.handleOf(id.format());
+  static Optional<PartySlot> find(PartyId id, String storedId, ShardLookup lookup) {
+    long handle = lookup.handleOf(storedId);
     if (lookup.isErased(handle)) {
       ErasedId erased = ErasedId.at(lookup.rows(), handle);
       return Optional.of(new PartySlot(id.number(), null, Withdrawal.NO_REVISION, false, erased));

@@ -152,7 +152,10 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
   void listOtherLine(Mention sent, Mention winner) {
     if (sent.isWithdrawal() && sent.extra().containsKey(ConflictCause.OTHER_LINE)) {
       Map<String, String> extra = new TreeMap<>(winner.extra());
-      extra.putAll(sent.extra());
+      String party = sent.extra().get(ConflictCause.OTHER_LINE);
+      extra.put(
+          ConflictCause.OTHER_LINE,
+          party.equals(ConflictCause.otherLineOf(winner)) ? party : ConflictCause.OTHER_PARTY);
       keepConflict(
           RankedBody.of(
               new Mention(

@@ -7,7 +7,7 @@ import coref.inference.schema.EntityIds;
 import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.EntityHandles;
 import coref.query.results.AmbiguousIdException;
-import coref.query.shard.FormerIdsQuery;
+import coref.query.shard.EntityOfMentionQuery.FormerIdsOf;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -49,8 +49,8 @@ public record AuditSubject(Set<String> ids, boolean isEntity) {
       if (page.isEmpty() || page.get().handles().length == 0) {
         return;
       }
-      List<FormerIdsQuery> queries =
-          Arrays.stream(page.get().handles()).mapToObj(FormerIdsQuery::new).toList();
+      List<FormerIdsOf> queries =
+          Arrays.stream(page.get().handles()).mapToObj(FormerIdsOf::new).toList();
       ids.add(page.get().entity().id());
       await(reader.shards().queryAll(queries)).stream()
           .flatMapToLong(Arrays::stream)

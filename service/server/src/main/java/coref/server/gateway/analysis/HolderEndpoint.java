@@ -48,7 +48,11 @@ public record HolderEndpoint(
             queries.answerUncached(
                 request,
                 snapshot,
-                reader -> new HolderReader(reader.shards()).read(ids).thenApply(Optional::of),
+                reader -> {
+                  HolderReader holders = new HolderReader(reader.shards());
+                  return (request.flag("related") ? holders.readRelatedTo(ids) : holders.read(ids))
+                      .thenApply(Optional::of);
+                },
                 HolderEndpoint::write));
   }
 

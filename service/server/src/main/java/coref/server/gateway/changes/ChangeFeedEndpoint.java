@@ -151,7 +151,7 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
   }
 
   static void writeShare(long entity, long mentions, JsonGenerator json) throws IOException {
-    json.writeStringField("entity", EntityIds.format(entity));
+    json.writeStringField("entity", entity == EntityIds.NONE ? null : EntityIds.format(entity));
     json.writeNumberField("mentions", mentions);
   }
 }

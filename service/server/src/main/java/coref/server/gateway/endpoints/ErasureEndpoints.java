@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import coref.client.ApiConstants;
 import coref.common.BadInputException;
 import coref.inference.schema.Withdrawal;
+import coref.model.mentions.BodyErasureId;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.query.SnapshotReader;
@@ -80,6 +81,35 @@ public final class ErasureEndpoints implements AutoCloseable {
     long giveUpAt = System.nanoTime() + MAX_SEARCH.toNanos();
     return eraseOr(request, snapshot -> eraseWaiting(request, snapshot, giveUpAt))
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
+  }
+
+  /** Erases the conflicts and superseded bodies of an id, whose mention stays. */
+  public CompletableFuture<ApiResponse> eraseUnserved(ApiRequest request) {
+    String id = MentionJson.checkId(request.argument());
+    return epochs
+        .latest()
+        .thenCompose(
+            snapshot ->
+                queries
+                    .reader(snapshot, request)
+                    .isStoredOrWithdrawn(id)
+                    .thenCompose(
+                        found ->
+                            found
+                                ? storeBodyErasure(request, BodyErasureId.of(id, snapshot.epoch()))
+                                : completedFuture(unknown(id, snapshot.epoch()))))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof MentionErasedException
+                    ? completedFuture(reply(id, "erased"))
+                    : failedFuture(failure))
+        .orTimeout(TIMEOUT_SECONDS, SECONDS);
+  }
+
+  private CompletableFuture<ApiResponse> storeBodyErasure(ApiRequest request, String erasure) {
+    return audit
+        .record(request, "erase", Map.of("mention", erasure, "bodies_of", request.argument()))
+        .thenCompose(recorded -> store(erasure));
   }
 
   /** Erases a mention that the newest snapshot has, or had. */

@@ -6,12 +6,16 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import coref.client.ApiConstants;
 import coref.common.BadInputException;
+import coref.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
+import coref.model.mentions.PartyId;
 import coref.model.mentions.Revisions;
 import coref.model.mentions.Source;
 import coref.query.SnapshotReader;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
+import coref.query.shard.ConflictsQuery.Unserved;
+import coref.query.shard.ConflictsQuery.Unserved.Role;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
@@ -28,9 +32,11 @@ import coref.store.snapshot.Manifest;
 import coref.store.worker.BlobModelStore;
 import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A snapshot as a whole: its figures, its model, and its contents as streams. */
 public final class SnapshotEndpoints {
@@ -139,6 +145,32 @@ public final class SnapshotEndpoints {
     }
     return stream(
         request, NDJSON, slice(request), (reader, rest) -> reader.sources().idsOf(source, rest));
+  }
+
+  /** For whoever erases a person, and has to find her bodies that no entity lists. */
+  public CompletableFuture<ApiResponse> unserved(ApiRequest request) {
+    List<String> texts = request.parameters().getOrDefault("text", "").lines().toList();
+    if (texts.isEmpty() || texts.stream().anyMatch(it -> PartyId.plainWords(it).isEmpty())) {
+      throw new BadInputException("\"text\" needs a name or a value on each of its lines");
+    }
+    Role role =
+        Stream.of(Role.values())
+            .filter(it -> it.label().equals(request.parameter("kind")))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new BadInputException(
+                        "\"kind\" has to be \"withdrawn\", \"conflict\" or \"superseded\""));
+    boolean withBody = request.caller().seesReplacedBodies();
+    return stream(
+        request,
+        NDJSON,
+        slice(request),
+        (reader, rest) -> {
+          Sharding sharding = reader.shards().sharding();
+          long shardEnd = sharding.lastKey(sharding.shardOf(rest.first()));
+          return reader.shards().query(new Unserved(rest, shardEnd, role, texts, withBody));
+        });
   }
 
   public CompletableFuture<ApiResponse> decisions(ApiRequest request) {
