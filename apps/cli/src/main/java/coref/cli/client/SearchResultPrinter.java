@@ -190,6 +190,6 @@ public record SearchResultPrinter(
 
   /** Anyone can file a record, and must not get to steer the analyst's terminal. */
   public static String escapeControls(String text) {
-    return text.replaceAll("\\p{Cc}", " ");
+    return text.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]", " ");
   }
 }

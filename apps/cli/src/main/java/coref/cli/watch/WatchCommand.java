@@ -1,7 +1,7 @@
 package coref.cli.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.CharMatcher;
+import coref.cli.client.SearchResultPrinter;
 import coref.cli.options.ClientOptions;
 import coref.client.watchlists.WatchlistClient;
 import coref.common.BadInputException;
@@ -156,7 +156,7 @@ public final class WatchCommand {
   }
 
   private static String printable(JsonNode text) {
-    return CharMatcher.javaIsoControl().replaceFrom(text.asText(), ' ');
+    return SearchResultPrinter.escapeControls(text.asText());
   }
 
   /** The API takes a missing list for an empty one, so a mistyped name would go unnoticed. */

@@ -9,6 +9,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import coref.client.CorefClient;
 import coref.client.watchlists.WatchlistClient;
 import coref.inference.schema.EntityIds;
+import coref.server.gateway.http.AccessTokens;
+import coref.server.gateway.http.TokenRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,6 +64,19 @@ class WatchlistsTest {
     List<JsonNode> found = new ArrayList<>();
     var unused = lists.changes("case-17", null, page -> page.get(field).forEach(found::add));
     return found;
+  }
+
+  @Test
+  void theListsOfASharedTokenGoWithIt() throws Exception {
+    String read = new AccessTokens(service.secret()).of(TokenRole.READ);
+    new WatchlistClient(service.clientWith(read)).set("case-17", ids(1, 3));
+
+    service.client.revokeToken("read");
+
+    JsonNode entries = service.client.get("/v1/audit?action=delete_watchlists").path("entries");
+    assertThat(entries.findValues("details"))
+        .extracting(it -> it.path("user").asText())
+        .containsExactly("shared read");
   }
 
   @Test

@@ -162,7 +162,7 @@ public final class AuditTrail implements AutoCloseable {
             .limit(MENTIONS_PER_ENTRY)
             .toList());
     if (ids.size() <= MENTIONS_PER_ENTRY) {
-      details.put("mentions", ids);
+      details.put("ids", ids);
     }
     return record(request, action, details);
   }

@@ -1,0 +1,11 @@
+# A delta moves a relation out of an erasure (open in part)
+
+**Found by** the testers' report on rights.
+
+**How it showed.** A deleted party's ownership, whose role named her, moved to the company's mention, and outlasted her erasure.
+
+**Cause.** A delta leaves the relations as a whole load would, and nothing notes where one came from.
+
+**Fix.** `erase --wait` now names each mention with a relation to the erased id, and `--unserved` can erase its older body. The erasure still does not remove the relation by itself. Leaving it in the withdrawn body lost: the company would be shown as having no owner. Stripping it on erasure would rewrite a body on another shard, which no stage does.
+
+**Test.** `unserved-bodies-are-erased-alone` for the steps. `delta-moves-a-relation-out-of-an-erasure` is expected to fail.
