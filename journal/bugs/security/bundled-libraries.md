@@ -12,12 +12,12 @@
 | Log4j | 2.25.4 | 2.25.5 | CVE-2026-49844 |
 | lz4-java | 1.11.0 | 1.11.4 | CVE-2026-59949, CVE-2026-106451 |
 | snappy-java | 1.1.10.8 | 1.1.10.12 | CVE-2026-90559, in the call that unpacks a page of Parquet |
+| ZooKeeper | 3.9.6 | 3.9.7 | CVE-2026-100235, 100252, 100300, 100302, 115448. It caps a multi-read at 1,000 operations, and our largest has 257 |
 
 These have advisories, and stay (January 2027):
 
 | library | advisories | why it stays |
 | --- | --- | --- |
-| ZooKeeper 3.9.6 | CVE-2026-100235, 100252, 100300, 100302, 115448; fixed in 3.9.7 | that release could not be fetched. Four take requests to the tree, which need the login, and one takes Kerberos. [Upgrade it](../../../docs/patches.md#upgrading) when you can |
 | Jetty 12.1.8, inside Spark | several, fixed in later 12.1 releases | no version here changes it. It serves Spark's pages, and reads a stranger's request before our filter refuses it: keep those ports behind a firewall |
 | zstd-jni 1.5.7-6 | CVE-2026-87795, 87823 to 87825, 87877 | they are about wrong arguments and closed objects, and not about input. 1.5.7-17 was tried, and fails `MainJobTest`: it refuses to close a dictionary that one of `TextCodec`'s idle contexts has last used |
 | Vert.x 5.0.12 | CVE-2026-15075, 15076 | they are in its HTTP clients, which only the benchmark uses. This version has the fixes for CVE-2026-1002 and 6860 |
