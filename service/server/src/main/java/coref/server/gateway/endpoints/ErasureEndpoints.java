@@ -125,7 +125,7 @@ public final class ErasureEndpoints implements AutoCloseable {
                     .isStoredOrWithdrawn(id)
                     .thenCompose(
                         found ->
-                            found
+                            found || BodyErasureId.matches(id)
                                 ? record(request).thenCompose(recorded -> store(id))
                                 : otherwise.apply(snapshot))
                     .exceptionallyCompose(
@@ -240,6 +240,8 @@ public final class ErasureEndpoints implements AutoCloseable {
     Set<String> unknown = new LinkedHashSet<>(ids);
     Set<String> erased = new HashSet<>();
     Manifest snapshot = removeStored(unknown, erased);
+    // An export lists these among its erasures, which are repeated after restoring an older one.
+    unknown.removeIf(BodyErasureId::matches);
     if (!unknown.isEmpty()) {
       long giveUpAt = System.nanoTime() + MAX_SEARCH.toNanos();
       boolean isDone =
