@@ -82,6 +82,8 @@ class UsersTest {
                 || (route.method() + route.path()).equals("POST/v1/backups");
         if (right == Right.ADMIN && copiesMentions) {
           assertThat(detail(answer, 403)).contains("needs the right \"read", "has only: admin");
+        } else if (right == Right.ERASE && route.path().endsWith("{epoch}/unserved")) {
+          assertThat(detail(answer, 403)).contains("needs the right \"read", "has only: erase");
         } else if (right == Right.EXPORT && route.right() == right) {
           assertThat(detail(answer, 403)).contains("needs the right \"read", "has only: export");
         } else if (route.right() == null || route.right().isMetBy(Set.of(right))) {
