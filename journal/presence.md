@@ -20,6 +20,8 @@ A review ran the real admission on 137,058 histories of four commands, in all 75
 
 The first sketch admitted each step of an epoch through the shard. `IdAdmission` keeps the state in memory, so a salvage's replay can use it too. That replay used to rank the bodies as if none were withdrawn, which is no longer the same.
 
+A tester then found that a replaced body passed for a late retry for ever, so a later command that sent it again was dropped in silence. It now counts as one only if its number is not above the id's. The check had missed that, since the body was kept.
+
 The costs:
 
 - A row that loses rewrites the winner's row.
@@ -29,7 +31,7 @@ The costs:
 
 ## What a ticket stands for
 
-A withdrawal without a revision has to reach what its id had when the ticket was drawn. Loads and tickets order themselves. A plain request had no place in that order.
+A withdrawal without a revision has to reach what its id had when the ticket was drawn. A plain request had no place in the order of tickets. A first fix left out requests with a load or ticket, as ordered already. But a command that began before the ticket may send a correction long after it.
 
 | option | why not |
 | --- | --- |

@@ -3,7 +3,7 @@
 - **Found by:** the testers' check of a recorded load.
 - **Showed:** a withdrawal with a ticket was held up. Revision 2 was sent without one, and the withdrawal then took it.
 - **Cause:** the gateway gave the line the highest revision at its arrival, and a body without a number counted as older than every ticket.
-- **Fix:** [such a correction notes the last ticket before it](../../presence.md#what-a-ticket-stands-for), and the look-up leaves out what came later.
-- **Test:** `late-withdrawal-takes-a-later-correction`.
-- **Cost:** on a cluster, one round of the voters for each request of corrections without a number.
-- **Open:** a first body of revision 0 without a number notes nothing: `late-withdrawal-takes-a-first-body`.
+- **Fix:** [a correction notes the last ticket before it](../../presence.md#what-a-ticket-stands-for), and the look-up leaves out what came later.
+- **Test:** `late-withdrawal-takes-a-later-correction`, `LateWithdrawalTest`. A tester of the fix found the same for a command that was still running, which that test has too.
+- **Cost:** on a cluster, one round of the voters for each request of corrections.
+- **Open:** a first body of revision 0 notes nothing: `late-withdrawal-takes-a-first-body`.

@@ -59,6 +59,17 @@ public record Presence(long sent, List<Cover> covers) {
     return Math.max(body.load(), body.ticket());
   }
 
+  /**
+   * Whether a withdrawal with this ticket is meant for the body's revision: that was there when the
+   * ticket was drawn, or the ticket's own command has sent it.
+   *
+   * @param afterTicket as in {@link Mention}
+   * @param number as {@link #numberOf} gives it
+   */
+  public static boolean isKnownTo(long ticket, long afterTicket, long number) {
+    return afterTicket < ticket || number >= ticket;
+  }
+
   public Presence afterSend(long number) {
     return number > sent ? new Presence(number, covers) : this;
   }

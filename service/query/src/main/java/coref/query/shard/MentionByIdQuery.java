@@ -1,5 +1,6 @@
 package coref.query.shard;
 
+import coref.inference.schema.Presence;
 import coref.dataflow.codec.ByteReader;
 import coref.dataflow.codec.ByteWriter;
 import coref.inference.schema.Assignment;
@@ -69,11 +70,12 @@ public record MentionByIdQuery(String id, boolean whole)
     /**
      * @param revision {@link Withdrawal#NO_REVISION} for an unknown or erased id
      * @param afterTicket as in {@link Mention}
+     * @param sent as in {@link Presence}
      */
-    public record Answer(long revision, boolean isErased, long afterTicket) {
+    public record Answer(long revision, boolean isErased, long afterTicket, long sent) {
       /** If the highest revision came later, any lower one serves: none of them is resolved. */
       public long revisionAt(long ticket) {
-        return afterTicket < ticket ? revision : revision - 1;
+        return Presence.isKnownTo(ticket, afterTicket, sent) ? revision : revision - 1;
       }
 
       public boolean isStoredOrWithdrawn() {
@@ -107,11 +109,12 @@ public record MentionByIdQuery(String id, boolean whole)
                       .orElse(Withdrawal.NO_REVISION));
       out.varint(best == null && shard.isErased(handle) ? 1 : 0);
       out.varint(best == null ? 0 : best.afterTicket());
+      out.varint(best == null ? 0 : Presence.numberOf(best));
     }
 
     @Override
     public Answer readAnswer(ByteReader in) {
-      return new Answer(in.signed(), in.count() == 1, in.varint());
+      return new Answer(in.signed(), in.count() == 1, in.varint(), in.varint());
     }
   }
 }

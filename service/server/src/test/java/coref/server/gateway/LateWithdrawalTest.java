@@ -1,5 +1,7 @@
 package coref.server.gateway;
 
+import static java.util.stream.Collectors.joining;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -10,6 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A withdrawal's ticket stands for the moment at which it was drawn. */
 final class LateWithdrawalTest {
+  private static final List<String> IDS = List.of("before", "retried", "own", "corrected", "new", "piped");
+
   @TempDir Path folder;
 
   @ParameterizedTest
@@ -17,8 +21,11 @@ final class LateWithdrawalTest {
   void itTakesTheRevisionsFromBeforeItsTicketAndNoLaterOne(boolean isPublished) throws Exception {
     try (GatewayFixture gateway = GatewayFixture.withEpochsHeld(folder)) {
       send(gateway, revision("before", 1) + revision("retried", 1) + revision("corrected", 1));
+      long running = gateway.client().post("/v1/loads", "").path("load").asLong();
       long ticket = gateway.client().post("/v1/loads", "").path("load").asLong();
       send(gateway, revision("retried", 1) + revision("corrected", 2) + revision("new", 1));
+      gateway.client().post("/v1/mentions?ticket=" + running, revision("piped", 1));
+      gateway.client().post("/v1/mentions?ticket=" + ticket, revision("own", 1));
       if (isPublished) {
         publish(gateway);
       }
@@ -27,12 +34,12 @@ final class LateWithdrawalTest {
           .client()
           .post(
               "/v1/withdrawals?ticket=" + ticket,
-              "{\"id\":\"before\"}\n{\"id\":\"retried\"}\n{\"id\":\"corrected\"}\n{\"id\":\"new\"}");
+              IDS.stream().map("{\"id\":\"%s\"}\n"::formatted).collect(joining()));
       publish(gateway);
 
-      assertThat(Stream.of("before", "retried", "corrected", "new"))
+      assertThat(IDS)
           .map(id -> gateway.get("/v1/mentions/" + id).status())
-          .containsExactly(404, 404, 200, 200);
+          .containsExactly(404, 404, 404, 200, 200, 200);
 
       gateway.client().post("/v1/withdrawals", "{\"id\":\"corrected\"}");
       publish(gateway);

@@ -65,6 +65,9 @@ final class IdAdmission {
    */
   void send(List<RankedBody> bodies) {
     boolean replaces = replacesWithheld(bodies.get(0));
+    if (replaces || (best != null && best.rank() == 0)) {
+      bodies.stream().filter(this::isSentAnew).forEach(losers::dropReplaced);
+    }
     BodyRanking ranking =
         replaces ? rankInsteadOf(best, bodies) : new BodyRanking(losers, best, bodies);
     if (best == null || best.revision() < ranking.winner().revision()) {
@@ -80,8 +83,17 @@ final class IdAdmission {
     }
   }
 
+  /** Such a body is no late retry, even if it was replaced once. So it wins, or is a conflict. */
+  private boolean isSentAnew(RankedBody body) {
+    return body.rank() == 0
+        && body.revision() == best.revision()
+        && Presence.numberOf(body.mention()) > presence.sent();
+  }
+
   private BodyRanking rankInsteadOf(RankedBody withheld, List<RankedBody> bodies) {
-    losers.keepReplaced(withheld);
+    if (bodies.stream().noneMatch(withheld::repeats)) {
+      losers.keepReplaced(withheld);
+    }
     BodyRanking ranking =
         new BodyRanking(losers, null, bodies.stream().map(it -> it.inFilingOf(withheld)).toList());
     losers.dropConflict(ranking.winner());

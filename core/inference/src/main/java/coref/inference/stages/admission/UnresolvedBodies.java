@@ -95,6 +95,12 @@ public record UnresolvedBodies(long handle, Shard shard, Counters counters) {
     }
   }
 
+  void dropReplaced(RankedBody body) {
+    if (isLateRepeat(body)) {
+      shard.delete(SUPERSEDED, contentKey(SUPERSEDED, body));
+    }
+  }
+
   boolean isSuperseded(RankedBody body) {
     byte[] ofRevision = shard.get(SUPERSEDED, revisionKey(body));
     return shard.get(SUPERSEDED, contentKey(SUPERSEDED, body)) != null

@@ -204,6 +204,16 @@ final class AllHistoriesTest {
         require(last.body().equals(atOnce.served()), "also in the withdrawal's epoch", history);
       }
     }
+    if (last.kind == Kind.TICKET
+        && revisionServedAfter(history) == last.revision
+        && history.stream().noneMatch(op -> op.isSend() && op.logged().load() > 0)) {
+      for (OneIdShard end : List.of(after, transitions.after(beforeTwo, List.of(previous, last)))) {
+        require(
+            last.body().equals(end.served()) || end.listsAsConflict(last.body()),
+            "the last command's body is served, or is a conflict",
+            history);
+      }
+    }
     if (count == 3 && !after.isErased()) {
       OneIdShard salvaged = OneIdShard.salvaged(history.stream().map(Op::logged).toList());
       require(Objects.equals(salvaged.served(), after.served()), "a salvage agrees", history);

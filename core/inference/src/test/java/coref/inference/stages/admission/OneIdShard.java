@@ -66,6 +66,11 @@ final class OneIdShard implements Shard {
     return kept.contains(body);
   }
 
+  boolean listsAsConflict(Mention body) {
+    return rowsOf(InferenceTables.CONFLICTS).values().stream()
+        .anyMatch(row -> ShardLookup.mentionOf(row).equals(body));
+  }
+
   boolean isErased() {
     return lookup().isErased(KEY);
   }

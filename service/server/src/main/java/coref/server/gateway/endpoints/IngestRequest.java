@@ -117,13 +117,11 @@ final class IngestRequest {
    * round, so a feed of new mentions is spared that.
    */
   private Mention numbered(Mention mention, Supplier<Long> lastTicket) {
-    if (ticket > 0) {
-      return mention.withTicket(ticket);
-    }
-    if (load > 0) {
-      return mention.inLoad(load, !sharedIds, hasRevisions);
-    }
-    return mention.revision() == 0 ? mention : mention.withAfterTicket(lastTicket.get());
+    Mention numbered =
+        ticket > 0
+            ? mention.withTicket(ticket)
+            : mention.inLoad(load, load > 0 && !sharedIds, hasRevisions);
+    return mention.revision() == 0 ? numbered : numbered.withAfterTicket(lastTicket.get());
   }
 
   private static long lastTicket(TicketCounter tickets, Manifest newest) {

@@ -1,5 +1,6 @@
 package coref.server.gateway.ingest;
 
+import coref.inference.schema.Presence;
 import coref.model.mentions.Mention;
 import coref.model.mentions.PartyId;
 import coref.store.log.Cut;
@@ -83,7 +84,7 @@ public final class WaitingMentions {
                     .ifPresent(party -> ofFilings.put(party.filing(), Long.MIN_VALUE)));
     Consumer<Mention> raise =
         mention -> {
-          if (!mention.isWithdrawal() && !mention.isTombstone() && mention.afterTicket() < ticket) {
+          if (!mention.isWithdrawal() && !mention.isTombstone() && Presence.isKnownTo(ticket, mention.afterTicket(), Presence.numberOf(mention))) {
             PartyId.ofUnnumbered(mention)
                 .ifPresent(
                     party ->
